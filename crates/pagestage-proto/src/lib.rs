@@ -1,0 +1,1 @@
+//! Formats shared by compute nodes and store nodes.
