@@ -1,1 +1,28 @@
-//! Formats shared by compute nodes and store nodes.
+//! Formats shared by compute nodes and store nodes: identifiers, page hashes, log records and
+//! wire messages. This crate performs no I/O.
+//!
+//! Messages are encoded with `postcard`, which identifies enum variants and fields by position.
+//! Appending a variant is compatible; any other change needs a new [`PROTOCOL_VERSION`] and, for
+//! types that the store persists, a new disk format version.
+
+pub mod admin;
+mod build;
+pub mod bulk;
+mod codec;
+mod error;
+pub mod extent_format;
+mod ids;
+mod page;
+mod record;
+mod request;
+
+pub use build::*;
+pub use codec::*;
+pub use error::*;
+pub use ids::*;
+pub use page::*;
+pub use record::*;
+pub use request::*;
+
+/// Version of the wire protocol, exchanged when a connection opens.
+pub const PROTOCOL_VERSION: u32 = 1;

@@ -1,0 +1,139 @@
+//! Manifests, progress and outcomes of builds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockNumber, BuildId, Digest, Fork, ForkSizes, Lsn, RelationNumber, StoreNodeId};
+
+/// Names one immutable extent. A build never uses a sequence number twice, even across passes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExtentId {
+    pub build: BuildId,
+    pub sequence: u32,
+}
+
+/// An extent's block range, digest and holders (R2).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentDescriptor {
+    pub id: ExtentId,
+    pub fork: Fork,
+    pub first_block: BlockNumber,
+    pub block_count: u32,
+    pub digest: Digest,
+    /// Size of one copy, after compression.
+    pub stored_bytes: u32,
+    /// Nodes that hold a durable copy.
+    pub holders: Vec<StoreNodeId>,
+}
+
+/// What a streamed build has uploaded (R3).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub fork_sizes: ForkSizes,
+    /// Sorted by fork and block; tiles `fork_sizes` exactly. Unlisted extents are reclaimed.
+    pub extents: Vec<ExtentDescriptor>,
+    /// Digest of the write path's hashes of the uploaded images; must equal the sum over
+    /// `extents`. Logged build pages are not part of it; the commit record's digest includes them.
+    pub digest: Digest,
+}
+
+/// Why a build aborted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortReason {
+    #[error("the builder aborted it")]
+    Requested,
+    #[error("an operator aborted it")]
+    Operator,
+    #[error("the builder or a worker process died")]
+    ProcessDied,
+    #[error("an I/O error occurred in a staging directory")]
+    StagingIo,
+    #[error("a staged page does not match its hash")]
+    StagingCorrupt,
+    #[error("the staging space is exhausted")]
+    StagingFull,
+    #[error("the store is full")]
+    StoreFull,
+    #[error("the store refused the upload")]
+    StoreRefused,
+    #[error("the writer's epoch ended")]
+    EpochEnded,
+}
+
+/// Step that a running build has reached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BuildPhase {
+    Writing,
+    Flushing,
+    Uploading,
+    Preparing,
+    Fencing,
+    Committing,
+}
+
+/// What currently delays a build.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    Paused,
+    RateCap,
+    Credits,
+    Store,
+    StoreFull,
+    LogSpace,
+    /// A process holds the fence shared or a page lock.
+    Fence {
+        pid: u32,
+    },
+}
+
+/// Progress of a running build, as its compute node last reported it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildProgress {
+    pub build: BuildId,
+    pub relation: RelationNumber,
+    pub phase: BuildPhase,
+    pub wait_reason: Option<WaitReason>,
+    /// Uncompressed size of the relation so far.
+    pub total_bytes: u64,
+    /// Uncompressed bytes that the store has acknowledged.
+    pub published_bytes: u64,
+    /// Recent rate of the current phase.
+    pub bytes_per_second: u64,
+    pub elapsed_ms: u64,
+}
+
+/// An operator's instruction to a running build. Each is idempotent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BuildControl {
+    Abort,
+    SetPaused(bool),
+    /// Weight in the fair share of bulk bandwidth; the default is 1.
+    SetPriority(u8),
+    /// Limit in uncompressed bytes per second, or none.
+    SetRateCap(Option<u64>),
+}
+
+/// Outcome of a build, according to the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BuildOutcome {
+    Running,
+    Committed {
+        commit_lsn: Lsn,
+        page_count: u64,
+    },
+    /// Also the outcome of any build of an ended epoch that has no record.
+    Aborted(AbortReason),
+}
+
+/// The store's answer about one build.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildStatus {
+    pub build: BuildId,
+    /// `None` if the begin record never reached the store.
+    pub relation: Option<RelationNumber>,
+    pub outcome: BuildOutcome,
+    /// Present while the build runs and its node's heartbeats arrive.
+    pub progress: Option<BuildProgress>,
+}

@@ -1,0 +1,1 @@
+//! Byte layout of an extent.

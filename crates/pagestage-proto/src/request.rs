@@ -1,0 +1,190 @@
+//! Requests and responses of the foreground channel.
+//!
+//! A server answers the requests of one connection in order, each with one [`ResponseResult`].
+//! It waits at most about a second for a condition (an LSN, a quorum) and then answers with a
+//! retryable error; only [`Request::PrepareBuild`] and admin requests may take longer. Every
+//! request is idempotent.
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{AdminRequest, AdminResponse};
+use crate::{
+    BlockNumber, BuildControl, BuildId, BuildProgress, BuildStatus, DatabaseId, Epoch,
+    ExtentDescriptor, ExtentId, Fork, ForkSizes, Lsn, Manifest, PageImage, RelationId,
+    RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
+};
+
+/// Most blocks in one read request.
+pub const MAX_READ_BLOCKS: u32 = 256;
+
+/// Most relations in one [`Response::Relations`].
+pub const MAX_LISTED_RELATIONS: usize = 16_384;
+
+/// The state of a database that a read observes (R4).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadPoint {
+    /// Linearizable: includes every record acknowledged before the request. Served by the leader.
+    Latest,
+    /// Exactly this LSN. Served by any replica that has applied it. A replica that has not answers
+    /// [`StoreError::Lagging`]; a confirmed leader whose log ends before it answers
+    /// [`StoreError::LsnInFuture`].
+    At(Lsn),
+    /// The writer's own view: the newest state of any replica that has applied the start of
+    /// `epoch` and `min_lsn`. Includes provisional relations. Fails with
+    /// [`StoreError::EpochEnded`] on a replica that has applied the end of `epoch`.
+    Writer { epoch: Epoch, min_lsn: Lsn },
+}
+
+/// Consecutive blocks of one fork.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageRange {
+    pub database: DatabaseId,
+    pub relation: RelationId,
+    pub fork: Fork,
+    pub first_block: BlockNumber,
+    pub block_count: u32,
+}
+
+/// A replica's answer for a run of blocks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageRun {
+    /// One block.
+    Image(PageImage),
+    /// One block that was never written.
+    Zero,
+    /// The next `block_count` blocks are in an extent of which the replica has no good copy.
+    InExtent {
+        extent: ExtentDescriptor,
+        block_count: u32,
+    },
+}
+
+/// A live relation at some LSN.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelationInfo {
+    pub relation: RelationId,
+    pub fork_sizes: ForkSizes,
+    pub visibility: Visibility,
+    /// LSN of its create or commit record, or of its expose record if it was provisional.
+    pub created_lsn: Lsn,
+}
+
+/// A store node and where it listens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreAddress {
+    pub id: StoreNodeId,
+    /// `host:port`.
+    pub address: String,
+}
+
+/// A member of the store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreMember {
+    pub id: StoreNodeId,
+    /// `host:port`.
+    pub address: String,
+    /// A draining node serves what it has and receives no new replica or extent.
+    pub is_draining: bool,
+}
+
+/// Membership and placement (R8). Any node answers from its own, possibly stale, copy.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Increases with every change.
+    pub version: u64,
+    pub members: Vec<StoreMember>,
+    /// The log replicas of each database, preferred leader first.
+    pub placements: std::collections::BTreeMap<DatabaseId, Vec<StoreNodeId>>,
+}
+
+/// A request on the foreground channel. Unless noted, the database's leader answers.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Any node answers [`Response::ClusterMap`].
+    GetClusterMap,
+    /// Starts a new epoch and aborts all open builds; answers [`Response::Attached`].
+    ///
+    /// A node that knows no placement for `database` has the metadata group create one, and
+    /// answers with a retryable error meanwhile. A repeat of the current epoch's `token` returns
+    /// that epoch. Another `writer` is refused while the lease is live, unless `force` is set.
+    Attach {
+        database: DatabaseId,
+        writer: WriterId,
+        token: u64,
+        force: bool,
+    },
+    /// Renews the lease and reports running builds; answers [`Response::Controls`].
+    Heartbeat {
+        database: DatabaseId,
+        epoch: Epoch,
+        builds: Vec<BuildProgress>,
+    },
+    /// Verifies the manifest with its holders and logs it (R3); answers [`Response::Done`]. A later
+    /// manifest replaces an earlier one. A refusal does not end the epoch.
+    PrepareBuild { build: BuildId, manifest: Manifest },
+    /// A replica chosen by `at` answers [`Response::Pages`].
+    ReadPages { range: PageRange, at: ReadPoint },
+    /// A holder of the extent answers [`Response::ExtentPages`].
+    ReadExtent {
+        extent: ExtentId,
+        first_block: BlockNumber,
+        block_count: u32,
+    },
+    /// A replica chosen by `at` answers [`Response::Relation`].
+    LookupRelation {
+        database: DatabaseId,
+        number: RelationNumber,
+        at: ReadPoint,
+    },
+    /// A replica chosen by `at` answers [`Response::Relations`] with numbers above `after`, in order.
+    ListRelations {
+        database: DatabaseId,
+        after: Option<RelationNumber>,
+        at: ReadPoint,
+    },
+    /// Linearizable; answers [`Response::Build`].
+    GetBuildStatus { build: BuildId },
+    /// Answers [`Response::Builds`] with the running and the most recently ended builds.
+    ListBuilds { database: DatabaseId },
+    /// Queues `control` for the writer's next heartbeats; answers [`Response::Done`].
+    ControlBuild {
+        build: BuildId,
+        control: BuildControl,
+    },
+    /// Answers [`Response::Admin`].
+    Admin(AdminRequest),
+}
+
+/// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    ClusterMap(ClusterMap),
+    /// The epoch's first record takes the LSN after `last_lsn`.
+    Attached {
+        epoch: Epoch,
+        last_lsn: Lsn,
+    },
+    Controls(Vec<(BuildId, BuildControl)>),
+    Pages {
+        lsn: Lsn,
+        runs: Vec<PageRun>,
+    },
+    ExtentPages(Vec<PageImage>),
+    Relation {
+        lsn: Lsn,
+        info: Option<RelationInfo>,
+    },
+    Relations {
+        lsn: Lsn,
+        relations: Vec<RelationInfo>,
+        has_more: bool,
+    },
+    Build(BuildStatus),
+    Builds(Vec<BuildStatus>),
+    Admin(AdminResponse),
+}
+
+/// What a server sends for each [`Request`].
+pub type ResponseResult = Result<Response, StoreError>;
