@@ -1,0 +1,32 @@
+//! Creation of files and directories that only their user can access.
+
+use std::fs::DirBuilder;
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+use crate::error::{PathContext, Result};
+
+/// Creates `path` and its missing parents with mode 0700.
+pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .with_path("create directory", path)
+}
+
+/// Atomically creates or replaces `path` with mode 0600, creating its directory if necessary.
+pub(crate) fn write_private_file(path: &Path, contents: &str) -> Result<()> {
+    let directory = path.parent().unwrap_or(Path::new("."));
+    create_private_directory(directory)?;
+    let mut file = NamedTempFile::new_in(directory).with_path("create", path)?;
+    file.write_all(contents.as_bytes())
+        .with_path("write", path)?;
+    // Without the sync, a power loss after the rename could leave an empty file.
+    file.as_file().sync_data().with_path("sync", path)?;
+    file.persist(path).with_path("create", path)?;
+    Ok(())
+}

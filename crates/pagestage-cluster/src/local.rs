@@ -1,0 +1,523 @@
+//! A cluster whose nodes are processes on this machine.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, File, OpenOptions};
+use std::ops::Deref;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::error::{ClusterError, PathContext, Result};
+use crate::files::create_private_directory;
+use crate::layout::{ClusterLayout, validate_node_counts};
+use crate::process::NodeProcess;
+use crate::{Node, templates};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long a node may take to exit after SIGTERM before it receives SIGKILL.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a node may take to exit after SIGKILL, which does not interrupt disk I/O.
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_TAIL_LINE_COUNT: usize = 12;
+
+/// Settings of a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `pagestage` executable that runs the nodes.
+    pub executable: PathBuf,
+    /// The number of store nodes. The default is 3.
+    pub store_node_count: usize,
+    /// The number of compute nodes. The default is 2.
+    pub compute_node_count: usize,
+    /// Whether all connections use mutual TLS.
+    pub tls: bool,
+    /// Keys that are merged into the configuration file of every store node.
+    pub store_overrides: toml::Table,
+    /// Keys that are merged into the configuration file of every compute node.
+    pub compute_overrides: toml::Table,
+    /// Whether each node runs with `PAGESTAGE_FAULT_DIR` set to its
+    /// [fault directory](ClusterLayout::get_fault_directory).
+    pub fault_injection: bool,
+    /// Additional environment variables of every node.
+    pub environment: Vec<(OsString, OsString)>,
+    /// The parent of a temporary cluster's directory. The default is `$TMPDIR`.
+    pub temporary_parent: Option<PathBuf>,
+    /// How long [`LocalCluster::up`] waits for the nodes to serve.
+    pub startup_timeout: Duration,
+}
+
+impl ClusterOptions {
+    /// Returns the default options for nodes that `executable` runs.
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            store_node_count: 3,
+            compute_node_count: 2,
+            tls: false,
+            store_overrides: toml::Table::new(),
+            compute_overrides: toml::Table::new(),
+            fault_injection: false,
+            environment: Vec::new(),
+            temporary_parent: None,
+            startup_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Starts, stops and disturbs the nodes of a cluster on this machine.
+///
+/// It dereferences to the [`ClusterLayout`], which has the paths, addresses and pids. The nodes
+/// outlive the value unless the cluster is [temporary](Self::create_temporary).
+#[derive(Debug)]
+pub struct LocalCluster {
+    layout: ClusterLayout,
+    options: ClusterOptions,
+    /// The latest process of each node that this value started, kept for its exit status.
+    children: Mutex<HashMap<Node, Child>>,
+    /// Removes a temporary cluster when its standard input closes, even after SIGKILL of the owner.
+    cleanup_process: Option<Child>,
+}
+
+impl LocalCluster {
+    /// Writes the files of a cluster to `directory` and starts nothing.
+    ///
+    /// If `directory` already holds a cluster, its data and configuration are kept, the overrides
+    /// are merged in, and nodes are added up to the counts in `options`.
+    pub fn create(directory: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
+        Self::initialize(directory.as_ref(), options, false)
+    }
+
+    /// Writes the files of a cluster to a new temporary directory and starts nothing.
+    ///
+    /// The nodes are killed and the directory is removed when the value is dropped or this
+    /// process dies.
+    pub fn create_temporary(options: ClusterOptions) -> Result<Self> {
+        let parent = options
+            .temporary_parent
+            .clone()
+            .unwrap_or_else(std::env::temp_dir);
+        create_private_directory(&parent)?;
+        let directory = tempfile::Builder::new()
+            .prefix("pagestage-")
+            .permissions(fs::Permissions::from_mode(0o700))
+            .tempdir_in(&parent)
+            .with_path("create a directory in", &parent)?;
+        let mut cluster = Self::initialize(directory.path(), options, true)?;
+        let executable = &cluster.options.executable;
+        let cleanup_process = Command::new(executable)
+            .args(["cluster", "remove-on-eof", "--dir"])
+            .arg(cluster.get_directory())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .with_path("execute", executable)?;
+        cluster.cleanup_process = Some(cleanup_process);
+        let _ = directory.keep();
+        Ok(cluster)
+    }
+
+    /// Opens the existing cluster in `directory`.
+    pub fn open(directory: impl AsRef<Path>, executable: impl Into<PathBuf>) -> Result<Self> {
+        Ok(Self::new(
+            ClusterLayout::open(directory.as_ref())?,
+            ClusterOptions::new(executable),
+        ))
+    }
+
+    fn new(layout: ClusterLayout, options: ClusterOptions) -> Self {
+        Self {
+            layout,
+            options,
+            children: Mutex::default(),
+            cleanup_process: None,
+        }
+    }
+
+    fn initialize(directory: &Path, options: ClusterOptions, temporary: bool) -> Result<Self> {
+        validate_node_counts(options.store_node_count, options.compute_node_count)?;
+        create_private_directory(directory)?;
+        let _lock = lock_directory(directory)?;
+        let layout = if ClusterLayout::exists(directory) {
+            extend_layout(ClusterLayout::open(directory)?, &options)?
+        } else {
+            let mut layout = ClusterLayout::allocate(
+                directory,
+                options.store_node_count,
+                options.compute_node_count,
+            )?;
+            layout.manifest.tls = options.tls;
+            layout.manifest.temporary = temporary;
+            layout
+        };
+        // The manifest comes first: after a crash, a second call completes the other files with
+        // the same addresses.
+        layout.save_manifest()?;
+        templates::write_local_files(&layout, &options)?;
+        if options.fault_injection {
+            for node in layout.list_nodes() {
+                create_private_directory(&layout.get_fault_directory(node))?;
+            }
+        }
+        Ok(Self::new(layout, options))
+    }
+
+    /// Starts every node that is not running, and returns when all nodes serve.
+    pub fn up(&self) -> Result<()> {
+        self.start_nodes(&self.list_store_nodes())?;
+        self.start_nodes(&self.list_compute_nodes())
+    }
+
+    /// Starts those of `nodes` that are not running, and returns when all of them serve.
+    pub fn start_nodes(&self, nodes: &[Node]) -> Result<()> {
+        let mut started_nodes = Vec::new();
+        for &node in nodes {
+            if self.spawn_node(node, &[])? {
+                started_nodes.push(node);
+            }
+        }
+        let deadline = Instant::now() + self.options.startup_timeout;
+        for &node in nodes {
+            while let Err(reason) = self.check_readiness(node) {
+                // A store node may be waiting for a peer, so the exit of any node ends the wait.
+                for &peer in nodes {
+                    self.check_starting_node(peer, &mut started_nodes)?;
+                }
+                if Instant::now() >= deadline {
+                    let (timeout, log_tail) =
+                        (self.options.startup_timeout, self.read_log_tail(node));
+                    return Err(ClusterError::NotReady {
+                        node,
+                        timeout,
+                        reason,
+                        log_tail,
+                    });
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_starting_node(&self, node: Node, started_nodes: &mut Vec<Node>) -> Result<()> {
+        if !started_nodes.contains(&node) {
+            // A node that was killed just before the call appears to run until the kernel has
+            // released its memory.
+            if self.spawn_node(node, &[])? {
+                started_nodes.push(node);
+            }
+        } else if let Some(status) = self.get_exit_status(node) {
+            return Err(ClusterError::StartFailed {
+                node,
+                status,
+                log_tail: self.read_log_tail(node),
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts `node` unless it is running, and returns when it serves.
+    pub fn start_node(&self, node: Node) -> Result<()> {
+        self.start_nodes(&[node])
+    }
+
+    /// Starts `node` with additional `environment` variables and does not wait until it serves.
+    /// Returns false, and does nothing, if the node is running.
+    pub fn spawn_node(&self, node: Node, environment: &[(OsString, OsString)]) -> Result<bool> {
+        self.check_membership(node)?;
+        // Two concurrent `cluster up` commands must not both start the node.
+        let _lock = lock_directory(self.get_directory())?;
+        if self.get_pid(node).is_some() {
+            return Ok(false);
+        }
+        let mut command = self.create_node_command(node)?;
+        command.envs(environment.iter().cloned());
+        let mut child = command
+            .spawn()
+            .with_path("execute", &self.options.executable)?;
+        if let Some(process) = NodeProcess::from_pid(child.id())
+            && let Err(error) = self.record_process(node, &process)
+        {
+            // No later command could find or stop an unrecorded node.
+            let _ = child.kill().and_then(|()| child.wait());
+            return Err(error);
+        }
+        if let Some(mut previous_child) = self.lock_children().insert(node, child) {
+            let _ = previous_child.try_wait();
+        }
+        Ok(true)
+    }
+
+    fn create_node_command(&self, node: Node) -> Result<Command> {
+        let log_path = self.get_log_path(node);
+        create_private_directory(log_path.parent().expect("the log is in a directory"))?;
+        create_private_directory(&self.get_node_directory(node))?;
+        let log = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(&log_path)
+            .with_path("open", &log_path)?;
+        let mut command = Command::new(&self.options.executable);
+        command
+            .args([node.get_kind(), "--config"])
+            .arg(self.get_config_path(node))
+            .envs(self.get_environment(node))
+            .stdin(Stdio::null())
+            .stdout(log.try_clone().with_path("open", &log_path)?)
+            .stderr(log)
+            .process_group(0);
+        Ok(command)
+    }
+
+    /// Returns the additional environment variables of `node`. A process that attaches to the
+    /// node needs them to obey the same fault points.
+    pub fn get_environment(&self, node: Node) -> Vec<(OsString, OsString)> {
+        let mut environment = self.options.environment.clone();
+        if self.options.fault_injection {
+            environment.push((
+                "PAGESTAGE_FAULT_DIR".into(),
+                self.get_fault_directory(node).into(),
+            ));
+        }
+        environment
+    }
+
+    /// Stops all nodes and keeps their data.
+    pub fn down(&self) -> Result<()> {
+        self.stop_nodes(&self.list_nodes())
+    }
+
+    /// Stops `node` with SIGTERM and waits until it has exited.
+    pub fn stop_node(&self, node: Node) -> Result<()> {
+        self.stop_nodes(&[node])
+    }
+
+    /// Stops `nodes` with SIGTERM, or with SIGKILL after a timeout, and waits until they have
+    /// exited. Compute nodes stop first, because they flush their logs to the store.
+    pub fn stop_nodes(&self, nodes: &[Node]) -> Result<()> {
+        nodes
+            .iter()
+            .try_for_each(|&node| self.check_membership(node))?;
+        let (compute_nodes, store_nodes): (Vec<Node>, Vec<Node>) = nodes
+            .iter()
+            .partition(|node| matches!(node, Node::Compute(_)));
+        for nodes in [compute_nodes, store_nodes] {
+            let processes = signal_running_nodes(self, &nodes, Signal::TERM)?;
+            // A paused node handles SIGTERM only after it continues.
+            signal_running_nodes(self, &nodes, Signal::CONT)?;
+            if wait_for_processes(&processes, SHUTDOWN_TIMEOUT).is_err() {
+                kill_nodes(self, &nodes)?;
+            }
+            for node in nodes {
+                // A script must not signal a later process that reuses the pid.
+                let _ = fs::remove_file(self.get_pid_path(node));
+            }
+        }
+        self.reap_children();
+        Ok(())
+    }
+
+    /// Sends SIGKILL to the process group of `node`, if it runs, and waits until it has exited.
+    pub fn kill_node(&self, node: Node) -> Result<()> {
+        kill_nodes(self, &[node]).map(|()| self.reap_children())
+    }
+
+    /// Sends SIGKILL to all nodes at once, and waits until they have exited.
+    pub fn kill_all_nodes(&self) -> Result<()> {
+        kill_nodes(self, &self.list_nodes()).map(|()| self.reap_children())
+    }
+
+    /// Sends SIGSTOP to the process group of `node`.
+    pub fn pause_node(&self, node: Node) -> Result<()> {
+        self.signal_node(node, Signal::STOP)
+    }
+
+    /// Sends SIGCONT to the process group of `node`.
+    pub fn resume_node(&self, node: Node) -> Result<()> {
+        self.signal_node(node, Signal::CONT)
+    }
+
+    fn signal_node(&self, node: Node, signal: Signal) -> Result<()> {
+        if signal_running_nodes(self, &[node], signal)?.is_empty() {
+            return Err(ClusterError::NotRunning(node));
+        }
+        Ok(())
+    }
+
+    /// Waits until `node` has exited, for example at a crash point. Returns its exit status if
+    /// this value started it.
+    pub fn wait_for_exit(&self, node: Node, timeout: Duration) -> Result<Option<ExitStatus>> {
+        if let Some(process) = self.find_process(node) {
+            wait_for_processes(&[(node, process)], timeout)?;
+        }
+        Ok(self.get_exit_status(node))
+    }
+
+    /// Merges `overrides` into the configuration file of `node`, which reads it at its next start.
+    pub fn override_config(&self, node: Node, overrides: &toml::Table) -> Result<()> {
+        templates::override_config_file(&self.get_config_path(node), overrides)
+    }
+
+    /// Returns the path and the last lines of the log of `node`, for an error message.
+    pub fn read_log_tail(&self, node: Node) -> String {
+        let path = self.get_log_path(node);
+        let log = fs::read(&path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let mut lines: Vec<&str> = log.lines().rev().take(LOG_TAIL_LINE_COUNT).collect();
+        lines.reverse();
+        format!("{} ends with:\n{}", path.display(), lines.join("\n"))
+    }
+
+    fn check_membership(&self, node: Node) -> Result<()> {
+        if self.list_nodes().contains(&node) {
+            return Ok(());
+        }
+        Err(ClusterError::Refused(format!(
+            "the cluster in {} has no {node}",
+            self.get_directory().display()
+        )))
+    }
+
+    fn get_exit_status(&self, node: Node) -> Option<ExitStatus> {
+        self.lock_children().get_mut(&node)?.try_wait().ok()?
+    }
+
+    fn reap_children(&self) {
+        for child in self.lock_children().values_mut() {
+            let _ = child.try_wait();
+        }
+    }
+
+    fn lock_children(&self) -> MutexGuard<'_, HashMap<Node, Child>> {
+        self.children.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Deref for LocalCluster {
+    type Target = ClusterLayout;
+
+    fn deref(&self) -> &ClusterLayout {
+        &self.layout
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if let Some(mut cleanup_process) = self.cleanup_process.take() {
+            if std::thread::panicking() {
+                // The logs are about to be deleted, and a failed test needs them.
+                for node in self.list_nodes() {
+                    eprintln!("{}\n", self.read_log_tail(node));
+                }
+            }
+            // End of file does not arrive while a forked child still holds the pipe.
+            let _ = remove_temporary_cluster(self.get_directory());
+            let _ = cleanup_process.kill().and_then(|()| cleanup_process.wait());
+        }
+        self.reap_children();
+    }
+}
+
+/// Kills the nodes of the temporary cluster in `directory` and removes the directory.
+/// Refuses a cluster that is not temporary.
+pub fn remove_temporary_cluster(directory: &Path) -> Result<()> {
+    let layout = ClusterLayout::open(directory)?;
+    if !layout.manifest.temporary {
+        return Err(ClusterError::Refused(format!(
+            "the cluster in {} is not temporary",
+            directory.display()
+        )));
+    }
+    kill_nodes(&layout, &layout.list_nodes())?;
+    fs::remove_dir_all(directory).with_path("remove", directory)
+}
+
+/// Returns `layout` with the node counts of `options`.
+fn extend_layout(mut layout: ClusterLayout, options: &ClusterOptions) -> Result<ClusterLayout> {
+    let directory = layout.get_directory().display().to_string();
+    let manifest = &mut layout.manifest;
+    if options.store_node_count < manifest.store_node_count
+        || options.compute_node_count < manifest.compute_node_count
+    {
+        return Err(ClusterError::Refused(format!(
+            "the cluster in {directory} has {} store nodes and {} compute nodes, and cannot shrink to {} and {}",
+            manifest.store_node_count,
+            manifest.compute_node_count,
+            options.store_node_count,
+            options.compute_node_count
+        )));
+    }
+    if options.tls && !manifest.tls {
+        return Err(ClusterError::Refused(format!(
+            "the cluster in {directory} was created without TLS"
+        )));
+    }
+    manifest.store_node_count = options.store_node_count;
+    manifest.compute_node_count = options.compute_node_count;
+    Ok(layout)
+}
+
+/// An exclusive lock on a cluster directory.
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing the descriptor would leave the lock held by a child that another thread forked.
+        let _ = self.0.unlock();
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
+    let file = File::open(directory).with_path("open", directory)?;
+    file.lock().with_path("lock", directory)?;
+    Ok(DirectoryLock(file))
+}
+
+fn kill_nodes(layout: &ClusterLayout, nodes: &[Node]) -> Result<()> {
+    wait_for_processes(
+        &signal_running_nodes(layout, nodes, Signal::KILL)?,
+        KILL_TIMEOUT,
+    )
+}
+
+/// Sends `signal` to those of `nodes` that run, and returns their processes.
+fn signal_running_nodes(
+    layout: &ClusterLayout,
+    nodes: &[Node],
+    signal: Signal,
+) -> Result<Vec<(Node, NodeProcess)>> {
+    let processes: Vec<_> = nodes
+        .iter()
+        .filter_map(|&node| Some((node, layout.find_process(node)?)))
+        .collect();
+    for (node, process) in &processes {
+        process
+            .signal_group(signal)
+            .map_err(|cause| ClusterError::Signal { node: *node, cause })?;
+    }
+    Ok(processes)
+}
+
+fn wait_for_processes(processes: &[(Node, NodeProcess)], timeout: Duration) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    for (node, process) in processes {
+        while process.is_running() {
+            if Instant::now() >= deadline {
+                return Err(ClusterError::StillRunning {
+                    node: *node,
+                    timeout,
+                });
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
