@@ -1,1 +1,101 @@
-//! Messages of the bulk channel.
+//! Requests and responses of the bulk channel (R2, R5, R6).
+//!
+//! A connection carries one request at a time, each answered by one [`BulkResult`]. The bytes of an
+//! extent follow their message unframed, so that they arrive in a buffer fit for direct I/O; the
+//! [extent format](crate::extent_format) has its own checksums.
+
+use serde::{Deserialize, Serialize};
+
+use crate::extent_format::ExtentHeader;
+use crate::{BuildId, ExtentDescriptor, ExtentId, StoreError};
+
+/// Number of copies that an extent has when enough nodes are reachable (R2).
+pub const EXTENT_COPY_COUNT: usize = 3;
+
+/// Returns the fewest durable copies with which an extent may commit in a store of `member_count`
+/// nodes: two, so that the loss of one disk loses nothing (P5), unless the store has one node.
+pub fn get_min_copy_count(member_count: usize) -> usize {
+    if member_count == 1 { 1 } else { 2 }
+}
+
+/// A request for byte credits (R6).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditRequest {
+    pub build: BuildId,
+    /// At most [`crate::extent_format::MAX_EXTENT_BYTES`].
+    pub byte_count: u32,
+    /// Weight of the build in the fair share; 0 counts as 1.
+    pub priority: u8,
+}
+
+/// What a database's log says about the extents of a build (R5).
+///
+/// The variants are in the order in which a build passes through them, so the answer of a lagging
+/// replica is safe and the greatest of several answers is the newest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Disposition {
+    /// The build is running, or the node cannot tell. Its extents are kept.
+    Undecided,
+    /// The build committed and is live or retained. The extents of its manifest are kept.
+    Committed,
+    /// No read can ever need the build's extents again.
+    Reclaimable,
+}
+
+/// A request on the bulk channel. The database's writer may send the first three; only store nodes
+/// send the others.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BulkRequest {
+    /// Asks for credit for build pages that go through the log. Answers
+    /// [`BulkResponse::CreditGranted`] or [`BulkResponse::Throttled`].
+    AcquireLogCredit(CreditRequest),
+    /// Asks for credit for one extent, with the same answers. After a grant, the next request on
+    /// the connection must be [`Self::PutExtent`]. If the extent does not arrive in time, the
+    /// credit expires and the node closes the connection.
+    AcquireExtentCredit(CreditRequest),
+    /// Precedes an extent of exactly the granted size. Answers [`BulkResponse::Done`] when the copy
+    /// is durable. With `verify_pages`, the node also decompresses and hashes every page.
+    PutExtent { verify_pages: bool },
+    /// Answers [`BulkResponse::NodeState`].
+    GetNodeState,
+    /// Answers [`BulkResponse::Extents`] with the node's durable, undamaged copies.
+    ListExtents(BuildId),
+    /// Answers [`BulkResponse::ExtentFollows`]. The bytes are sent as stored, even if damaged.
+    GetExtent(ExtentId),
+    /// Makes the node fetch a copy from the descriptor's holders. Answers [`BulkResponse::Done`]
+    /// when the copy is durable, or [`BulkResponse::Throttled`].
+    CopyExtent(ExtentDescriptor),
+    /// Answers [`BulkResponse::Dispositions`], in the same order.
+    GetDispositions(Vec<BuildId>),
+    /// Answers [`BulkResponse::Sequences`] with the extents of a committed build's manifest.
+    GetCommittedSequences(BuildId),
+}
+
+/// A successful response on the bulk channel.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BulkResponse {
+    Done,
+    CreditGranted,
+    /// No credit became available within the node's wait. The client may ask again at once.
+    Throttled,
+    NodeState(BulkNodeState),
+    Extents(Vec<ExtentHeader>),
+    /// Precedes this many unframed bytes.
+    ExtentFollows {
+        stored_bytes: u32,
+    },
+    Dispositions(Vec<Disposition>),
+    Sequences(Vec<u32>),
+}
+
+/// What a database's leader needs to know about a node to plan repairs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkNodeState {
+    /// Changes whenever the node may have lost a copy: at a restart, and when it finds damage.
+    pub inventory_version: u64,
+    /// The node refuses new extents.
+    pub is_full: bool,
+}
+
+/// What a server sends for each [`BulkRequest`].
+pub type BulkResult = Result<BulkResponse, StoreError>;

@@ -1,1 +1,522 @@
-//! Byte layout of an extent.
+//! The extent format (R2). An extent has the same bytes on the wire and on every holder's disk.
+//!
+//! ```text
+//! header        magic "PSEXTENT", version u32, the fields of ExtentHeader, checksum u64
+//! length table  one u16 per page: the length of its frame; then checksum u64
+//! frames        per page: checksum u64, page hash u64, encoding u8, payload
+//! padding       zeros, to a multiple of EXTENT_ALIGNMENT
+//! ```
+//!
+//! Integers are little-endian and checksums are XXH3-64. Each page is compressed by itself, so a
+//! single-page read is one small disk read. A frame's checksum also covers the extent's identifier
+//! and the block number, which detects a frame that is intact but at the wrong position.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{
+    BlockNumber, BuildId, DatabaseId, Digest, ExtentDescriptor, ExtentId, Fork, Generation,
+    PAGE_SIZE, PageHash, StoreNodeId, hash_page,
+};
+
+/// Version of the format that this module reads and writes.
+pub const EXTENT_FORMAT_VERSION: u32 = 1;
+/// An extent's size is a multiple of this, as direct I/O requires.
+pub const EXTENT_ALIGNMENT: usize = 4096;
+/// Most pages in one extent.
+pub const MAX_EXTENT_PAGES: u32 = 512;
+/// Size of an extent of [`MAX_EXTENT_PAGES`] incompressible pages.
+pub const MAX_EXTENT_BYTES: usize = (get_frames_offset(MAX_EXTENT_PAGES)
+    + MAX_EXTENT_PAGES as usize * (FRAME_HEADER_BYTES + PAGE_SIZE))
+    .next_multiple_of(EXTENT_ALIGNMENT);
+
+const MAGIC: [u8; 8] = *b"PSEXTENT";
+const CHECKSUM_BYTES: usize = 8;
+const HEADER_BYTES: usize = 57;
+const FRAME_HEADER_BYTES: usize = 17;
+
+// `ExtentIndex::parse` needs only the first aligned block.
+const _: () = assert!(get_frames_offset(MAX_EXTENT_PAGES) <= EXTENT_ALIGNMENT);
+
+const ENCODING_ZERO: u8 = 0;
+const ENCODING_RAW: u8 = 1;
+const ENCODING_LZ4: u8 = 2;
+const ENCODING_ZSTD: u8 = 3;
+
+const ZSTD_LEVEL: i32 = 1;
+/// A page that compresses to more than this is stored raw, which is cheaper to read.
+const MAX_COMPRESSED_BYTES: usize = PAGE_SIZE - PAGE_SIZE / 32;
+/// After this many incompressible pages in a row, compression is tried on one page in this many.
+const INCOMPRESSIBLE_PROBE_INTERVAL: u32 = 8;
+
+const fn get_frames_offset(block_count: u32) -> usize {
+    HEADER_BYTES + 2 * block_count as usize + CHECKSUM_BYTES
+}
+
+/// Bytes that are not a valid extent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ExtentFormatError {
+    #[error("the extent header or length table is missing or damaged")]
+    InvalidHeader,
+    #[error("extent format version {0} is unknown; the known version is {EXTENT_FORMAT_VERSION}")]
+    UnknownVersion(u32),
+    #[error("the extent has {actual} bytes, and its header declares {declared}")]
+    SizeMismatch { declared: u32, actual: usize },
+    #[error("the frame of block {0} does not match its checksum")]
+    DamagedFrame(BlockNumber),
+    #[error("the frame of block {0} does not decode to a page with the frame's hash")]
+    PageMismatch(BlockNumber),
+    #[error("the page hashes do not add up to the digest in the extent header")]
+    DigestMismatch,
+}
+
+/// How pages are compressed. journal/extent-codec.md has the measurements.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Codec {
+    /// Costs no CPU. Not the default because it stores the most bytes; use it for encrypted pages.
+    None,
+    /// Costs less CPU than zstd and stores more bytes. Use it when the compute node's CPU, rather
+    /// than the network or the store's disks, limits the publish rate.
+    Lz4,
+    /// zstd at level 1.
+    #[default]
+    Zstd,
+}
+
+/// The identity, block range and digest of an extent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentHeader {
+    pub id: ExtentId,
+    pub fork: Fork,
+    pub first_block: BlockNumber,
+    pub block_count: u32,
+    pub digest: Digest,
+    /// Size of the whole extent, including header and padding.
+    pub stored_bytes: u32,
+}
+
+impl From<&ExtentDescriptor> for ExtentHeader {
+    fn from(descriptor: &ExtentDescriptor) -> Self {
+        Self {
+            id: descriptor.id,
+            fork: descriptor.fork,
+            first_block: descriptor.first_block,
+            block_count: descriptor.block_count,
+            digest: descriptor.digest,
+            stored_bytes: descriptor.stored_bytes,
+        }
+    }
+}
+
+impl ExtentHeader {
+    /// Returns the manifest entry of this extent.
+    pub fn to_descriptor(self, holders: Vec<StoreNodeId>) -> ExtentDescriptor {
+        ExtentDescriptor {
+            id: self.id,
+            fork: self.fork,
+            first_block: self.first_block,
+            block_count: self.block_count,
+            digest: self.digest,
+            stored_bytes: self.stored_bytes,
+            holders,
+        }
+    }
+
+    fn write(&self, output: &mut [u8]) {
+        let mut fields = &mut output[..HEADER_BYTES];
+        fields.put_slice(&MAGIC);
+        fields.put_u32_le(EXTENT_FORMAT_VERSION);
+        fields.put_u32_le(self.id.build.database.0);
+        fields.put_u64_le(self.id.build.generation.0);
+        fields.put_u32_le(self.id.sequence);
+        fields.put_u8(self.fork.0);
+        fields.put_u32_le(self.first_block.0);
+        fields.put_u32_le(self.block_count);
+        fields.put_u64_le(self.digest.0);
+        fields.put_u32_le(self.stored_bytes);
+        write_trailing_checksum(&mut output[..HEADER_BYTES]);
+    }
+
+    fn parse(input: &[u8]) -> Result<Self, ExtentFormatError> {
+        let mut fields = input
+            .get(..HEADER_BYTES)
+            .and_then(strip_trailing_checksum)
+            .and_then(|fields| fields.strip_prefix(&MAGIC))
+            .ok_or(ExtentFormatError::InvalidHeader)?;
+        match fields.get_u32_le() {
+            EXTENT_FORMAT_VERSION => {}
+            version => return Err(ExtentFormatError::UnknownVersion(version)),
+        }
+        let header = Self {
+            id: ExtentId {
+                build: BuildId {
+                    database: DatabaseId(fields.get_u32_le()),
+                    generation: Generation(fields.get_u64_le()),
+                },
+                sequence: fields.get_u32_le(),
+            },
+            fork: Fork(fields.get_u8()),
+            first_block: BlockNumber(fields.get_u32_le()),
+            block_count: fields.get_u32_le(),
+            digest: Digest(fields.get_u64_le()),
+            stored_bytes: fields.get_u32_le(),
+        };
+        let is_valid = (1..=MAX_EXTENT_PAGES).contains(&header.block_count)
+            && header.first_block.0 <= u32::MAX - header.block_count
+            && header.fork.to_index().is_some()
+            && header.stored_bytes as usize <= MAX_EXTENT_BYTES;
+        is_valid
+            .then_some(header)
+            .ok_or(ExtentFormatError::InvalidHeader)
+    }
+}
+
+fn write_trailing_checksum(section: &mut [u8]) {
+    let (body, checksum) = section.split_at_mut(section.len() - CHECKSUM_BYTES);
+    checksum.copy_from_slice(&XxHash3_64::oneshot(body).to_le_bytes());
+}
+
+fn strip_trailing_checksum(section: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = section.split_last_chunk()?;
+    (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}
+
+fn compute_frame_checksum(id: ExtentId, block: BlockNumber, frame_body: &[u8]) -> u64 {
+    let position = u128::from(id.build.generation.0) << 64
+        | u128::from(id.sequence) << 32
+        | u128::from(block.0);
+    let position_hash =
+        XxHash3_64::oneshot_with_seed(id.build.database.0.into(), &position.to_le_bytes());
+    XxHash3_64::oneshot(frame_body) ^ position_hash
+}
+
+/// An extent's header and length table: what a reader needs to locate any page.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ExtentIndex {
+    pub header: ExtentHeader,
+    frame_lengths: Box<[u16]>,
+}
+
+/// Consecutive frames of an extent, as [`ExtentIndex::locate_blocks`] finds them.
+#[derive(Debug, Clone)]
+pub struct FrameRange<'a> {
+    /// Position of the frames in the extent.
+    pub bytes: Range<usize>,
+    id: ExtentId,
+    first_block: BlockNumber,
+    frame_lengths: &'a [u16],
+}
+
+impl ExtentIndex {
+    /// Parses the start of an extent. The first [`EXTENT_ALIGNMENT`] bytes suffice.
+    pub fn parse(input: &[u8]) -> Result<Self, ExtentFormatError> {
+        let header = ExtentHeader::parse(input)?;
+        let table = input
+            .get(HEADER_BYTES..get_frames_offset(header.block_count))
+            .and_then(strip_trailing_checksum)
+            .ok_or(ExtentFormatError::InvalidHeader)?;
+        let lengths = table.as_chunks().0.iter().copied();
+        let index = Self {
+            header,
+            frame_lengths: lengths.map(u16::from_le_bytes).collect(),
+        };
+        let frames_end = index.locate_all_blocks().bytes.end;
+        (frames_end.next_multiple_of(EXTENT_ALIGNMENT) == header.stored_bytes as usize)
+            .then_some(index)
+            .ok_or(ExtentFormatError::InvalidHeader)
+    }
+
+    /// Parses a whole extent, and checks its size, every frame's checksum and the digest. With
+    /// `verify_pages`, also decompresses each page and checks its hash.
+    pub fn validate(extent: &[u8], verify_pages: bool) -> Result<Self, ExtentFormatError> {
+        let index = Self::parse(extent)?;
+        if extent.len() != index.header.stored_bytes as usize {
+            return Err(ExtentFormatError::SizeMismatch {
+                declared: index.header.stored_bytes,
+                actual: extent.len(),
+            });
+        }
+        let mut digest = Digest::default();
+        let mut page = [0; PAGE_SIZE];
+        for (block, bytes) in index.locate_all_blocks().iter() {
+            let frame = Frame::parse(index.header.id, block, &extent[bytes])?;
+            if verify_pages {
+                frame.decode(&mut page)?;
+            }
+            digest += Digest::from_page(index.header.fork, block, frame.hash);
+        }
+        (digest == index.header.digest)
+            .then_some(index)
+            .ok_or(ExtentFormatError::DigestMismatch)
+    }
+
+    /// Returns the frames of the given blocks, or `None` if the extent does not contain them all.
+    pub fn locate_blocks(
+        &self,
+        first_block: BlockNumber,
+        block_count: u32,
+    ) -> Option<FrameRange<'_>> {
+        let sum_lengths = |lengths: &[u16]| lengths.iter().copied().map(usize::from).sum::<usize>();
+        let first_index = first_block.0.checked_sub(self.header.first_block.0)?;
+        let (skipped, remaining) = self.frame_lengths.split_at_checked(first_index as usize)?;
+        let frame_lengths = remaining.get(..block_count as usize)?;
+        let start = get_frames_offset(self.header.block_count) + sum_lengths(skipped);
+        Some(FrameRange {
+            bytes: start..start + sum_lengths(frame_lengths),
+            id: self.header.id,
+            first_block,
+            frame_lengths,
+        })
+    }
+
+    fn locate_all_blocks(&self) -> FrameRange<'_> {
+        self.locate_blocks(self.header.first_block, self.header.block_count)
+            .expect("the length table has block_count entries")
+    }
+}
+
+impl FrameRange<'_> {
+    /// Decodes `frames`, the extent's bytes at [`Self::bytes`], into `pages`. Checks each page
+    /// against its hash, and returns the hashes.
+    ///
+    /// # Panics
+    /// If `frames` or `pages` does not have the size of this range.
+    pub fn decode_pages(
+        &self,
+        frames: &[u8],
+        pages: &mut [u8],
+    ) -> Result<Vec<PageHash>, ExtentFormatError> {
+        assert_eq!(frames.len(), self.bytes.len());
+        assert_eq!(pages.len(), self.frame_lengths.len() * PAGE_SIZE);
+        self.iter()
+            .zip(pages.chunks_exact_mut(PAGE_SIZE))
+            .map(|((block, bytes), page)| {
+                let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
+                let frame = Frame::parse(self.id, block, input)?;
+                frame.decode(page).map(|()| frame.hash)
+            })
+            .collect()
+    }
+
+    /// Yields each block with the position of its frame in the extent.
+    fn iter(&self) -> impl Iterator<Item = (BlockNumber, Range<usize>)> {
+        let mut end = self.bytes.start;
+        let blocks = (self.first_block.0..u32::MAX).map(BlockNumber);
+        blocks.zip(self.frame_lengths).map(move |(block, length)| {
+            let start = end;
+            end += usize::from(*length);
+            (block, start..end)
+        })
+    }
+}
+
+/// Replaces the damaged parts of `extent` with those of `other`, another copy of the same extent.
+/// Copies that are damaged in different pages thus combine into an intact one.
+///
+/// # Panics
+/// If the copies differ in length.
+pub fn merge_copies(extent: &mut [u8], other: &[u8]) {
+    assert_eq!(extent.len(), other.len());
+    let parse_index = |copy: &[u8]| {
+        let index = ExtentIndex::parse(copy).ok()?;
+        (index.header.stored_bytes as usize == copy.len()).then_some(index)
+    };
+    let index = match (parse_index(extent), parse_index(other)) {
+        (Some(index), _) => index,
+        (None, Some(index)) => {
+            let frames_offset = get_frames_offset(index.header.block_count);
+            extent[..frames_offset].copy_from_slice(&other[..frames_offset]);
+            index
+        }
+        (None, None) => return,
+    };
+    for (block, bytes) in index.locate_all_blocks().iter() {
+        if Frame::parse(index.header.id, block, &extent[bytes.clone()]).is_err() {
+            extent[bytes.clone()].copy_from_slice(&other[bytes]);
+        }
+    }
+}
+
+/// One encoded page whose checksum has been verified.
+struct Frame<'a> {
+    block: BlockNumber,
+    hash: PageHash,
+    encoding: u8,
+    payload: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    fn parse(
+        id: ExtentId,
+        block: BlockNumber,
+        mut input: &'a [u8],
+    ) -> Result<Self, ExtentFormatError> {
+        if input.len() < FRAME_HEADER_BYTES
+            || input.get_u64_le() != compute_frame_checksum(id, block, input)
+        {
+            return Err(ExtentFormatError::DamagedFrame(block));
+        }
+        Ok(Self {
+            block,
+            hash: PageHash(input.get_u64_le()),
+            encoding: input.get_u8(),
+            payload: input,
+        })
+    }
+
+    fn decode(&self, page: &mut [u8]) -> Result<(), ExtentFormatError> {
+        thread_local! {
+            static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+        }
+        let decoded_bytes = match self.encoding {
+            ENCODING_ZERO => {
+                page.fill(0);
+                Some(PAGE_SIZE)
+            }
+            ENCODING_RAW if self.payload.len() == PAGE_SIZE => {
+                page.copy_from_slice(self.payload);
+                Some(PAGE_SIZE)
+            }
+            ENCODING_LZ4 => lz4_flex::block::decompress_into(self.payload, page).ok(),
+            ENCODING_ZSTD => DECOMPRESSOR.with_borrow_mut(|decompressor| {
+                decompressor.decompress_to_buffer(self.payload, page).ok()
+            }),
+            _ => None,
+        };
+        (decoded_bytes == Some(PAGE_SIZE) && hash_page(page) == self.hash)
+            .then_some(())
+            .ok_or(ExtentFormatError::PageMismatch(self.block))
+    }
+}
+
+/// The compression state and output buffer that one thread reuses for each extent it encodes.
+pub struct ExtentEncoder {
+    codec: Codec,
+    compressor: zstd::bulk::Compressor<'static>,
+    /// Number of pages in a row that were stored raw.
+    raw_run_length: u32,
+    output: Vec<u8>,
+}
+
+impl ExtentEncoder {
+    /// Returns an encoder that compresses pages with `codec`.
+    pub fn new(codec: Codec) -> Self {
+        Self {
+            codec,
+            compressor: zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"),
+            raw_run_length: 0,
+            // The slack holds a codec's worst-case expansion of the last page.
+            output: vec![0; MAX_EXTENT_BYTES + PAGE_SIZE],
+        }
+    }
+
+    /// Starts the extent of `blocks`.
+    ///
+    /// # Panics
+    /// If `blocks` is empty or longer than [`MAX_EXTENT_PAGES`].
+    pub fn begin_extent(
+        &mut self,
+        id: ExtentId,
+        fork: Fork,
+        blocks: Range<u32>,
+    ) -> ExtentWriter<'_> {
+        let block_count = blocks.len() as u32;
+        assert!((1..=MAX_EXTENT_PAGES).contains(&block_count));
+        self.raw_run_length = 0;
+        ExtentWriter {
+            encoder: self,
+            header: ExtentHeader {
+                id,
+                fork,
+                first_block: BlockNumber(blocks.start),
+                block_count,
+                digest: Digest::default(),
+                stored_bytes: 0,
+            },
+            page_count: 0,
+            length: get_frames_offset(block_count),
+        }
+    }
+
+    /// Writes the payload of `page` at `offset`, and returns its encoding and length.
+    fn encode_payload(&mut self, page: &[u8], hash: PageHash, offset: usize) -> (u8, usize) {
+        if hash == PageHash::ZERO_PAGE && page == [0; PAGE_SIZE] {
+            return (ENCODING_ZERO, 0);
+        }
+        let output = &mut self.output[offset..];
+        let should_skip = self.raw_run_length > INCOMPRESSIBLE_PROBE_INTERVAL
+            && !(self.raw_run_length).is_multiple_of(INCOMPRESSIBLE_PROBE_INTERVAL);
+        let (encoding, length) = match if should_skip { Codec::None } else { self.codec } {
+            Codec::None => (ENCODING_RAW, None),
+            Codec::Lz4 => (
+                ENCODING_LZ4,
+                lz4_flex::block::compress_into(page, output).ok(),
+            ),
+            Codec::Zstd => (
+                ENCODING_ZSTD,
+                self.compressor.compress_to_buffer(page, output).ok(),
+            ),
+        };
+        if let Some(length @ ..=MAX_COMPRESSED_BYTES) = length {
+            self.raw_run_length = 0;
+            return (encoding, length);
+        }
+        self.raw_run_length += 1;
+        output[..PAGE_SIZE].copy_from_slice(page);
+        (ENCODING_RAW, PAGE_SIZE)
+    }
+}
+
+/// An extent that is being encoded.
+pub struct ExtentWriter<'a> {
+    encoder: &'a mut ExtentEncoder,
+    header: ExtentHeader,
+    page_count: u32,
+    length: usize,
+}
+
+impl<'a> ExtentWriter<'a> {
+    /// Appends the next page. `hash` is the one that the write path computed (S5).
+    ///
+    /// # Panics
+    /// If `page` is not one page, or the extent already has all its pages.
+    pub fn push_page(&mut self, page: &[u8], hash: PageHash) {
+        assert!(page.len() == PAGE_SIZE && self.page_count < self.header.block_count);
+        let block = BlockNumber(self.header.first_block.0 + self.page_count);
+        let payload_offset = self.length + FRAME_HEADER_BYTES;
+        let (encoding, payload_bytes) = self.encoder.encode_payload(page, hash, payload_offset);
+
+        let frame_bytes = FRAME_HEADER_BYTES + payload_bytes;
+        let frame = &mut self.encoder.output[self.length..][..frame_bytes];
+        let (mut checksum, body) = frame.split_at_mut(CHECKSUM_BYTES);
+        let mut fields = &mut *body;
+        fields.put_u64_le(hash.0);
+        fields.put_u8(encoding);
+        checksum.put_u64_le(compute_frame_checksum(self.header.id, block, body));
+
+        let mut entry = &mut self.encoder.output[HEADER_BYTES + 2 * self.page_count as usize..];
+        entry.put_u16_le(frame_bytes as u16);
+        self.header.digest += Digest::from_page(self.header.fork, block, hash);
+        self.page_count += 1;
+        self.length += frame_bytes;
+    }
+
+    /// Completes the extent, and returns its header and bytes.
+    ///
+    /// # Panics
+    /// If a page is missing.
+    pub fn finish(mut self) -> (ExtentHeader, &'a [u8]) {
+        assert_eq!(self.page_count, self.header.block_count);
+        let extent = &mut self.encoder.output[..self.length.next_multiple_of(EXTENT_ALIGNMENT)];
+        extent[self.length..].fill(0);
+        self.header.stored_bytes = extent.len() as u32;
+        self.header.write(extent);
+        write_trailing_checksum(&mut extent[HEADER_BYTES..get_frames_offset(self.page_count)]);
+        (self.header, extent)
+    }
+}
