@@ -1,0 +1,41 @@
+//! Fault injection across processes.
+//!
+//! A process takes part when [`DIRECTORY_VARIABLE`] names a directory. A test arms a named fault
+//! point there with a [`FaultController`], and any process that reaches the point runs the
+//! [`Action`]. Without the variable a fault point costs one load and one branch.
+
+mod controller;
+mod durable_file;
+mod mutation;
+mod point;
+
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+pub use controller::{ArmedFault, FaultController};
+pub use durable_file::{DurableFile, PowerLoss, discard_unsynced_writes};
+pub use mutation::{MUTATION_VARIABLE, Mutation, is_mutated};
+pub use point::{Action, Rule, check_io, hit, is_triggered};
+
+/// Environment variable that names the fault directory of a process.
+pub const DIRECTORY_VARIABLE: &str = "PAGESTAGE_FAULT_DIR";
+
+static DIRECTORY: OnceLock<Option<PathBuf>> = OnceLock::new();
+
+/// Returns this process's fault directory, if fault injection is enabled.
+#[inline]
+pub fn get_directory() -> Option<&'static Path> {
+    DIRECTORY
+        .get_or_init(|| std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from))
+        .as_deref()
+}
+
+/// Sets the fault directory of a test that runs the system in its own process.
+///
+/// # Panics
+/// If the process has already reached a fault point or set a directory.
+pub fn set_directory(directory: PathBuf) {
+    DIRECTORY
+        .set(Some(directory))
+        .expect("the fault directory is set before its first use");
+}

@@ -1,0 +1,142 @@
+//! Opening a connection: the hello exchange and the client's side of it.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Instant;
+
+use pagestage_proto::{ClusterId, PROTOCOL_VERSION, StoreNodeId};
+use rustls::ClientConnection;
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+
+use crate::input_buffer::InputBuffer;
+use crate::partition::PartitionFilter;
+use crate::stream::Stream;
+use crate::{Connection, Refusal, Role, TlsConfig, TransportError};
+
+/// The kind of traffic on a connection. Kinds never share one, so none queues behind another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Requests and responses.
+    Foreground,
+    /// Pipelined appends to a database's log.
+    Log,
+    /// Extents and credits.
+    Bulk,
+    /// Raft messages and snapshots.
+    Peer,
+}
+
+/// The first frame of a connection. Its layout is the same in every protocol version.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub(crate) version: u32,
+    pub(crate) cluster: ClusterId,
+    pub(crate) target: StoreNodeId,
+    pub(crate) origin: Option<StoreNodeId>,
+    pub(crate) channel: Channel,
+}
+
+pub(crate) type HelloReply = Result<(), Refusal>;
+
+/// Opens connections to the store nodes of one cluster.
+#[derive(Debug, Clone)]
+pub struct Connector {
+    cluster: ClusterId,
+    origin: Option<StoreNodeId>,
+    tls: Option<Arc<rustls::ClientConfig>>,
+}
+
+impl Connector {
+    /// Loads the TLS files. Without them only loopback addresses can be reached.
+    pub fn new(cluster: ClusterId, tls: Option<&TlsConfig>) -> Result<Self, TransportError> {
+        Ok(Self {
+            cluster,
+            origin: None,
+            tls: tls.map(TlsConfig::load_client_config).transpose()?,
+        })
+    }
+
+    /// Marks the connections as coming from the store node `origin`.
+    pub fn with_origin(self, origin: StoreNodeId) -> Self {
+        Self {
+            origin: Some(origin),
+            ..self
+        }
+    }
+
+    /// Connects to `node` at `address` (`host:port`), and waits until it accepts.
+    pub fn connect(
+        &self,
+        node: StoreNodeId,
+        address: &str,
+        channel: Channel,
+        deadline: Instant,
+    ) -> Result<Connection, TransportError> {
+        let mut connection = self.start_connect(node, address, channel)?;
+        connection.wait_until(deadline, |connection| {
+            connection.try_flush()?;
+            Ok(connection.try_receive_hello_reply()?.then_some(()))
+        })?;
+        Ok(connection)
+    }
+
+    /// Starts to connect without waiting for the peer. Messages can be queued at once; a failure
+    /// or refusal surfaces in a later receive.
+    pub fn start_connect(
+        &self,
+        node: StoreNodeId,
+        address: &str,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
+        // Listeners usually bind IPv4 only, while `localhost` also resolves to `::1`.
+        let socket_address = address
+            .to_socket_addrs()?
+            .min_by_key(|candidate| candidate.is_ipv6())
+            .ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))?;
+        if self.tls.is_none() && !socket_address.ip().is_loopback() {
+            return Err(TransportError::TlsRequired(socket_address));
+        }
+        let socket = Socket::new(
+            Domain::for_address(socket_address),
+            Type::STREAM.nonblocking(),
+            None,
+        )?;
+        match socket.connect(&socket_address.into()) {
+            Err(error)
+                if error.raw_os_error() == Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {}
+            result => result?,
+        }
+        let mut stream = Stream::new(Arc::new(socket.into()), self.start_tls(node)?)?;
+        stream.partition = PartitionFilter::new(Some(node));
+        let mut connection = Connection::new(stream, InputBuffer::new(None));
+        connection.awaits_hello_reply = true;
+        let Self {
+            cluster, origin, ..
+        } = *self;
+        connection.enqueue(&Hello {
+            version: PROTOCOL_VERSION,
+            cluster,
+            target: node,
+            origin,
+            channel,
+        })?;
+        Ok(connection)
+    }
+
+    fn start_tls(&self, node: StoreNodeId) -> Result<Option<rustls::Connection>, TransportError> {
+        let Some(config) = &self.tls else {
+            return Ok(None);
+        };
+        let name = Role::Store(node)
+            .to_certificate_name()
+            .try_into()
+            .expect("role names are DNS names");
+        Ok(Some(
+            ClientConnection::new(config.clone(), name)
+                .map_err(TransportError::Tls)?
+                .into(),
+        ))
+    }
+}

@@ -1,0 +1,24 @@
+//! Connections between pagestage nodes: framing, checksums, deadlines and mutual TLS (R9).
+//!
+//! Clients and servers share one [`Connection`] type over a non-blocking socket. It needs no
+//! runtime and starts no thread, so a database's query processes can use it.
+
+mod connection;
+mod error;
+mod handshake;
+mod input_buffer;
+mod partition;
+mod poll;
+mod role;
+mod server;
+mod stream;
+mod tls;
+
+pub use connection::{Connection, MAX_FRAME_BYTES};
+pub use error::{Refusal, TransportError};
+pub use handshake::{Channel, Connector};
+pub use partition::{Direction, get_partition_point};
+pub use poll::{Waker, wait_readable};
+pub use role::Role;
+pub use server::{Peer, Server, ServerConfig};
+pub use tls::{TlsConfig, TlsError};

@@ -1,0 +1,250 @@
+//! A listener that serves each connection on its own thread.
+
+use std::collections::HashMap;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{ClusterId, PROTOCOL_VERSION, StoreNodeId};
+use parking_lot::{Condvar, Mutex};
+use rustls::{CertificateError, ServerConnection};
+use socket2::SockRef;
+
+use crate::handshake::{Hello, HelloReply};
+use crate::input_buffer::{BufferBudget, InputBuffer};
+use crate::partition::PartitionFilter;
+use crate::stream::Stream;
+use crate::{Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, TransportError};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HELLO_BYTES: usize = 256;
+const LISTEN_BACKLOG: i32 = 4096;
+/// Memory for the large frames of all connections together.
+const BUFFER_BUDGET_BYTES: usize = 2 << 30;
+/// Pause after a failed accept, such as one without a free descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Identity and limits of a listener.
+#[derive(Debug, Clone)]
+pub struct ServerConfig {
+    pub cluster: ClusterId,
+    pub node: StoreNodeId,
+    pub listen_address: SocketAddr,
+    /// Required unless `listen_address` is a loopback address (R9).
+    pub tls: Option<TlsConfig>,
+    /// Further connections are closed at once.
+    pub max_connections: usize,
+}
+
+/// The authenticated other end of an accepted connection.
+#[derive(Debug, Clone, Copy)]
+pub struct Peer {
+    pub address: SocketAddr,
+    pub role: Role,
+    pub channel: Channel,
+}
+
+struct Shared {
+    config: ServerConfig,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    listener: TcpListener,
+    budget: BufferBudget,
+    is_stopping: AtomicBool,
+    sockets: Mutex<HashMap<u64, Arc<TcpStream>>>,
+    socket_closed: Condvar,
+}
+
+/// Counts a connection until its thread ends, also by a panic.
+struct Registration {
+    shared: Arc<Shared>,
+    key: u64,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.shared.sockets.lock().remove(&self.key);
+        self.shared.socket_closed.notify_all();
+    }
+}
+
+/// A listener. Dropping it closes all its connections and waits for their handlers to return.
+pub struct Server {
+    shared: Arc<Shared>,
+    acceptor: Option<JoinHandle<()>>,
+}
+
+impl Server {
+    /// Binds the address. Connections wait in the backlog until [`Self::start`].
+    pub fn bind(mut config: ServerConfig) -> Result<Self, TransportError> {
+        if config.tls.is_none() && !config.listen_address.ip().is_loopback() {
+            return Err(TransportError::TlsRequired(config.listen_address));
+        }
+        let tls = config
+            .tls
+            .as_ref()
+            .map(TlsConfig::load_server_config)
+            .transpose()?;
+        let listener = TcpListener::bind(config.listen_address)?;
+        SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+        config.listen_address = listener.local_addr()?;
+        let shared = Shared {
+            config,
+            tls,
+            listener,
+            budget: Arc::new(AtomicUsize::new(BUFFER_BUDGET_BYTES)),
+            is_stopping: AtomicBool::new(false),
+            sockets: Mutex::default(),
+            socket_closed: Condvar::new(),
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+            acceptor: None,
+        })
+    }
+
+    /// Returns the bound address, with the port that the kernel chose for port 0.
+    pub fn local_address(&self) -> SocketAddr {
+        self.shared.config.listen_address
+    }
+
+    /// Returns the number of open connections.
+    pub fn count_connections(&self) -> usize {
+        self.shared.sockets.lock().len()
+    }
+
+    /// Starts accepting. `handler` runs on a new thread for each authenticated connection whose
+    /// role may open its channel; it must still check that role against each request's database.
+    pub fn start(
+        &mut self,
+        handler: impl Fn(Connection, Peer) + Send + Sync + 'static,
+    ) -> Result<(), TransportError> {
+        let shared = self.shared.clone();
+        let accept = move || accept_connections(&shared, Arc::new(handler));
+        self.acceptor = Some(
+            thread::Builder::new()
+                .name("acceptor".into())
+                .spawn(accept)?,
+        );
+        Ok(())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Ordering::SeqCst);
+        // Shutdown interrupts accept and poll. It fails only if the socket is already disconnected.
+        let _ = SockRef::from(&self.shared.listener).shutdown(Shutdown::Both);
+        if let Some(acceptor) = self.acceptor.take() {
+            let _ = acceptor.join();
+        }
+        let mut sockets = self.shared.sockets.lock();
+        for socket in sockets.values() {
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+        while !sockets.is_empty() {
+            self.shared.socket_closed.wait(&mut sockets);
+        }
+    }
+}
+
+fn accept_connections(shared: &Arc<Shared>, handler: Arc<dyn Fn(Connection, Peer) + Send + Sync>) {
+    for key in 0.. {
+        let (socket, address) = match shared.listener.accept() {
+            _ if shared.is_stopping.load(Ordering::SeqCst) => return,
+            Ok((socket, address)) => (Arc::new(socket), address),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                thread::sleep(ACCEPT_RETRY_DELAY);
+                continue;
+            }
+        };
+        if shared.sockets.lock().len() >= shared.config.max_connections {
+            tracing::debug!(%address, "closed a connection above max_connections");
+            continue;
+        }
+        shared.sockets.lock().insert(key, socket.clone());
+        let registration = Registration {
+            shared: shared.clone(),
+            key,
+        };
+        let handler = handler.clone();
+        let serve = move || {
+            match open_connection(&registration.shared, socket, address) {
+                Ok((connection, peer)) => handler(connection, peer),
+                Err(error) => tracing::debug!(%address, %error, "handshake failed"),
+            }
+            // Whatever the handler owns is released before `Server::drop` returns.
+            drop(handler);
+            drop(registration);
+        };
+        if let Err(error) = thread::Builder::new()
+            .name("connection".into())
+            .spawn(serve)
+        {
+            tracing::warn!(%address, %error, "cannot start a connection thread");
+        }
+    }
+}
+
+fn open_connection(
+    shared: &Shared,
+    socket: Arc<TcpStream>,
+    address: SocketAddr,
+) -> Result<(Connection, Peer), TransportError> {
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    let tls = shared
+        .tls
+        .clone()
+        .map(ServerConnection::new)
+        .transpose()
+        .map_err(TransportError::Tls)?;
+    let stream = Stream::new(socket, tls.map(Into::into))?;
+    let mut connection = Connection::new(stream, InputBuffer::new(Some(shared.budget.clone())));
+    connection.max_frame_bytes = MAX_HELLO_BYTES;
+    let hello: Hello = connection.receive(deadline)?;
+    connection.max_frame_bytes = MAX_FRAME_BYTES;
+    connection.stream.partition = PartitionFilter::new(hello.origin);
+    let role = connection
+        .stream
+        .get_peer_role()
+        .ok_or(TransportError::Tls(
+            CertificateError::NotValidForName.into(),
+        ))?;
+    let reply = check_hello(&shared.config, &hello, role);
+    connection.send(&reply, deadline)?;
+    reply.map_err(TransportError::Refused)?;
+    Ok((
+        connection,
+        Peer {
+            address,
+            role,
+            channel: hello.channel,
+        },
+    ))
+}
+
+fn check_hello(config: &ServerConfig, hello: &Hello, role: Role) -> HelloReply {
+    if hello.version != PROTOCOL_VERSION {
+        return Err(Refusal::UnsupportedVersion {
+            offered: hello.version,
+            supported: PROTOCOL_VERSION,
+        });
+    }
+    if (hello.cluster, hello.target) != (config.cluster, config.node) {
+        return Err(Refusal::WrongNode {
+            cluster: config.cluster,
+            node: config.node,
+        });
+    }
+    let is_allowed = match hello.channel {
+        Channel::Foreground => true,
+        Channel::Log | Channel::Bulk => matches!(role, Role::Writer(_)) || role.can_replicate(),
+        Channel::Peer => role.can_replicate(),
+    };
+    is_allowed.then_some(()).ok_or(Refusal::ChannelDenied {
+        role,
+        channel: hello.channel,
+    })
+}
