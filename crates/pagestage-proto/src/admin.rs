@@ -1,15 +1,111 @@
-//! Status probes and membership changes.
+//! Status probes and membership changes. Any store node answers them.
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A request about the store itself.
+use crate::{DatabaseId, StoreAddress, StoreMember, StoreNodeId};
+
+/// A Raft group of the store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupId {
+    /// Membership and placement (R8).
+    Metadata,
+    /// The log of one database (R1).
+    Database(DatabaseId),
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Metadata => formatter.pad("metadata"),
+            Self::Database(database) => formatter.pad(&format!("database {database}")),
+        }
+    }
+}
+
+/// A request about the store itself. All but `GetNodeStatus` need the admin role.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AdminRequest {
+    /// Answers [`AdminResponse::NodeStatus`] for the receiving node, also in quarantine (R7).
     GetNodeStatus,
+    /// Adds a member, or changes a member's address and cancels its drain.
+    AddNode(StoreAddress),
+    /// Starts moving the node's replicas and extents to other members. The drain is complete when
+    /// [`NodeStatus::is_drained`] is set.
+    DrainNode(StoreNodeId),
+    /// Removes a member that is drained or unreachable. Its copies are rebuilt on other members.
+    RemoveNode(StoreNodeId),
+    /// Lets the receiving node's quarantined replicas vote without hearing from their missing
+    /// peers (R7). Acknowledged writes can be lost if this node's disk is older than it was when
+    /// the node stopped. Answers [`AdminResponse::Overridden`].
+    OverrideQuarantine,
 }
 
 /// The answer to an [`AdminRequest`].
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AdminResponse {
     Done,
+    NodeStatus(NodeStatus),
+    /// The groups that were waiting for a peer.
+    Overridden(Vec<GroupId>),
+}
+
+/// One node's view of itself and of the other members.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: StoreNodeId,
+    /// `None` if the node is a member, and each of its replicas has caught up and has a leader.
+    pub unready_reason: Option<String>,
+    /// The node is draining and holds no log replica and no extent.
+    pub is_drained: bool,
+    /// The node refuses page images for lack of disk space.
+    pub is_full: bool,
+    pub disk_total_bytes: u64,
+    pub disk_available_bytes: u64,
+    pub raft_log_bytes: u64,
+    pub page_image_bytes: u64,
+    pub extent_bytes: u64,
+    pub members: Vec<MemberStatus>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// A member, and whether the reporting node currently hears from it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub member: StoreMember,
+    pub is_reachable: bool,
+}
+
+/// What a replica currently does in its group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    Leader,
+    Follower,
+    Candidate,
+    /// Receives the log and does not vote.
+    Learner,
+    /// Has restarted and is not yet known to hold everything that it acknowledged (R7).
+    Quarantined,
+}
+
+/// One replica on the reporting node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub role: ReplicaRole,
+    pub leader: Option<StoreNodeId>,
+    pub term: u64,
+    /// Index of the oldest entry that compaction has not removed.
+    pub first_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub voters: Vec<StoreNodeId>,
+    /// The peers that a quarantined replica is waiting to hear from.
+    pub missing_peers: Vec<StoreNodeId>,
+    /// On a leader, the nodes of the placement that are unreachable or still catching up. The
+    /// group is under-replicated while this is not empty.
+    pub lagging_peers: Vec<StoreNodeId>,
 }

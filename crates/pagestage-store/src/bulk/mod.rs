@@ -1,0 +1,1 @@
+//! Extent storage and admission control.

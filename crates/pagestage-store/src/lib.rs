@@ -1,0 +1,4 @@
+//! A node of the pagestage page store.
+
+pub mod bulk;
+pub mod database;
