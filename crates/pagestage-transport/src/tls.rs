@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::crypto::ring::default_provider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
@@ -34,7 +35,9 @@ pub enum TlsError {
 impl TlsConfig {
     /// Loads a client configuration that presents this certificate.
     pub fn load_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
-        let builder = ClientConfig::builder().with_root_certificates(self.load_roots()?);
+        let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(self.load_roots()?);
         Ok(Arc::new(builder.with_client_auth_cert(
             load_chain(&self.certificate)?,
             self.load_key()?,
@@ -43,8 +46,13 @@ impl TlsConfig {
 
     /// Loads a server configuration that requires a client certificate from the cluster's authority.
     pub fn load_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
-        let verifier = WebPkiClientVerifier::builder(Arc::new(self.load_roots()?)).build()?;
-        let builder = ServerConfig::builder().with_client_cert_verifier(verifier);
+        let provider = Arc::new(default_provider());
+        let roots = Arc::new(self.load_roots()?);
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let builder = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier);
         Ok(Arc::new(builder.with_single_cert(
             load_chain(&self.certificate)?,
             self.load_key()?,

@@ -1,0 +1,233 @@
+//! Pipelined, idempotent appends to a database's log (R1).
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{
+    AppendRequest, AppendResponse, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record, StoreError,
+    StoreNodeId,
+};
+use pagestage_transport::{Channel, Connection, Waker, wait_readable};
+
+use crate::{ClientError, StoreClient};
+
+/// Silence after which the appender checks whether the leader has changed.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Bound on one leader lookup, so that [`LogAppender::wait_for_progress`] returns during an outage.
+const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Silence after which the connection to an unchanged leader is replaced.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+
+struct Batch {
+    request: AppendRequest,
+    last_lsn: Lsn,
+    size_bytes: usize,
+}
+
+/// Sends one epoch's records to the leader in order, and resends the unacknowledged ones after a
+/// failover. It retries until the store refuses the epoch.
+pub struct LogAppender {
+    client: StoreClient,
+    database: DatabaseId,
+    epoch: Epoch,
+    submitted_lsn: Lsn,
+    durable_lsn: Lsn,
+    in_flight: VecDeque<Batch>,
+    in_flight_bytes: usize,
+    leader: Option<(StoreNodeId, Connection)>,
+    last_progress_time: Instant,
+    next_leader_check_time: Instant,
+}
+
+impl LogAppender {
+    /// Continues the log after `last_lsn`, as returned by [`StoreClient::attach_writer`].
+    pub fn new(client: &StoreClient, database: DatabaseId, epoch: Epoch, last_lsn: Lsn) -> Self {
+        let mut client = client.clone();
+        client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
+        Self {
+            client,
+            database,
+            epoch,
+            submitted_lsn: last_lsn,
+            durable_lsn: last_lsn,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            leader: None,
+            last_progress_time: Instant::now(),
+            next_leader_check_time: Instant::now(),
+        }
+    }
+
+    /// Returns the LSN up to which the store has acknowledged all records.
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.durable_lsn
+    }
+
+    /// Returns the size of the unacknowledged records. The caller bounds it.
+    pub fn get_in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
+    /// Returns the number of unacknowledged batches.
+    pub fn count_in_flight_batches(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// Gives `records` the next LSNs, starts to send them without blocking, and returns the last
+    /// LSN. Each record must be smaller than [`MAX_APPEND_BYTES`].
+    pub fn submit_records(&mut self, records: Vec<Record>) -> Lsn {
+        if self.in_flight.is_empty() && self.leader.is_some() {
+            self.record_progress();
+        }
+        let mut records = records.into_iter().peekable();
+        while let Some(first_record) = records.next() {
+            let mut size_bytes = first_record.estimate_size();
+            let mut batch_records = vec![first_record];
+            while let Some(record) =
+                records.next_if(|record| size_bytes + record.estimate_size() <= MAX_APPEND_BYTES)
+            {
+                size_bytes += record.estimate_size();
+                batch_records.push(record);
+            }
+            self.submit_batch(batch_records, size_bytes);
+        }
+        self.submitted_lsn
+    }
+
+    fn submit_batch(&mut self, records: Vec<Record>, size_bytes: usize) {
+        let first_lsn = self.submitted_lsn.next();
+        self.submitted_lsn.0 += records.len() as u64;
+        let request = AppendRequest {
+            database: self.database,
+            epoch: self.epoch,
+            first_lsn,
+            records,
+        };
+        if let Some((_, connection)) = &mut self.leader
+            && connection
+                .enqueue(&request)
+                .and_then(|()| connection.try_flush())
+                .is_err()
+        {
+            self.disconnect_leader();
+        }
+        self.in_flight_bytes += size_bytes;
+        self.in_flight.push_back(Batch {
+            request,
+            last_lsn: self.submitted_lsn,
+            size_bytes,
+        });
+    }
+
+    /// Waits for an acknowledgement, `waker` or `timeout`, and returns the durable LSN. It may
+    /// return early, and up to a second late during a failover. An error is final for the epoch.
+    pub fn wait_for_progress(
+        &mut self,
+        timeout: Duration,
+        waker: Option<&Waker>,
+    ) -> Result<Lsn, ClientError> {
+        let mut deadline = Instant::now() + timeout;
+        if !self.in_flight.is_empty() {
+            deadline = deadline.min(self.next_leader_check_time);
+        }
+        let connection = self.leader.as_ref().map(|(_, connection)| connection);
+        wait_readable(connection, waker, deadline)
+            .map_err(|error| ClientError::Setup(error.into()))?;
+        self.receive_acknowledgements()?;
+        if !self.in_flight.is_empty() && Instant::now() >= self.next_leader_check_time {
+            self.follow_leader()?;
+        }
+        Ok(self.durable_lsn)
+    }
+
+    /// Submits `records` and waits until they are durable, or for at most about `timeout`.
+    pub fn append_records(
+        &mut self,
+        records: Vec<Record>,
+        timeout: Duration,
+    ) -> Result<Lsn, ClientError> {
+        let start_time = Instant::now();
+        let last_lsn = self.submit_records(records);
+        while self.durable_lsn < last_lsn {
+            let remaining = timeout.checked_sub(start_time.elapsed());
+            self.wait_for_progress(
+                remaining.ok_or(ClientError::Timeout {
+                    timeout,
+                    last_error: None,
+                })?,
+                None,
+            )?;
+        }
+        Ok(last_lsn)
+    }
+
+    fn receive_acknowledgements(&mut self) -> Result<(), ClientError> {
+        while let Some((node, connection)) = &mut self.leader {
+            match connection.try_receive::<AppendResponse>() {
+                Ok(None) => break,
+                Ok(Some(Ok(lsn))) if lsn > self.submitted_lsn => {
+                    return Err(ClientError::UnexpectedResponse);
+                }
+                Ok(Some(Ok(lsn))) => self.acknowledge_lsn(lsn),
+                Ok(Some(Err(error))) if !error.is_retryable() && error != StoreError::StoreFull => {
+                    return Err(error.into());
+                }
+                Err(cause) if cause.is_permanent() => {
+                    return Err(ClientError::Transport { node: *node, cause });
+                }
+                failure => {
+                    tracing::debug!(database = %self.database, %node, ?failure, "resending the log");
+                    self.disconnect_leader();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn acknowledge_lsn(&mut self, lsn: Lsn) {
+        self.durable_lsn = self.durable_lsn.max(lsn);
+        while let Some(batch) = self.in_flight.pop_front_if(|batch| batch.last_lsn <= lsn) {
+            self.in_flight_bytes -= batch.size_bytes;
+        }
+        self.record_progress();
+    }
+
+    fn record_progress(&mut self) {
+        self.last_progress_time = Instant::now();
+        self.next_leader_check_time = self.last_progress_time + LEADER_CHECK_INTERVAL;
+    }
+
+    fn disconnect_leader(&mut self) {
+        self.leader = None;
+        self.next_leader_check_time = Instant::now() + RECONNECT_DELAY;
+    }
+
+    /// Finds the leader, and resends all unacknowledged batches unless it already has them.
+    fn follow_leader(&mut self) -> Result<(), ClientError> {
+        let node = match self.client.find_leader(self.database) {
+            Err(ClientError::Timeout { .. }) => return Ok(()),
+            result => result?,
+        };
+        let is_connected = self
+            .leader
+            .as_ref()
+            .is_some_and(|(connected_node, _)| *connected_node == node);
+        if is_connected && self.last_progress_time.elapsed() < RECONNECT_TIMEOUT {
+            self.next_leader_check_time = Instant::now() + LEADER_CHECK_INTERVAL;
+            return Ok(());
+        }
+        self.disconnect_leader();
+        let Ok(mut connection) = self.client.pool.open_connection(node, Channel::Log) else {
+            return Ok(());
+        };
+        for batch in &self.in_flight {
+            connection
+                .enqueue(&batch.request)
+                .map_err(|cause| ClientError::Transport { node, cause })?;
+        }
+        self.leader = Some((node, connection));
+        self.record_progress();
+        Ok(())
+    }
+}

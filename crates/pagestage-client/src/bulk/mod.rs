@@ -1,0 +1,1 @@
+//! Upload of extents, and pacing of bulk traffic (R2, R6).

@@ -1,0 +1,239 @@
+//! One request from start to answer: hedging, retries and failover.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
+use pagestage_transport::TransportError;
+
+use crate::pool::{ConnectionPool, Ticket};
+use crate::{ClientError, Route};
+
+/// Silence after which the request also goes to the next node. It bounds the stall that a paused
+/// node causes.
+const HEDGE_DELAY: Duration = Duration::from_millis(40);
+/// Silence after which a connection is replaced. It doubles, so a slow answer still arrives.
+const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Age of a call from which it also asks nodes outside the known placement for a newer map.
+const FALLBACK_DELAY: Duration = Duration::from_secs(1);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns true to end a wait with [`ClientError::Interrupted`].
+pub(crate) type InterruptCheck = dyn Fn() -> bool + Send;
+
+struct Attempt {
+    ticket: Ticket,
+    deadline: Instant,
+}
+
+pub(crate) struct Call<'a> {
+    pool: &'a mut ConnectionPool,
+    route: Route<'a>,
+    request: &'a Request,
+    start_time: Instant,
+    next_hedge_time: Instant,
+    attempt_timeout: Duration,
+    attempts: Vec<Attempt>,
+    /// When a node that failed may be asked again; `None` if asking again cannot help.
+    retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
+    last_error: Option<ClientError>,
+}
+
+/// The end of a call, or `None` while it continues.
+type Outcome = Option<Result<Response, ClientError>>;
+
+impl<'a> Call<'a> {
+    pub(crate) fn new(
+        pool: &'a mut ConnectionPool,
+        route: Route<'a>,
+        request: &'a Request,
+    ) -> Self {
+        let start_time = Instant::now();
+        Self {
+            pool,
+            route,
+            request,
+            start_time,
+            next_hedge_time: start_time,
+            attempt_timeout: INITIAL_ATTEMPT_TIMEOUT,
+            attempts: Vec::new(),
+            retry_times: BTreeMap::new(),
+            last_error: None,
+        }
+    }
+
+    pub(crate) fn run(
+        mut self,
+        timeout: Option<Duration>,
+        interrupt_check: Option<&InterruptCheck>,
+    ) -> Result<Response, ClientError> {
+        match self.pool.take_prefetch(self.request) {
+            Some((ticket, None)) => self.track_attempt(ticket),
+            Some((_, Some(Ok(response))))
+                if crate::read::verify_response(self.request, &response).is_ok() =>
+            {
+                return Ok(response);
+            }
+            _ => {}
+        }
+        loop {
+            self.start_attempts();
+            if let Some(result) = self.fail_if_exhausted().or_else(|| self.poll_attempts()) {
+                return result;
+            }
+            if interrupt_check.is_some_and(|check| check()) {
+                return Err(ClientError::Interrupted);
+            }
+            if let Some(timeout) = timeout.filter(|timeout| self.start_time.elapsed() >= *timeout) {
+                return Err(ClientError::Timeout {
+                    timeout,
+                    last_error: self.last_error.take().map(Box::new),
+                });
+            }
+        }
+    }
+
+    fn track_attempt(&mut self, ticket: Ticket) {
+        let now = Instant::now();
+        self.next_hedge_time = now + HEDGE_DELAY;
+        self.attempts.push(Attempt {
+            ticket,
+            deadline: now + self.attempt_timeout,
+        });
+    }
+
+    /// Sends the request to the best available node, if the hedge delay is over.
+    fn start_attempts(&mut self) {
+        let now = Instant::now();
+        while now >= self.next_hedge_time {
+            let mut nodes = self.pool.routing.list_candidates(self.route);
+            if now - self.start_time >= FALLBACK_DELAY && !matches!(self.route, Route::Nodes(_)) {
+                nodes.extend(self.pool.routing.list_candidates(Route::AnyNode));
+            }
+            nodes.retain(|node| {
+                self.attempts
+                    .iter()
+                    .all(|attempt| attempt.ticket.node != *node)
+                    && self
+                        .retry_times
+                        .get(node)
+                        .is_none_or(|time| time.is_some_and(|time| time <= now))
+            });
+            let Some(node) = self.pool.select_node(&nodes) else {
+                return;
+            };
+            match self.pool.send_request(node, self.request) {
+                Ok(ticket) => self.track_attempt(ticket),
+                Err(error) => self.handle_transport_error(node, error),
+            }
+        }
+    }
+
+    /// Fails the call if no candidate can ever answer.
+    fn fail_if_exhausted(&mut self) -> Outcome {
+        self.last_error.as_ref()?;
+        let candidates = self.pool.routing.list_candidates(self.route);
+        let is_exhausted = candidates
+            .iter()
+            .all(|node| self.retry_times.get(node) == Some(&None));
+        self.last_error.take_if(|_| is_exhausted).map(Err)
+    }
+
+    /// Waits for the next response or timer, and handles it.
+    fn poll_attempts(&mut self) -> Outcome {
+        let now = Instant::now();
+        let timers = self
+            .retry_times
+            .values()
+            .flatten()
+            .chain([&self.next_hedge_time]);
+        let deadline = timers
+            .filter(|time| **time > now)
+            .fold(now + HEDGE_DELAY, |earliest, time| earliest.min(*time));
+        let nodes = self.attempts.iter().map(|attempt| attempt.ticket.node);
+        if let Err(error) = self.pool.wait_for_nodes(nodes, deadline) {
+            return Some(Err(ClientError::Setup(error.into())));
+        }
+        for index in (0..self.attempts.len()).rev() {
+            let Attempt { ticket, deadline } = self.attempts[index];
+            let result = match self.pool.poll_response(ticket).transpose() {
+                Some(result) => result,
+                None if now < deadline => continue,
+                None => {
+                    self.attempt_timeout =
+                        (2 * self.attempt_timeout).min(8 * INITIAL_ATTEMPT_TIMEOUT);
+                    Err(TransportError::Timeout)
+                }
+            };
+            self.attempts.remove(index);
+            match result {
+                Err(error) => self.handle_transport_error(ticket.node, error),
+                Ok(response) => {
+                    if let outcome @ Some(_) = self.handle_response(ticket.node, response) {
+                        return outcome;
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn handle_response(&mut self, node: StoreNodeId, response: ResponseResult) -> Outcome {
+        let verified = response.and_then(|response| {
+            crate::read::verify_response(self.request, &response).map(|()| response)
+        });
+        let error = match verified {
+            Ok(response) => {
+                if let Route::Leader(database) = self.route {
+                    self.pool.routing.leaders.insert(database, node);
+                }
+                return Some(Ok(response));
+            }
+            Err(error) => error,
+        };
+        match (&error, self.route) {
+            (
+                StoreError::NotLeader {
+                    leader: Some(leader),
+                },
+                Route::Leader(database) | Route::Replica(database),
+            ) => {
+                self.pool.routing.leaders.insert(database, *leader);
+            }
+            (StoreError::NotLeader { .. }, _) => self.pool.routing.is_stale = true,
+            // These concern one copy; another node may have a good one (R4).
+            (StoreError::Corrupt { .. } | StoreError::ExtentNotFound(_), _) => {}
+            _ if error.is_retryable() => self.pool.penalize_node(node),
+            _ => return Some(Err(error.into())),
+        }
+        self.record_failure(node, error.is_retryable(), error.into());
+        None
+    }
+
+    fn handle_transport_error(&mut self, node: StoreNodeId, cause: TransportError) {
+        self.pool.close_connection(node);
+        self.pool.routing.is_stale = true;
+        self.record_failure(
+            node,
+            !cause.is_permanent(),
+            ClientError::Transport { node, cause },
+        );
+    }
+
+    fn record_failure(&mut self, node: StoreNodeId, is_retryable: bool, error: ClientError) {
+        let delay = (self.start_time.elapsed() / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.retry_times
+            .insert(node, is_retryable.then(|| Instant::now() + delay));
+        self.next_hedge_time = self.start_time;
+        self.last_error = Some(error);
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        for attempt in &self.attempts {
+            self.pool.abandon_request(attempt.ticket);
+        }
+    }
+}

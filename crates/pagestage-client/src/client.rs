@@ -1,0 +1,247 @@
+//! Typed requests to the store.
+
+use std::time::Duration;
+
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{
+    BuildControl, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch, Lsn,
+    Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response, StoreNodeId, WriterId,
+};
+use pagestage_transport::Connector;
+
+use crate::call::{Call, InterruptCheck};
+use crate::pool::ConnectionPool;
+use crate::read::ExtentCache;
+use crate::routing::RoutingTable;
+use crate::{ClientConfig, ClientError, Route};
+
+/// Sends a request and destructures the response variant that belongs to it.
+macro_rules! call_expecting {
+    ($client:expr, $route:expr, $request:expr, $pattern:pat => $value:expr) => {
+        match $client.send_request($route, &$request)? {
+            $pattern => Ok($value),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    };
+}
+pub(crate) use call_expecting;
+
+/// A connection to the store for one thread. A forked child must create its own.
+///
+/// Each request is retried across nodes until it succeeds, is refused, or times out.
+pub struct StoreClient {
+    pub(crate) pool: ConnectionPool,
+    pub(crate) extent_cache: ExtentCache,
+    pub(crate) timeout: Option<Duration>,
+    interrupt_check: Option<Box<InterruptCheck>>,
+}
+
+impl StoreClient {
+    /// Loads the TLS files. Connections open on first use.
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        if config.store_nodes.is_empty() {
+            return Err(ClientError::NoStoreNodes);
+        }
+        let connector =
+            Connector::new(config.cluster_id, config.tls.as_ref()).map_err(ClientError::Setup)?;
+        Ok(Self::from_parts(
+            connector,
+            RoutingTable::new(&config.store_nodes),
+            Some(config.timeout),
+        ))
+    }
+
+    fn from_parts(connector: Connector, routing: RoutingTable, timeout: Option<Duration>) -> Self {
+        Self {
+            pool: ConnectionPool::new(connector, routing),
+            extent_cache: ExtentCache::default(),
+            timeout,
+            interrupt_check: None,
+        }
+    }
+
+    /// Sets how long one request is retried; `None` retries until it is interrupted.
+    pub fn set_timeout(&mut self, timeout: Option<Duration>) {
+        self.timeout = timeout;
+    }
+
+    /// Calls `check` at least every 40 ms of a wait, and ends the wait when it returns true.
+    pub fn set_interrupt_check(&mut self, check: impl Fn() -> bool + Send + 'static) {
+        self.interrupt_check = Some(Box::new(check));
+    }
+
+    /// Returns the connector, for connections on other channels.
+    pub fn connector(&self) -> &Connector {
+        &self.pool.connector
+    }
+
+    /// Sends any request. Page images in the response have been checked against their hashes.
+    pub fn send_request(
+        &mut self,
+        route: Route<'_>,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        self.send_with_timeout(route, request, self.timeout)
+    }
+
+    pub(crate) fn send_with_timeout(
+        &mut self,
+        route: Route<'_>,
+        request: &Request,
+        timeout: Option<Duration>,
+    ) -> Result<Response, ClientError> {
+        Call::new(&mut self.pool, route, request).run(timeout, self.interrupt_check.as_deref())
+    }
+
+    /// Sends a status probe or a membership change.
+    pub fn send_admin_request(
+        &mut self,
+        route: Route<'_>,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, ClientError> {
+        call_expecting!(self, route, Request::Admin(request), Response::Admin(response) => response)
+    }
+
+    /// Asks a node for membership and placement, and returns the newest map seen so far.
+    pub fn get_cluster_map(&mut self) -> Result<ClusterMap, ClientError> {
+        self.pool.routing.is_stale = false;
+        self.send_request(Route::AnyNode, &Request::GetClusterMap)?;
+        Ok(self.pool.routing.map.clone())
+    }
+
+    /// Becomes the writer of `database`, creating it if needed. Returns the new epoch and the last
+    /// LSN of the log. `force` fences another writer whose lease is still live.
+    pub fn attach_writer(
+        &mut self,
+        database: DatabaseId,
+        writer: WriterId,
+        force: bool,
+    ) -> Result<(Epoch, Lsn), ClientError> {
+        // A generator in process memory would repeat its tokens in forked children.
+        let token = rand::TryRng::try_next_u64(&mut rand::rngs::SysRng)
+            .map_err(|error| ClientError::Setup(std::io::Error::other(error).into()))?;
+        let request = Request::Attach {
+            database,
+            writer,
+            token,
+            force,
+        };
+        call_expecting!(self, Route::Leader(database), request, Response::Attached { epoch, last_lsn } => (epoch, last_lsn))
+    }
+
+    /// Renews the writer's lease, reports `builds`, and returns pending operator controls.
+    pub fn send_heartbeat(
+        &mut self,
+        database: DatabaseId,
+        epoch: Epoch,
+        builds: Vec<BuildProgress>,
+    ) -> Result<Vec<(BuildId, BuildControl)>, ClientError> {
+        let request = Request::Heartbeat {
+            database,
+            epoch,
+            builds,
+        };
+        call_expecting!(self, Route::Leader(database), request, Response::Controls(controls) => controls)
+    }
+
+    /// Has the store verify and record the manifest of `build` (R3).
+    pub fn prepare_build(&mut self, build: BuildId, manifest: Manifest) -> Result<(), ClientError> {
+        let request = Request::PrepareBuild { build, manifest };
+        call_expecting!(self, Route::Leader(build.database), request, Response::Done => ())
+    }
+
+    /// Returns the observed LSN, and the relation that has `number` at it.
+    pub fn lookup_relation(
+        &mut self,
+        database: DatabaseId,
+        number: RelationNumber,
+        at: ReadPoint,
+    ) -> Result<(Lsn, Option<RelationInfo>), ClientError> {
+        let request = Request::LookupRelation {
+            database,
+            number,
+            at,
+        };
+        call_expecting!(self, Route::for_read(database, at), request, Response::Relation { lsn, info } => (lsn, info))
+    }
+
+    /// Returns an LSN at or after every acknowledged record of `database`.
+    pub fn get_latest_lsn(&mut self, database: DatabaseId) -> Result<Lsn, ClientError> {
+        Ok(self
+            .lookup_relation(database, RelationNumber(0), ReadPoint::Latest)?
+            .0)
+    }
+
+    /// Returns a node that a quorum confirmed as the leader of `database` during this call.
+    pub fn find_leader(&mut self, database: DatabaseId) -> Result<StoreNodeId, ClientError> {
+        self.get_latest_lsn(database)?;
+        Ok(self.pool.routing.leaders[&database])
+    }
+
+    /// Returns the observed LSN and all relations at it, by number. At [`ReadPoint::Writer`], a
+    /// list that spans several responses is a snapshot only while the writer appends nothing.
+    pub fn list_relations(
+        &mut self,
+        database: DatabaseId,
+        mut at: ReadPoint,
+    ) -> Result<(Lsn, Vec<RelationInfo>), ClientError> {
+        let mut all_relations: Vec<RelationInfo> = Vec::new();
+        loop {
+            let after = all_relations.last().map(|info| info.relation.number);
+            let request = Request::ListRelations {
+                database,
+                after,
+                at,
+            };
+            let Response::Relations {
+                lsn,
+                relations,
+                has_more,
+            } = self.send_request(Route::for_read(database, at), &request)?
+            else {
+                return Err(ClientError::UnexpectedResponse);
+            };
+            all_relations.extend(relations);
+            if !has_more {
+                return Ok((lsn, all_relations));
+            }
+            if at == ReadPoint::Latest {
+                at = ReadPoint::At(lsn);
+            }
+        }
+    }
+
+    /// Returns the outcome of any build, from any node. Linearizable.
+    pub fn get_build_status(&mut self, build: BuildId) -> Result<BuildStatus, ClientError> {
+        let request = Request::GetBuildStatus { build };
+        call_expecting!(self, Route::Leader(build.database), request, Response::Build(status) => status)
+    }
+
+    /// Returns the running and the most recently ended builds of `database`.
+    pub fn list_builds(&mut self, database: DatabaseId) -> Result<Vec<BuildStatus>, ClientError> {
+        let request = Request::ListBuilds { database };
+        call_expecting!(self, Route::Leader(database), request, Response::Builds(builds) => builds)
+    }
+
+    /// Queues `control` for the build's compute node. A leader change can lose it, so a caller
+    /// repeats it until [`Self::get_build_status`] shows the effect.
+    pub fn control_build(
+        &mut self,
+        build: BuildId,
+        control: BuildControl,
+    ) -> Result<(), ClientError> {
+        let request = Request::ControlBuild { build, control };
+        call_expecting!(self, Route::Leader(build.database), request, Response::Done => ())
+    }
+}
+
+/// A clone shares no connection and has no interrupt check.
+impl Clone for StoreClient {
+    fn clone(&self) -> Self {
+        Self::from_parts(
+            self.pool.connector.clone(),
+            self.pool.routing.clone(),
+            self.timeout,
+        )
+    }
+}

@@ -1,0 +1,42 @@
+//! Client errors.
+
+use std::time::Duration;
+
+use pagestage_proto::{StoreError, StoreNodeId};
+use pagestage_transport::TransportError;
+
+/// Failure of a request after all applicable retries.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The store refused the request, or every copy of the data is corrupt.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The outcome is unknown. Every request can safely be repeated.
+    #[error("the store did not answer within {timeout:?}{}", describe_last_error(.last_error))]
+    Timeout {
+        timeout: Duration,
+        last_error: Option<Box<ClientError>>,
+    },
+    /// The interrupt check returned true. The outcome is unknown.
+    #[error("the wait for the store was interrupted")]
+    Interrupted,
+    /// On its own, a failure that no retry can fix, such as a rejected certificate.
+    #[error("store node {node}: {cause}")]
+    Transport {
+        node: StoreNodeId,
+        cause: TransportError,
+    },
+    #[error("cannot set up the store client: {0}")]
+    Setup(TransportError),
+    #[error("store_nodes is empty")]
+    NoStoreNodes,
+    #[error("the store's response does not fit the request")]
+    UnexpectedResponse,
+}
+
+fn describe_last_error(last_error: &Option<Box<ClientError>>) -> String {
+    last_error
+        .as_ref()
+        .map(|error| format!("; last error: {error}"))
+        .unwrap_or_default()
+}

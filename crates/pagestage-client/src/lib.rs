@@ -1,0 +1,21 @@
+//! Blocking client of the page store.
+//!
+//! [`StoreClient`] sends requests and fails over between nodes; it starts no thread.
+//! [`LogAppender`] pipelines a writer's log records.
+
+mod appender;
+pub mod bulk;
+mod call;
+mod client;
+mod config;
+mod error;
+mod pool;
+mod read;
+mod routing;
+
+pub use appender::LogAppender;
+pub use client::StoreClient;
+pub use config::ClientConfig;
+pub use error::ClientError;
+pub use pagestage_transport::{TlsConfig, Waker};
+pub use routing::Route;

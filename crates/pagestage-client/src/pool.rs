@@ -1,0 +1,261 @@
+//! One pipelined foreground connection per store node, with responses matched to requests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
+use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
+
+use crate::routing::RoutingTable;
+
+/// Prefetched requests that are kept; the oldest is forgotten first.
+const MAX_PREFETCH_COUNT: usize = 64;
+
+/// How long a node that failed is tried last.
+const FAILURE_PENALTY: Duration = Duration::from_secs(1);
+
+/// Silence after which the connection of an abandoned request is closed.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Identifies one sent request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Ticket {
+    pub(crate) node: StoreNodeId,
+    sequence: u64,
+}
+
+struct NodeConnection {
+    connection: Connection,
+    /// Requests without a response, in the order in which the node answers.
+    pending: VecDeque<Ticket>,
+    /// When a request was abandoned, if the node has been silent since.
+    silent_since: Option<Instant>,
+}
+
+struct Prefetch {
+    request: Request,
+    ticket: Ticket,
+    response: Option<ResponseResult>,
+}
+
+pub(crate) struct ConnectionPool {
+    pub(crate) connector: Connector,
+    pub(crate) routing: RoutingTable,
+    connections: BTreeMap<StoreNodeId, NodeConnection>,
+    failure_times: BTreeMap<StoreNodeId, Instant>,
+    prefetches: VecDeque<Prefetch>,
+    next_sequence: u64,
+}
+
+impl ConnectionPool {
+    pub(crate) fn new(connector: Connector, routing: RoutingTable) -> Self {
+        Self {
+            connector,
+            routing,
+            connections: BTreeMap::new(),
+            failure_times: BTreeMap::new(),
+            prefetches: VecDeque::new(),
+            next_sequence: 0,
+        }
+    }
+
+    /// Starts to connect to a member.
+    pub(crate) fn open_connection(
+        &mut self,
+        node: StoreNodeId,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
+        let Some(address) = self.routing.get_address(node) else {
+            self.routing.is_stale = true;
+            return Err(
+                io::Error::new(io::ErrorKind::NotFound, "not a known member of the store").into(),
+            );
+        };
+        self.connector.start_connect(node, address, channel)
+    }
+
+    /// Sends `request` without blocking.
+    pub(crate) fn send_request(
+        &mut self,
+        node: StoreNodeId,
+        request: &Request,
+    ) -> Result<Ticket, TransportError> {
+        if !self.connections.contains_key(&node) {
+            let connection = self.open_connection(node, Channel::Foreground)?;
+            self.connections.insert(
+                node,
+                NodeConnection {
+                    connection,
+                    pending: VecDeque::new(),
+                    silent_since: None,
+                },
+            );
+        }
+        if std::mem::take(&mut self.routing.is_stale) {
+            self.send_request(node, &Request::GetClusterMap)?;
+        }
+        self.next_sequence += 1;
+        let ticket = Ticket {
+            node,
+            sequence: self.next_sequence,
+        };
+        let entry = self
+            .connections
+            .get_mut(&node)
+            .expect("the connection was opened above");
+        entry.connection.enqueue(request)?;
+        entry.pending.push_back(ticket);
+        // The receive reports a failed write, or the refusal that caused it.
+        match entry.connection.try_flush() {
+            Err(error) if error.is_permanent() => Err(error),
+            Err(TransportError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                Err(error.into())
+            }
+            _ => Ok(ticket),
+        }
+    }
+
+    /// Returns the response to `ticket` if it has arrived. Earlier responses go to their
+    /// prefetches or are discarded.
+    pub(crate) fn poll_response(
+        &mut self,
+        ticket: Ticket,
+    ) -> Result<Option<ResponseResult>, TransportError> {
+        let entry = self
+            .connections
+            .get_mut(&ticket.node)
+            .ok_or(TransportError::Closed)?;
+        while let Some(response) = entry.connection.try_receive::<ResponseResult>()? {
+            entry.silent_since = None;
+            let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
+            if let Ok(Response::ClusterMap(map)) = &response {
+                self.routing.update_map(map);
+            }
+            if answered == ticket {
+                return Ok(Some(response));
+            }
+            if let Some(prefetch) = self
+                .prefetches
+                .iter_mut()
+                .find(|prefetch| prefetch.ticket == answered)
+            {
+                prefetch.response = Some(response);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits until one of `nodes` may have a response, or until `deadline`.
+    pub(crate) fn wait_for_nodes(
+        &self,
+        nodes: impl Iterator<Item = StoreNodeId>,
+        deadline: Instant,
+    ) -> io::Result<()> {
+        wait_readable(
+            nodes.filter_map(|node| Some(&self.connections.get(&node)?.connection)),
+            None,
+            deadline,
+        )
+    }
+
+    /// Gives up on a request. The connection stays open, so that a paused node does not collect
+    /// new ones, and its late response shows that it is back.
+    pub(crate) fn abandon_request(&mut self, ticket: Ticket) {
+        if let Some(entry) = self.connections.get_mut(&ticket.node) {
+            entry.silent_since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub(crate) fn close_connection(&mut self, node: StoreNodeId) {
+        self.connections.remove(&node);
+        self.prefetches
+            .retain(|prefetch| prefetch.ticket.node != node || prefetch.response.is_some());
+        self.penalize_node(node);
+    }
+
+    pub(crate) fn penalize_node(&mut self, node: StoreNodeId) {
+        self.failure_times.insert(node, Instant::now());
+    }
+
+    /// Returns whether `node` recently failed or still owes an abandoned response.
+    pub(crate) fn is_suspect(&mut self, node: StoreNodeId) -> bool {
+        if let Some(entry) = self.connections.get(&node)
+            && let (Some(silent_since), Some(&ticket)) = (entry.silent_since, entry.pending.front())
+        {
+            self.prefetches.retain(|prefetch| prefetch.ticket != ticket);
+            match self.poll_response(ticket) {
+                Ok(Some(_)) => {}
+                Ok(None) if silent_since.elapsed() < SILENCE_TIMEOUT => return true,
+                _ => self.close_connection(node),
+            }
+        }
+        self.failure_times
+            .get(&node)
+            .is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+    }
+
+    /// Returns the first of `nodes` that is not suspect, or else the first.
+    pub(crate) fn select_node(&mut self, nodes: &[StoreNodeId]) -> Option<StoreNodeId> {
+        nodes
+            .iter()
+            .find(|node| !self.is_suspect(**node))
+            .or(nodes.first())
+            .copied()
+    }
+
+    /// Sends `request` ahead of its call. The response must be valid at any later time.
+    pub(crate) fn start_prefetch(&mut self, candidates: &[StoreNodeId], request: Request) {
+        if self
+            .prefetches
+            .iter()
+            .any(|prefetch| prefetch.request == request)
+        {
+            return;
+        }
+        let Some(node) = self
+            .select_node(candidates)
+            .filter(|node| !self.is_suspect(*node))
+        else {
+            return;
+        };
+        // Responses that nobody claims are drained, so that the queue stays bounded.
+        let overflow = self
+            .connections
+            .get(&node)
+            .filter(|entry| entry.pending.len() >= MAX_PREFETCH_COUNT);
+        if let Some(oldest) = overflow.map(|entry| entry.pending[0]) {
+            self.prefetches.retain(|prefetch| prefetch.ticket != oldest);
+            match self.poll_response(oldest) {
+                Ok(Some(_)) => {}
+                Ok(None) => return,
+                Err(_) => return self.close_connection(node),
+            }
+        }
+        let Ok(ticket) = self.send_request(node, &request) else {
+            return self.close_connection(node);
+        };
+        if self.prefetches.len() == MAX_PREFETCH_COUNT {
+            self.prefetches.pop_front();
+        }
+        self.prefetches.push_back(Prefetch {
+            request,
+            ticket,
+            response: None,
+        });
+    }
+
+    /// Claims the prefetch of `request`: its ticket, and its response if that has arrived.
+    pub(crate) fn take_prefetch(
+        &mut self,
+        request: &Request,
+    ) -> Option<(Ticket, Option<ResponseResult>)> {
+        let index = self
+            .prefetches
+            .iter()
+            .position(|prefetch| prefetch.request == *request)?;
+        self.prefetches
+            .remove(index)
+            .map(|prefetch| (prefetch.ticket, prefetch.response))
+    }
+}

@@ -1,0 +1,101 @@
+//! The client's view of membership, placement and leadership.
+
+use std::collections::HashMap;
+
+use pagestage_proto::{ClusterMap, DatabaseId, ReadPoint, StoreAddress, StoreMember, StoreNodeId};
+
+/// The nodes that can answer a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Route<'a> {
+    /// Any member. One that answers with a retryable error is followed by the next.
+    AnyNode,
+    /// The leader of a database's group.
+    Leader(DatabaseId),
+    /// Any replica of a database's log.
+    Replica(DatabaseId),
+    /// Only these nodes, in this order of preference.
+    Nodes(&'a [StoreNodeId]),
+}
+
+impl Route<'_> {
+    pub(crate) fn for_read(database: DatabaseId, at: ReadPoint) -> Self {
+        if at == ReadPoint::Latest {
+            Self::Leader(database)
+        } else {
+            Self::Replica(database)
+        }
+    }
+}
+
+/// Hints only: a node that is asked wrongly answers with a retryable error.
+#[derive(Debug, Clone)]
+pub(crate) struct RoutingTable {
+    pub(crate) map: ClusterMap,
+    pub(crate) leaders: HashMap<DatabaseId, StoreNodeId>,
+    /// Makes the next request carry a request for the map.
+    pub(crate) is_stale: bool,
+}
+
+impl RoutingTable {
+    pub(crate) fn new(seeds: &[StoreAddress]) -> Self {
+        let members = seeds
+            .iter()
+            .map(|seed| StoreMember {
+                id: seed.id,
+                address: seed.address.clone(),
+                is_draining: false,
+            })
+            .collect();
+        Self {
+            map: ClusterMap {
+                members,
+                ..ClusterMap::default()
+            },
+            leaders: HashMap::new(),
+            is_stale: true,
+        }
+    }
+
+    pub(crate) fn update_map(&mut self, map: &ClusterMap) {
+        if map.version >= self.map.version && !map.members.is_empty() {
+            self.map = map.clone();
+        }
+    }
+
+    pub(crate) fn get_address(&self, node: StoreNodeId) -> Option<&str> {
+        self.map
+            .members
+            .iter()
+            .find(|member| member.id == node)
+            .map(|member| member.address.as_str())
+    }
+
+    /// Returns the nodes that are expected to answer `route`, best first. The leader is best for
+    /// replica reads too: it has applied every acknowledged record, and its cache is warm.
+    pub(crate) fn list_candidates(&self, route: Route<'_>) -> Vec<StoreNodeId> {
+        let list_members = || {
+            self.map
+                .members
+                .iter()
+                .map(|member| member.id)
+                .collect::<Vec<_>>()
+        };
+        match route {
+            Route::AnyNode => list_members(),
+            Route::Nodes(nodes) => nodes.to_vec(),
+            Route::Leader(database) | Route::Replica(database) => {
+                let mut nodes = self
+                    .map
+                    .placements
+                    .get(&database)
+                    .cloned()
+                    .unwrap_or_else(list_members);
+                if let Some(&leader) = self.leaders.get(&database) {
+                    nodes.retain(|node| *node != leader);
+                    nodes.insert(0, leader);
+                }
+                nodes
+            }
+        }
+    }
+}
