@@ -1,0 +1,213 @@
+//! Configuration of a compute node's storage manager.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+type ClientConfig = ();
+use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// Upper bound on `max_relations`: a cache entry has 24 bits for a catalog index.
+const MAX_CATALOG_ENTRIES: u32 = (1 << 24) - 1;
+
+/// Settings of one compute node. Every process of the node must use the same values.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The database that this node writes.
+    pub database: DatabaseId,
+    /// Holds the node's `writer-id` file and, by default, its staging directory.
+    pub data_directory: PathBuf,
+    /// How to reach the page store.
+    pub store: ClientConfig,
+    #[serde(default)]
+    pub limits: LimitsConfig,
+    #[serde(default)]
+    pub staging: StagingConfig,
+    #[serde(default)]
+    pub publish: PublishConfig,
+}
+
+/// Capacities of the node's shared and per-process tables.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LimitsConfig {
+    /// Storage managers that can be attached at once.
+    pub max_processes: u32,
+    /// Entries in the relation catalog: live relations and builds, and those that await deletion.
+    pub max_relations: u32,
+    /// Entries in the persistence cache.
+    pub cache_entries: u32,
+    /// Cap on pinned cache entries, and so on concurrent builds (C2).
+    pub max_builds: u32,
+    /// Segment files that one process keeps open (S2).
+    pub max_open_segments: u32,
+    /// Buckets of the table that bounds each page's last-written LSN.
+    pub page_lsn_buckets: u32,
+}
+
+/// Where and how local-only and building relations are stored.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StagingConfig {
+    /// Directories over which segments are striped. Empty means `staging` in `data_directory`.
+    pub directories: Vec<PathBuf>,
+    /// Size of a segment file; a multiple of 8 KiB.
+    pub segment_size: ByteSize,
+    /// Limit on all staged data. Page hashes take 0.1% of it in lazily touched shared memory.
+    pub quota: ByteSize,
+    /// Space that staging leaves free on each file system.
+    pub min_free_space: ByteSize,
+    /// Bytes per second for which the service starts write-back (S4).
+    pub writeback_rate: ByteSize,
+    /// Age of a relation at its first write-back sweep, and least time between two sweeps.
+    #[serde(with = "humantime_serde")]
+    pub writeback_interval: Duration,
+    /// Bytes per second that deletion frees (S7).
+    pub deletion_rate: ByteSize,
+}
+
+/// How a finished build reaches the store.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PublishMode {
+    /// Logs every page under the exclusive fence. Evictions of the relation wait meanwhile.
+    #[default]
+    Fenced,
+    /// Uploads extents outside the fence, and logs only the last late writes under it.
+    Streamed,
+}
+
+/// Settings of the finish protocol.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct PublishConfig {
+    pub mode: PublishMode,
+    /// Initial limit of each publish, in uncompressed bytes per second.
+    pub rate_cap: Option<ByteSize>,
+    /// Most pages that streamed mode logs under the exclusive fence while its passes converge.
+    pub max_fenced_pages: u32,
+    /// Passes over late writes after which streamed mode logs any remainder under the fence.
+    pub max_passes: u32,
+    /// How long an exclusive attempt waits for shared holders before it readmits writers (F2).
+    #[serde(with = "humantime_serde")]
+    pub fence_timeout: Duration,
+    /// How long `finish` waits for workers to leave, or for the host to redo the write of a killed
+    /// process, before it aborts the build.
+    #[serde(with = "humantime_serde")]
+    pub host_timeout: Duration,
+}
+
+impl Default for LimitsConfig {
+    fn default() -> Self {
+        Self {
+            max_processes: 256,
+            max_relations: 131_072,
+            cache_entries: 10_000,
+            max_builds: 64,
+            max_open_segments: 256,
+            page_lsn_buckets: 65_536,
+        }
+    }
+}
+
+impl Default for StagingConfig {
+    fn default() -> Self {
+        Self {
+            directories: Vec::new(),
+            segment_size: ByteSize::gib(1),
+            quota: ByteSize::gib(256),
+            min_free_space: ByteSize::gib(1),
+            writeback_rate: ByteSize::mib(256),
+            writeback_interval: Duration::from_secs(20),
+            deletion_rate: ByteSize::gib(2),
+        }
+    }
+}
+
+impl Default for PublishConfig {
+    fn default() -> Self {
+        Self {
+            mode: PublishMode::default(),
+            rate_cap: None,
+            max_fenced_pages: 32,
+            max_passes: 8,
+            fence_timeout: Duration::from_millis(2),
+            host_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+impl LimitsConfig {
+    /// Returns the cap on concurrent builds: `max_builds`, but below `cache_entries` (C2).
+    pub fn get_pin_cap(&self) -> u32 {
+        self.max_builds.min(self.cache_entries.saturating_sub(1))
+    }
+}
+
+impl NodeConfig {
+    /// Returns the default configuration for the writer of `database`.
+    pub fn new(database: DatabaseId, data_directory: impl Into<PathBuf>, store: ClientConfig) -> Self {
+        Self {
+            database,
+            data_directory: data_directory.into(),
+            store,
+            limits: LimitsConfig::default(),
+            staging: StagingConfig::default(),
+            publish: PublishConfig::default(),
+        }
+    }
+
+    /// Returns the staging directories, with the default applied.
+    pub fn get_staging_directories(&self) -> Vec<PathBuf> {
+        if self.staging.directories.is_empty() {
+            return vec![self.data_directory.join("staging")];
+        }
+        self.staging.directories.clone()
+    }
+
+    /// Fails with [`Error::InvalidConfig`], which names the key, if a value is impossible.
+    pub fn validate(&self) -> Result<()> {
+        const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+        let Self { limits, staging, publish, .. } = self;
+        let ranges = [
+            ("limits.max_processes", limits.max_processes.into(), 1..=16_384),
+            ("limits.max_relations", limits.max_relations.into(), 1..=MAX_CATALOG_ENTRIES.into()),
+            ("limits.cache_entries", limits.cache_entries.into(), 2..=1 << 24),
+            ("limits.max_builds", limits.max_builds.into(), 1..=1 << 16),
+            ("limits.max_open_segments", limits.max_open_segments.into(), 1..=1 << 20),
+            ("limits.page_lsn_buckets", limits.page_lsn_buckets.into(), 1..=1 << 28),
+            ("staging.segment_size", staging.segment_size.0, PAGE_BYTES..=1 << 40),
+            ("staging.quota", staging.quota.0, PAGE_BYTES..=1 << 46),
+            ("staging.writeback_rate", staging.writeback_rate.0, PAGE_BYTES..=u64::MAX),
+            ("staging.deletion_rate", staging.deletion_rate.0, PAGE_BYTES..=u64::MAX),
+            ("publish.rate_cap", publish.rate_cap.map_or(u64::MAX, |cap| cap.0), 1..=u64::MAX),
+            ("publish.max_fenced_pages", publish.max_fenced_pages.into(), 0..=256),
+            ("publish.max_passes", publish.max_passes.into(), 0..=1 << 16),
+        ];
+        let refuse = |key: &str, detail: String| Err(Error::InvalidConfig { key: key.into(), detail });
+        for (key, value, range) in ranges {
+            if !range.contains(&value) {
+                return refuse(key, format!("{value} is not in the range {range:?}"));
+            }
+        }
+        if !staging.segment_size.0.is_multiple_of(PAGE_BYTES) {
+            let detail = format!("{} is not a multiple of {PAGE_BYTES}", staging.segment_size.0);
+            return refuse("staging.segment_size", detail);
+        }
+        let durations = [
+            ("staging.writeback_interval", staging.writeback_interval),
+            ("publish.fence_timeout", publish.fence_timeout),
+            ("publish.host_timeout", publish.host_timeout),
+        ];
+        for (key, duration) in durations {
+            if duration.is_zero() || duration > Duration::from_secs(86_400) {
+                return refuse(key, format!("{duration:?} is not between 1 ns and 24 h"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! Arguments and results of the public API.
+
+use std::time::Duration;
+
+use pagestage_proto::{BuildId, ForkSizes, Lsn, RelationId, Visibility};
+use serde::{Deserialize, Serialize};
+
+use crate::PublishMode;
+
+/// Where the pages of a relation go when they are written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Persistence {
+    /// Not in the persistence cache; the catalog has the answer (C3).
+    Unknown,
+    /// To the store, through the log.
+    Permanent,
+    /// To local files that do not survive a node restart (C6).
+    LocalOnly,
+    /// To local files, until the build commits.
+    Building,
+}
+
+/// The kind of relation that [`crate::StorageManager::create`] makes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelationKind {
+    /// Logged, and visible to other nodes.
+    Permanent,
+    /// Logged, but hidden from other nodes until [`crate::StorageManager::expose`].
+    Provisional,
+    /// Never logged, and gone after a node restart.
+    LocalOnly,
+}
+
+/// A catalog entry at the time of a lookup.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelationDescriptor {
+    pub relation: RelationId,
+    /// Never [`Persistence::Unknown`].
+    pub persistence: Persistence,
+    pub visibility: Visibility,
+    pub fork_sizes: ForkSizes,
+}
+
+/// Parameters of [`crate::StorageManager::begin_build`].
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildOptions {
+    /// Staging space to reserve (S3). A build may outgrow it while quota and disk space last.
+    pub declared_bytes: u64,
+    /// Whether the commit may retire a permanent relation with the same number (F5). Without it,
+    /// such a relation makes `begin_build` fail with [`crate::Error::RelationExists`].
+    pub replace: bool,
+    /// Visibility of the relation after the commit.
+    pub visibility: Visibility,
+    /// Overrides `publish.mode` for this build.
+    pub publish_mode: Option<PublishMode>,
+}
+
+/// The result of a committed build.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildReport {
+    pub build_id: BuildId,
+    pub relation: RelationId,
+    /// LSN of the durable commit record.
+    pub commit_lsn: Lsn,
+    /// Pages in all forks.
+    pub page_count: u64,
+    /// Passes over the relation, including the first and the one under the fence.
+    pub pass_count: u32,
+    /// Uncompressed bytes sent as extents.
+    pub uploaded_bytes: u64,
+    /// Uncompressed bytes sent as log records.
+    pub logged_bytes: u64,
+    /// Longest time for which this build held the exclusive fence.
+    pub fence_hold_time: Duration,
+    /// Duration of [`crate::Build::finish`].
+    pub publish_time: Duration,
+}
