@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-type ClientConfig = ();
+use pagestage_client::ClientConfig;
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
