@@ -1,1 +1,278 @@
-//! The deterministic state machine of one database.
+//! The replicated state machine of one database: its catalog, page images and builds (R1, R3-R5).
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `command`, `apply` | Log entries and the deterministic transition function |
+//! | `state`, `relation`, `build` | The catalog, as persistent trees |
+//! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
+//! | `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
+//! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
+
+mod apply;
+mod build;
+mod checkpoint;
+mod command;
+mod config;
+mod error;
+mod format;
+mod horizon;
+mod images;
+mod maintenance;
+mod reclaim;
+mod relation;
+mod repair;
+mod snapshot;
+mod state;
+mod storage;
+mod view;
+
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{
+    BuildId, BuildStatus, DatabaseId, Lsn, Manifest, PageImage, ReadPoint, StoreError,
+};
+use parking_lot::Mutex;
+
+pub use self::command::{Command, CommandResult, ExtentRelocation, Reply};
+pub use self::config::DatabaseConfig;
+pub use self::error::StorageError;
+use self::horizon::HorizonTracker;
+use self::maintenance::MaintenanceThread;
+pub use self::repair::ImageKey;
+pub use self::snapshot::Snapshot;
+pub use self::state::{BuildExtents, WriterInfo};
+use self::storage::Storage;
+pub use self::view::View;
+
+/// The fault points of this module.
+pub const FAULT_POINTS: &[&str] = &[
+    "database.images.write",
+    "database.images.read",
+    "database.images.fsync",
+    "database.checkpoint.write",
+    "database.checkpoint.fsync",
+    "database.checkpoint.rename",
+    "database.checkpoint.done",
+    "database.compaction.copy",
+    "database.compaction.unlink",
+    "database.snapshot.checkpoint",
+    "database.recovery.unlink",
+];
+
+/// Most ended builds that [`Database::list_builds`] returns.
+const MAX_LISTED_ENDED_BUILDS: usize = 64;
+
+/// Gauges of one replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DatabaseStatistics {
+    pub last_lsn: Lsn,
+    pub horizon_lsn: Lsn,
+    /// Includes dropped generations that are not reclaimed yet.
+    pub relation_count: u64,
+    pub open_build_count: u64,
+    pub image_file_bytes: u64,
+    /// Images that wait for repair.
+    pub corrupt_image_count: u64,
+}
+
+/// One replica of a database. Dropping it stops its maintenance thread.
+#[derive(Debug)]
+pub struct Database {
+    storage: Arc<Storage>,
+    horizon: Mutex<HorizonTracker>,
+    maintenance: MaintenanceThread,
+}
+
+impl Database {
+    /// Opens the replica in `directory` at its last checkpoint, or creates an empty one. The
+    /// caller then applies the log entries after [`Self::get_applied_index`].
+    pub fn open(
+        directory: &Path,
+        id: DatabaseId,
+        config: &DatabaseConfig,
+    ) -> Result<Self, StorageError> {
+        let version = checkpoint::recover_version(directory, id)?;
+        let storage = Arc::new(Storage::new(directory, config, version));
+        Ok(Self {
+            maintenance: MaintenanceThread::spawn(&storage)?,
+            storage,
+            horizon: Mutex::default(),
+        })
+    }
+
+    /// Applies the committed log entry at `index`, without an fsync. Indexes may have gaps.
+    ///
+    /// After an outer error nothing has changed. If [`StorageError::is_disk_full`], the same entry
+    /// can be applied later.
+    pub fn apply(&self, index: u64, command: Command) -> Result<CommandResult, StorageError> {
+        let result = self.storage.update_version(|version, batch| {
+            let applied_index = version.state.applied_index;
+            if index <= applied_index {
+                return Err(StorageError::IndexOutOfOrder {
+                    index,
+                    applied_index,
+                });
+            }
+            version.state.applied_index = index;
+            Ok(version.state.apply_command(command, batch))
+        })?;
+        if self.storage.is_write_back_due() {
+            self.maintenance.request_write_back();
+        }
+        result
+    }
+
+    /// Returns the index of the last applied entry, or 0.
+    pub fn get_applied_index(&self) -> u64 {
+        self.storage.get_version().state.applied_index
+    }
+
+    /// Returns the index up to which this replica no longer needs the Raft log.
+    pub fn get_durable_index(&self) -> u64 {
+        self.storage.durable_index.load(Ordering::Acquire)
+    }
+
+    /// Writes a checkpoint now and returns the new durable index. Commands and reads continue.
+    pub fn checkpoint(&self) -> Result<u64, StorageError> {
+        self.storage.checkpoint_current_version()
+    }
+
+    /// Fails once an fsync has failed.
+    pub fn check_health(&self) -> Result<(), StorageError> {
+        self.storage.check_health()
+    }
+
+    /// Returns the LSN of the last applied record.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.storage.get_version().state.last_lsn
+    }
+
+    /// Returns the writer of the newest epoch, or `None` before the first attach.
+    pub fn get_writer(&self) -> Option<WriterInfo> {
+        self.storage.get_version().state.writer
+    }
+
+    /// Returns the command that releases expired history, if there is any. Every replica calls
+    /// this periodically, so that a new leader knows the age of each LSN; the leader proposes it.
+    pub fn poll_horizon(&self, now: Instant) -> Option<Command> {
+        let (state, config) = (&self.storage.get_version().state, &self.storage.config);
+        let lsn = self
+            .horizon
+            .lock()
+            .record_sample(now, state.last_lsn, config.retention);
+        (lsn > state.horizon_lsn).then_some(Command::AdvanceHorizon {
+            lsn,
+            outcome_limit: config.build_outcome_limit,
+        })
+    }
+
+    /// Waits up to `timeout` until this replica can serve `at`, or fails with
+    /// [`StoreError::Lagging`]. For [`ReadPoint::Latest`] the caller first confirms that the
+    /// replica has applied every committed entry.
+    pub fn get_view(&self, at: ReadPoint, timeout: Duration) -> Result<View<'_>, StoreError> {
+        View::new(&self.storage, at, timeout)
+    }
+
+    /// Returns the logged outcome of `build`, without progress.
+    pub fn get_build_status(&self, build: BuildId) -> Result<BuildStatus, StoreError> {
+        self.storage
+            .get_version()
+            .state
+            .get_build_status(build.generation)
+    }
+
+    /// Returns the running builds and then the newest ended ones, without progress.
+    pub fn list_builds(&self) -> Vec<BuildStatus> {
+        let state = &self.storage.get_version().state;
+        let ended = state
+            .ended_builds
+            .keys()
+            .rev()
+            .take(MAX_LISTED_ENDED_BUILDS);
+        let generations = state.open_builds.keys().chain(ended);
+        generations
+            .filter_map(|generation| state.get_build_status(*generation).ok())
+            .collect()
+    }
+
+    /// Checks that `build` is open, and that the extents of `manifest` tile its forks and match
+    /// its digest (R3). It does not ask the holders.
+    pub fn check_manifest(&self, build: BuildId, manifest: &Manifest) -> Result<(), StoreError> {
+        self.storage
+            .get_version()
+            .state
+            .check_manifest(build, manifest)
+    }
+
+    /// Returns what a holder may do with the extents of `build`.
+    pub fn get_build_extents(&self, build: BuildId) -> BuildExtents {
+        self.storage
+            .get_version()
+            .state
+            .get_build_extents(build.generation)
+    }
+
+    /// Returns the manifest of every committed build that is live or inside the retention period.
+    pub fn list_retained_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
+        let state = &self.storage.get_version().state;
+        let get_manifest = |&generation| match state.get_build_extents(generation) {
+            BuildExtents::Retained(manifest) => Some((
+                BuildId {
+                    database: state.database,
+                    generation,
+                },
+                manifest,
+            )),
+            _ => None,
+        };
+        state.ended_builds.keys().filter_map(get_manifest).collect()
+    }
+
+    /// Captures the replica at its applied index, in constant time.
+    pub fn export_snapshot(&self) -> Snapshot {
+        Snapshot::new(Arc::clone(&self.storage))
+    }
+
+    /// Atomically and durably replaces the replica with the stream of a [`Snapshot`], and returns
+    /// its index. It reads exactly the snapshot's bytes.
+    pub fn install_snapshot(&self, input: impl Read) -> Result<u64, StorageError> {
+        self.storage.install_snapshot(input)
+    }
+
+    /// Returns the images that a read or a scrub found bad, for a peer's [`Self::read_image`].
+    pub fn list_corrupt_images(&self) -> Vec<ImageKey> {
+        self.storage.list_corrupt_images()
+    }
+
+    /// Returns an image for a peer's [`Self::repair_image`], if this replica has a good copy.
+    pub fn read_image(&self, key: &ImageKey) -> Option<PageImage> {
+        self.storage.read_image(key)
+    }
+
+    /// Replaces a bad image with a peer's copy. A copy that is not needed, or that does not match
+    /// the logged hash, is ignored.
+    pub fn repair_image(&self, key: &ImageKey, image: PageImage) -> Result<(), StorageError> {
+        self.storage.repair_image(key, &image)
+    }
+
+    /// Returns the replica's gauges.
+    pub fn get_statistics(&self) -> DatabaseStatistics {
+        let version = self.storage.get_version();
+        DatabaseStatistics {
+            last_lsn: version.state.last_lsn,
+            horizon_lsn: version.state.horizon_lsn,
+            relation_count: version.state.relations.len() as u64,
+            open_build_count: version.state.open_builds.len() as u64,
+            image_file_bytes: version
+                .files
+                .values()
+                .map(|file| file.get_size_bytes())
+                .sum(),
+            corrupt_image_count: self.storage.corrupt_images.lock().len() as u64,
+        }
+    }
+}

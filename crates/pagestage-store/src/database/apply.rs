@@ -1,0 +1,482 @@
+//! The transition function: what each command and log record does to the [`State`].
+//!
+//! Nothing here performs I/O or reads a clock. A record is checked in full before it changes
+//! anything, so a rejected record has no partial effect.
+
+use std::sync::Arc;
+
+use pagestage_fault::{Mutation, is_mutated};
+use pagestage_proto::{
+    AbortReason, AppendRequest, BlockNumber, BuildId, BuildOutcome, BuildPage, Digest, Epoch, Fork,
+    ForkSizes, Generation, Lsn, Manifest, PageImage, Record, RelationId, StoreError, Visibility,
+    WriterId,
+};
+
+use super::build::{CompletenessError, OpenBuild};
+use super::command::{Command, CommandResult, ExtentRelocation, Reply};
+use super::images::ImageBatch;
+use super::relation::{PageVersion, Relation, find_extent_index};
+use super::state::{EndedBuild, State, WriterInfo};
+
+/// Why a log record was rejected.
+#[derive(Debug, thiserror::Error)]
+enum Rejection {
+    #[error("relation {0} is not a logged relation")]
+    UnknownRelation(RelationId),
+    #[error("relation {0} is not a logged build")]
+    UnknownBuild(RelationId),
+    #[error("the number of relation {relation} is in use by generation {live_generation}")]
+    NumberInUse {
+        relation: RelationId,
+        live_generation: Generation,
+    },
+    #[error("the generation of relation {0} was used before or is of another epoch")]
+    InvalidGeneration(RelationId),
+    #[error("fork {0} is out of range")]
+    InvalidFork(Fork),
+    #[error("{page_count} pages from block {first_block} exceed the maximum fork size")]
+    BlockOverflow {
+        first_block: BlockNumber,
+        page_count: usize,
+    },
+    #[error("a page image is not one page that matches its hash")]
+    CorruptImage,
+    #[error("the build of relation {0} has aborted")]
+    BuildAborted(RelationId),
+    #[error("the build of relation {0} is incomplete: {1}")]
+    BuildIncomplete(RelationId, CompletenessError),
+}
+
+type RecordResult = Result<(), Rejection>;
+
+impl State {
+    /// Applies `command`, and adds the page images that it stores to `batch`.
+    pub fn apply_command(&mut self, command: Command, batch: &mut ImageBatch) -> CommandResult {
+        match command {
+            Command::Noop => {}
+            Command::Attach {
+                writer,
+                token,
+                expected_epoch,
+            } => return self.attach_writer(writer, token, expected_epoch),
+            Command::Append(request) => return self.append_records(&request, batch),
+            Command::Prepare { build, manifest } => self.prepare_build(build, manifest)?,
+            Command::RelocateExtents(relocations) => {
+                relocations
+                    .into_iter()
+                    .for_each(|relocation| self.relocate_extent(relocation));
+            }
+            Command::EndEpoch { epoch } if self.is_epoch_open(epoch) => self.end_epoch(),
+            Command::EndEpoch { .. } => {}
+            Command::AdvanceHorizon { lsn, outcome_limit } => {
+                self.horizon_lsn = lsn.clamp(self.horizon_lsn, self.last_lsn);
+                self.expire_outcomes(outcome_limit as usize);
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    fn attach_writer(
+        &mut self,
+        writer: WriterId,
+        token: u64,
+        expected_epoch: Epoch,
+    ) -> CommandResult {
+        let mut epoch = self.writer.map_or(Epoch(0), |current| current.epoch);
+        if self.writer
+            != Some(WriterInfo {
+                writer,
+                token,
+                epoch,
+                is_open: true,
+            })
+        {
+            if epoch != expected_epoch {
+                let detail = format!("epoch {epoch} started during the attach request");
+                return Err(StoreError::Unavailable { detail });
+            }
+            epoch =
+                epoch
+                    .0
+                    .checked_add(1)
+                    .map(Epoch)
+                    .ok_or_else(|| StoreError::InvalidRequest {
+                        detail: format!("database {} has used its last epoch", self.database),
+                    })?;
+            self.end_epoch();
+            self.rejection = None;
+            self.writer = Some(WriterInfo {
+                writer,
+                token,
+                epoch,
+                is_open: true,
+            });
+        }
+        Ok(Reply::Attached {
+            epoch,
+            last_lsn: self.last_lsn,
+        })
+    }
+
+    fn end_epoch(&mut self) {
+        if let Some(writer) = &mut self.writer {
+            writer.is_open = false;
+        }
+        let outcome = BuildOutcome::Aborted(AbortReason::EpochEnded);
+        for (generation, build) in std::mem::take(&mut self.open_builds) {
+            self.ended_builds.insert(
+                generation,
+                EndedBuild {
+                    number: build.number,
+                    outcome,
+                },
+            );
+        }
+    }
+
+    fn append_records(&mut self, request: &AppendRequest, batch: &mut ImageBatch) -> CommandResult {
+        self.check_database(request.database)?;
+        self.check_epoch(request.epoch)?;
+        let expected_lsn = self.last_lsn.next();
+        let duplicate_count = expected_lsn
+            .0
+            .checked_sub(request.first_lsn.0)
+            .ok_or(StoreError::LogGap { expected_lsn })?;
+        for record in request.records.iter().skip(duplicate_count as usize) {
+            let lsn = self.last_lsn.next();
+            if let Err(rejection) = self.apply_record(lsn, record, batch) {
+                let error = StoreError::RecordRejected {
+                    lsn,
+                    detail: rejection.to_string(),
+                };
+                self.end_epoch();
+                self.rejection = Some(Arc::new(error.clone()));
+                return Err(error);
+            }
+            self.last_lsn = lsn;
+        }
+        Ok(Reply::Appended(self.last_lsn))
+    }
+
+    /// Fences a replaced writer (R1). Its LSNs overlap the new epoch's, so without this check its
+    /// records would be acknowledged as duplicates or displace those of the new writer.
+    fn check_epoch(&self, epoch: Epoch) -> Result<(), StoreError> {
+        if self.is_epoch_open(epoch) || is_mutated(Mutation::SkipEpochCheck) {
+            return Ok(());
+        }
+        match (&self.rejection, self.writer) {
+            (Some(rejection), Some(writer)) if writer.epoch == epoch => Err((**rejection).clone()),
+            _ => Err(StoreError::EpochEnded {
+                database: self.database,
+                epoch,
+            }),
+        }
+    }
+
+    fn apply_record(&mut self, lsn: Lsn, record: &Record, batch: &mut ImageBatch) -> RecordResult {
+        match *record {
+            Record::CreateRelation {
+                relation,
+                visibility,
+            } => {
+                self.check_new_generation(relation)?;
+                self.check_number_unused(relation, None)?;
+                self.relations
+                    .insert(relation, Arc::new(Relation::new(lsn, visibility)));
+                Ok(())
+            }
+            Record::WritePages {
+                relation,
+                fork,
+                first_block,
+                ref images,
+            } => self.write_pages(
+                relation,
+                PageVersion {
+                    fork,
+                    block: first_block,
+                    lsn,
+                },
+                images,
+                batch,
+            ),
+            Record::ExtendFork {
+                relation,
+                fork,
+                block_count,
+            } => {
+                check_fork(fork)?;
+                self.update_relation(relation, |live| live.extend_fork(lsn, fork, block_count))
+            }
+            Record::TruncateFork {
+                relation,
+                fork,
+                block_count,
+            } => {
+                check_fork(fork)?;
+                self.update_relation(relation, |live| live.truncate_fork(lsn, fork, block_count))
+            }
+            Record::DropRelation { relation } => {
+                self.update_relation(relation, |live| live.dropped_lsn = Some(lsn))
+            }
+            Record::ExposeRelation { relation } => self.update_relation(relation, |live| {
+                if live.visibility == Visibility::Provisional {
+                    (live.visibility, live.created_lsn) = (Visibility::Public, lsn);
+                }
+            }),
+            Record::BeginBuild { relation } => {
+                self.check_new_generation(relation)?;
+                self.open_builds.insert(
+                    relation.generation,
+                    Arc::new(OpenBuild::new(relation.number)),
+                );
+                Ok(())
+            }
+            Record::BuildPages {
+                relation,
+                ref pages,
+            } => self.add_build_pages(relation, pages, batch),
+            Record::CommitBuild {
+                relation,
+                fork_sizes,
+                digest,
+                replaces,
+                visibility,
+            } => self.commit_build(lsn, relation, fork_sizes, digest, replaces, visibility),
+            Record::AbortBuild { relation, reason } => self.abort_build(relation, reason),
+        }
+    }
+
+    /// Accepts only generations of the open epoch, so that the end of an epoch decides the outcome
+    /// of all its builds, logged or not.
+    fn check_new_generation(&self, relation: RelationId) -> RecordResult {
+        let generation = relation.generation;
+        let is_new = self.is_epoch_open(generation.epoch())
+            && generation > self.expired_generation
+            && self.get_relation(relation).is_none()
+            && !self.open_builds.contains_key(&generation)
+            && !self.ended_builds.contains_key(&generation);
+        is_new
+            .then_some(())
+            .ok_or(Rejection::InvalidGeneration(relation))
+    }
+
+    /// Checks that no live generation except `replaces` has the number of `relation`.
+    fn check_number_unused(
+        &self,
+        relation: RelationId,
+        replaces: Option<Generation>,
+    ) -> RecordResult {
+        match self
+            .iter_generations(relation.number)
+            .find(|(_, found)| found.dropped_lsn.is_none())
+        {
+            Some((live, _)) if Some(live.generation) != replaces => Err(Rejection::NumberInUse {
+                relation,
+                live_generation: live.generation,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Calls `update` if the relation is live, and rejects one that was never logged (C5). A
+    /// recently dropped one is ignored, because an eviction can race with the drop.
+    fn update_relation(
+        &mut self,
+        id: RelationId,
+        update: impl FnOnce(&mut Relation),
+    ) -> RecordResult {
+        match self.relations.get_mut(&id) {
+            Some(relation) if relation.dropped_lsn.is_none() => update(Arc::make_mut(relation)),
+            Some(relation) if !relation.is_dropped_at(self.horizon_lsn) => {}
+            _ => return Err(Rejection::UnknownRelation(id)),
+        }
+        Ok(())
+    }
+
+    fn write_pages(
+        &mut self,
+        relation: RelationId,
+        first: PageVersion,
+        images: &[PageImage],
+        batch: &mut ImageBatch,
+    ) -> RecordResult {
+        check_fork(first.fork)?;
+        images.iter().try_for_each(check_image)?;
+        let end_block =
+            u32::try_from(u64::from(first.block.0) + images.len() as u64).map_err(|_| {
+                Rejection::BlockOverflow {
+                    first_block: first.block,
+                    page_count: images.len(),
+                }
+            })?;
+        self.update_relation(relation, |live| {
+            live.extend_fork(first.lsn, first.fork, end_block);
+            for (block, image) in (first.block.0..end_block).map(BlockNumber).zip(images) {
+                live.write_page(PageVersion { block, ..first }, batch.add_image(image));
+            }
+        })
+    }
+
+    /// Returns the open build of `relation`, or `None` if the build has ended.
+    fn get_open_build(
+        &mut self,
+        relation: RelationId,
+    ) -> Result<Option<&mut Arc<OpenBuild>>, Rejection> {
+        match self.open_builds.get_mut(&relation.generation) {
+            Some(build) if build.number == relation.number => Ok(Some(build)),
+            None if self.ended_builds.contains_key(&relation.generation) => Ok(None),
+            _ => Err(Rejection::UnknownBuild(relation)),
+        }
+    }
+
+    fn add_build_pages(
+        &mut self,
+        relation: RelationId,
+        pages: &[BuildPage],
+        batch: &mut ImageBatch,
+    ) -> RecordResult {
+        for page in pages {
+            check_fork(page.fork)?;
+            check_image(&page.image)?;
+        }
+        if let Some(build) = self.get_open_build(relation)?.map(Arc::make_mut) {
+            pages
+                .iter()
+                .for_each(|page| build.add_page(page, batch.add_image(&page.image)));
+        }
+        Ok(())
+    }
+
+    /// Makes a complete build visible and retires `replaces`, in time independent of their sizes.
+    fn commit_build(
+        &mut self,
+        lsn: Lsn,
+        relation: RelationId,
+        fork_sizes: ForkSizes,
+        digest: Digest,
+        replaces: Option<Generation>,
+        visibility: Visibility,
+    ) -> RecordResult {
+        let Some(build) = self.get_open_build(relation)?.cloned() else {
+            // The first terminal record wins (R1).
+            return match self.ended_builds[&relation.generation].outcome {
+                BuildOutcome::Committed { .. } => Ok(()),
+                _ => Err(Rejection::BuildAborted(relation)),
+            };
+        };
+        build
+            .check_complete(&fork_sizes, digest)
+            .map_err(|error| Rejection::BuildIncomplete(relation, error))?;
+        self.check_number_unused(relation, replaces)?;
+
+        if let Some(generation) = replaces
+            && let Some(replaced) = self.relations.get_mut(&RelationId {
+                generation,
+                ..relation
+            })
+        {
+            Arc::make_mut(replaced).dropped_lsn.get_or_insert(lsn);
+        }
+        let (pages, manifest) = (build.pages.clone(), build.manifest.clone());
+        let built = Relation::from_build(lsn, visibility, fork_sizes, pages, manifest);
+        self.relations.insert(relation, Arc::new(built));
+        let page_count = fork_sizes.into_iter().flatten().map(u64::from).sum();
+        self.end_build(
+            relation,
+            BuildOutcome::Committed {
+                commit_lsn: lsn,
+                page_count,
+            },
+        );
+        Ok(())
+    }
+
+    fn abort_build(&mut self, relation: RelationId, reason: AbortReason) -> RecordResult {
+        // A builder can die before it appends its begin record; the abort is then the only record.
+        if self.check_new_generation(relation).is_ok() || self.get_open_build(relation)?.is_some() {
+            self.end_build(relation, BuildOutcome::Aborted(reason));
+        }
+        Ok(())
+    }
+
+    fn end_build(&mut self, relation: RelationId, outcome: BuildOutcome) {
+        self.open_builds.remove(&relation.generation);
+        self.ended_builds.insert(
+            relation.generation,
+            EndedBuild {
+                number: relation.number,
+                outcome,
+            },
+        );
+    }
+
+    fn prepare_build(&mut self, build: BuildId, manifest: Manifest) -> Result<(), StoreError> {
+        self.check_manifest(build, &manifest)?;
+        let get_last_sequence = |manifest: &Manifest| {
+            manifest
+                .extents
+                .iter()
+                .map(|extent| extent.id.sequence)
+                .max()
+        };
+        let open = Arc::make_mut(&mut self.open_builds[&build.generation]);
+        // The latest pass wins, not the latest arrival: a delayed duplicate of an earlier prepare
+        // request must not displace the manifest that the commit record relies on.
+        if open.manifest.as_deref().and_then(get_last_sequence) > get_last_sequence(&manifest) {
+            let detail = "the store has a manifest with later extents".to_owned();
+            return Err(StoreError::BuildIncomplete { build, detail });
+        }
+        open.manifest = Some(Arc::new(manifest));
+        Ok(())
+    }
+
+    fn relocate_extent(&mut self, ExtentRelocation { expected, holders }: ExtentRelocation) {
+        let generation = expected.id.build.generation;
+        if !holders.is_empty()
+            && let Some(&EndedBuild { number, .. }) = self.ended_builds.get(&generation)
+            && let Some(relation) = self.relations.get_mut(&RelationId { number, generation })
+            && let Some(manifest) = &mut Arc::make_mut(relation).manifest
+            && let Some(index) = find_extent_index(manifest, expected.fork, expected.first_block)
+            && manifest.extents[index] == expected
+        {
+            Arc::make_mut(manifest).extents[index].holders = holders;
+        }
+    }
+
+    /// Keeps the newest `outcome_limit` outcomes of builds that have no retained relation. It
+    /// scans only at twice the limit, which amortizes the cost.
+    fn expire_outcomes(&mut self, outcome_limit: usize) {
+        if self.ended_builds.len() <= 2 * outcome_limit {
+            return;
+        }
+        let expired: Vec<RelationId> = self
+            .ended_builds
+            .iter()
+            .rev()
+            .map(|(generation, ended)| RelationId {
+                number: ended.number,
+                generation: *generation,
+            })
+            .filter(|relation| self.get_relation(*relation).is_none())
+            .skip(outcome_limit)
+            .collect();
+        for RelationId { generation, .. } in expired {
+            self.ended_builds.remove(&generation);
+            self.expired_generation = self.expired_generation.max(generation);
+        }
+    }
+}
+
+fn check_fork(fork: Fork) -> RecordResult {
+    fork.to_index()
+        .map(drop)
+        .ok_or(Rejection::InvalidFork(fork))
+}
+
+fn check_image(image: &PageImage) -> RecordResult {
+    image
+        .is_intact()
+        .then_some(())
+        .ok_or(Rejection::CorruptImage)
+}

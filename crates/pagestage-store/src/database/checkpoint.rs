@@ -1,0 +1,221 @@
+//! Checkpoints and recovery.
+//!
+//! The Raft log makes a command durable. A checkpoint only lets that log be compacted: it is the
+//! catalog at one index, written after the images that it references are synced. Recovery loads
+//! it and deletes everything newer, which the log then recreates.
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use pagestage_fault::{DurableFile, check_io, hit};
+use pagestage_proto::DatabaseId;
+
+use super::error::{IoContext, StorageError, StorageResult};
+use super::format;
+use super::images::{FileId, ImageFile};
+use super::state::State;
+use super::storage::{Storage, Version};
+
+const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const TEMPORARY_FILE_NAME: &str = "checkpoint.tmp";
+
+/// Minimum ratio of image bytes to checkpoint bytes. It bounds the write amplification that a
+/// large catalog causes.
+const IMAGE_BYTES_PER_CHECKPOINT_BYTE: u64 = 16;
+
+/// Minimum ratio of the time between timed checkpoints to the duration of one.
+const IDLE_TIME_FACTOR: u32 = 50;
+
+/// What the last checkpoint covered and cost.
+#[derive(Debug)]
+pub(super) struct CheckpointHistory {
+    end_time: Instant,
+    duration: Duration,
+    file_bytes: u64,
+    appended_bytes: u64,
+}
+
+impl Default for CheckpointHistory {
+    fn default() -> Self {
+        Self {
+            end_time: Instant::now(),
+            duration: Duration::ZERO,
+            file_bytes: 0,
+            appended_bytes: 0,
+        }
+    }
+}
+
+/// Loads the checkpoint in `directory`, or an empty database if there is none.
+pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> StorageResult<Version> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .with_path("create", directory)?;
+    let path = directory.join(CHECKPOINT_FILE_NAME);
+    let state = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => State::new(database),
+        file => format::read_state(&mut file.with_path("open", &path)?, database, &path)?,
+    };
+    let mut referenced_ids = BTreeSet::new();
+    for (_, pages) in state.iter_page_indexes() {
+        referenced_ids.extend(
+            pages
+                .values()
+                .filter(|image| !image.is_zero())
+                .map(|image| image.file),
+        );
+    }
+    let open_file = |id| match ImageFile::open(directory, id) {
+        Err(StorageError::Io { path, source, .. }) if source.kind() == ErrorKind::NotFound => Err(
+            StorageError::new_corrupt(&path, "the checkpoint references it, but it is missing"),
+        ),
+        file => Ok((id, Arc::new(file?))),
+    };
+    let files = referenced_ids
+        .into_iter()
+        .map(open_file)
+        .collect::<StorageResult<_>>()?;
+    let version = Version { state, files };
+    remove_unreferenced_files(directory, &version)?;
+    Ok(version)
+}
+
+/// Deletes the files that `version`, which must be the newest checkpoint, does not reference.
+/// An unlink that a crash undoes is repeated by the next recovery.
+pub(super) fn remove_unreferenced_files(directory: &Path, version: &Version) -> StorageResult<()> {
+    for entry in fs::read_dir(directory).with_path("list", directory)? {
+        let name = entry.with_path("list", directory)?.file_name();
+        let is_unreferenced =
+            FileId::from_file_name(&name).is_some_and(|id| !version.files.contains_key(&id));
+        if is_unreferenced || name == TEMPORARY_FILE_NAME {
+            hit("database.recovery.unlink");
+            let path = directory.join(name);
+            fs::remove_file(&path).with_path("delete", &path)?;
+        }
+    }
+    Ok(())
+}
+
+impl Storage {
+    pub fn is_checkpoint_due(&self) -> bool {
+        let last = self.checkpoints.lock();
+        let new_bytes = self.get_appended_bytes() - last.appended_bytes;
+        let has_changed = new_bytes > 0
+            || self.get_version().state.applied_index > self.durable_index.load(Ordering::Acquire);
+        let size_limit = self
+            .config
+            .checkpoint_size
+            .as_u64()
+            .max(last.file_bytes * IMAGE_BYTES_PER_CHECKPOINT_BYTE);
+        let interval = self
+            .config
+            .checkpoint_interval
+            .max(last.duration * IDLE_TIME_FACTOR);
+        new_bytes >= size_limit || (has_changed && last.end_time.elapsed() >= interval)
+    }
+
+    /// Checkpoints the current version and returns its applied index. Commands and reads continue.
+    pub fn checkpoint_current_version(&self) -> StorageResult<u64> {
+        let mut history = self.checkpoints.lock();
+        // The version is loaded under the lock, so that an older one never replaces a newer one.
+        let version = self.get_version();
+        self.write_checkpoint(&mut history, &version)?;
+        Ok(version.state.applied_index)
+    }
+
+    pub fn is_write_back_due(&self) -> bool {
+        self.get_appended_bytes()
+            >= self.synced_bytes.load(Ordering::Relaxed) + self.config.write_back_size.as_u64()
+    }
+
+    /// Syncs the images written so far, so that a checkpoint causes no burst of write-back.
+    pub fn write_back_images(&self) -> StorageResult<()> {
+        let _history = self.checkpoints.lock();
+        self.sync_images(&self.get_version())
+    }
+
+    /// Syncs the files of `version`. The caller holds `checkpoints`.
+    pub fn sync_images(&self, version: &Version) -> StorageResult<()> {
+        self.synced_bytes
+            .store(self.get_appended_bytes(), Ordering::Relaxed);
+        self.run_sync(|| {
+            version
+                .files
+                .values()
+                .try_for_each(|file| file.sync_slots())
+        })
+    }
+
+    /// Atomically replaces the checkpoint with `version`.
+    pub fn write_checkpoint(
+        &self,
+        history: &mut CheckpointHistory,
+        version: &Version,
+    ) -> StorageResult<()> {
+        let (start_time, appended_bytes) = (Instant::now(), self.get_appended_bytes());
+        // Both are opened first, so that a lack of descriptors is not taken for a failed fsync.
+        let directory = File::open(&self.directory).with_path("open", &self.directory)?;
+        let parent_path = self.directory.join("..");
+        let parent = File::open(&parent_path).with_path("open", &parent_path)?;
+
+        // A power loss must not leave a checkpoint whose images, or their directory entries, are lost.
+        self.sync_images(version)?;
+        let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
+        let encoded = format::encode_state(&version.state);
+        self.write_synced_file(&temporary_path, &encoded)?;
+        self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
+        if history.file_bytes == 0 {
+            // The replica's directory may be new; losing it would lose the compacted log entries.
+            self.run_sync(|| parent.sync_all().with_path("sync", &parent_path))?;
+        }
+
+        hit("database.checkpoint.rename");
+        fs::rename(&temporary_path, self.directory.join(CHECKPOINT_FILE_NAME))
+            .with_path("rename", &temporary_path)?;
+        // Log entries and image files are deleted on the strength of this checkpoint, so a power
+        // loss must not bring back the previous one.
+        self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
+        hit("database.checkpoint.done");
+
+        self.durable_index
+            .store(version.state.applied_index, Ordering::Release);
+        let (end_time, file_bytes) = (Instant::now(), encoded.len() as u64);
+        *history = CheckpointHistory {
+            end_time,
+            duration: end_time - start_time,
+            file_bytes,
+            appended_bytes,
+        };
+        Ok(())
+    }
+
+    /// Syncs after each chunk, so that a large file does not delay the log's fsyncs, and so that
+    /// a power loss after the rename cannot expose a partial file.
+    fn write_synced_file(&self, path: &Path, contents: &[u8]) -> StorageResult<()> {
+        let file = DurableFile::open(
+            path,
+            File::options().write(true).create(true).truncate(true),
+        )
+        .with_path("create", path)?;
+        let chunk_bytes = self.config.write_back_size.as_u64() as usize;
+        for (index, chunk) in contents.chunks(chunk_bytes).enumerate() {
+            check_io("database.checkpoint.write")
+                .and_then(|()| file.write_all_at(chunk, (index * chunk_bytes) as u64))
+                .with_path("write", path)?;
+            self.run_sync(|| {
+                check_io("database.checkpoint.fsync")
+                    .and_then(|()| file.sync_data())
+                    .with_path("sync", path)
+            })?;
+        }
+        Ok(())
+    }
+}

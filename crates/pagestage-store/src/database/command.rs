@@ -1,0 +1,60 @@
+//! The entries of a database's Raft log, and their results.
+
+use pagestage_proto::{
+    AppendRequest, BuildId, Epoch, ExtentDescriptor, Lsn, Manifest, StoreError, StoreNodeId,
+    WriterId,
+};
+use serde::{Deserialize, Serialize};
+
+/// One entry of a database's Raft log. Every command is deterministic and idempotent.
+///
+/// Entries are persisted by variant position, so new variants go at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Only advances the applied index: an empty entry or a configuration change.
+    Noop,
+    /// Starts a new epoch and aborts every open build (R1), unless `writer` and `token` are those
+    /// of the open epoch. `expected_epoch` is the epoch whose lease the leader checked, or
+    /// `Epoch(0)` before the first; if another has started since, the command fails as retryable.
+    Attach {
+        writer: WriterId,
+        token: u64,
+        expected_epoch: Epoch,
+    },
+    /// Appends log records.
+    Append(AppendRequest),
+    /// Records the manifest of an open build, after the leader has verified it with the holders.
+    Prepare { build: BuildId, manifest: Manifest },
+    /// Changes the holders of extents of committed builds (R7).
+    RelocateExtents(Vec<ExtentRelocation>),
+    /// Ends `epoch`, if it is the open one, and aborts its builds.
+    EndEpoch { epoch: Epoch },
+    /// Releases the history before `lsn`, and the oldest outcomes of builds without a retained
+    /// relation in excess of `outcome_limit` (R5).
+    AdvanceHorizon { lsn: Lsn, outcome_limit: u32 },
+}
+
+/// A compare-and-set of one extent's holders.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentRelocation {
+    /// The relocation has no effect unless the stored descriptor equals this one.
+    pub expected: ExtentDescriptor,
+    /// The new holders. An empty list has no effect.
+    pub holders: Vec<StoreNodeId>,
+}
+
+/// The result of an accepted [`Command`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reply {
+    Done,
+    /// The epoch's first record takes the LSN after `last_lsn`.
+    Attached {
+        epoch: Epoch,
+        last_lsn: Lsn,
+    },
+    /// Every record up to this LSN is accepted.
+    Appended(Lsn),
+}
+
+/// What the proposer of a [`Command`] is told. It is the same on every replica.
+pub type CommandResult = Result<Reply, StoreError>;

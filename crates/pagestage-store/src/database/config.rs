@@ -1,0 +1,78 @@
+//! Settings of the database replicas on a store node.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage_proto::PAGE_SIZE;
+use serde::{Deserialize, Serialize};
+
+/// Settings of each database replica on a store node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DatabaseConfig {
+    /// How long dropped generations and overwritten pages stay readable (R5).
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// Minimum number of outcomes kept for builds that aborted or whose relation was reclaimed.
+    pub build_outcome_limit: u32,
+    /// Size at which a new image file starts. A file is the unit of compaction.
+    pub image_file_size: ByteSize,
+    /// Unsynced image bytes that start a background sync.
+    pub write_back_size: ByteSize,
+    /// Image bytes that start a checkpoint. It bounds the Raft log and the replay after a restart.
+    pub checkpoint_size: ByteSize,
+    /// Time after which any change starts a checkpoint.
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Duration,
+    /// Bytes per second that compaction copies.
+    pub compaction_rate: ByteSize,
+    /// Bytes per second of image files that are deleted.
+    pub deletion_rate: ByteSize,
+    /// Bytes per second that a scrub verifies.
+    pub scrub_rate: ByteSize,
+    /// Time between the end of one scrub and the start of the next.
+    #[serde(with = "humantime_serde")]
+    pub scrub_interval: Duration,
+}
+
+impl Default for DatabaseConfig {
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_mins(5),
+            build_outcome_limit: 10_000,
+            image_file_size: ByteSize::mib(128),
+            write_back_size: ByteSize::mib(4),
+            checkpoint_size: ByteSize::mib(64),
+            checkpoint_interval: Duration::from_secs(30),
+            compaction_rate: ByteSize::mib(32),
+            deletion_rate: ByteSize::gib(1),
+            scrub_rate: ByteSize::mib(4),
+            scrub_interval: Duration::from_hours(24),
+        }
+    }
+}
+
+impl DatabaseConfig {
+    /// Returns a message that names the first key with an impossible value.
+    pub fn validate(&self) -> Result<(), String> {
+        let (minimum, maximum) = (ByteSize(PAGE_SIZE as u64), ByteSize::tib(1));
+        for (key, size) in [
+            ("image_file_size", self.image_file_size),
+            ("write_back_size", self.write_back_size),
+            ("checkpoint_size", self.checkpoint_size),
+            ("compaction_rate", self.compaction_rate),
+            ("deletion_rate", self.deletion_rate),
+            ("scrub_rate", self.scrub_rate),
+        ] {
+            if !(minimum..=maximum).contains(&size) {
+                return Err(format!(
+                    "{key} is {size}, but must be from {minimum} to {maximum}"
+                ));
+            }
+        }
+        if self.build_outcome_limit == 0 {
+            return Err("build_outcome_limit is 0, but must be at least 1".to_owned());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! The background thread of a replica: it schedules and paces write-back, checkpoints,
+//! reclamation and scrubbing.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use pagestage_proto::{Lsn, PAGE_SIZE};
+
+use super::error::{IoContext, StorageError, StorageResult};
+use super::reclaim::{CompactionPlan, delete_file};
+use super::repair::ScrubCursor;
+use super::storage::Storage;
+
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Images that compaction copies while it excludes the apply thread.
+const COPY_BATCH_SIZE: usize = 16;
+
+/// Minimum ratio of the time between catalog scans to the duration of one.
+const SCAN_IDLE_FACTOR: u32 = 20;
+
+/// Owns the thread, and stops it when dropped.
+#[derive(Debug)]
+pub(super) struct MaintenanceThread {
+    /// A message requests write-back; disconnection requests shutdown.
+    running: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl MaintenanceThread {
+    pub fn spawn(storage: &Arc<Storage>) -> StorageResult<Self> {
+        let (sender, wakeups) = crossbeam_channel::bounded(1);
+        let maintainer = Maintainer::new(Arc::clone(storage), wakeups);
+        let thread = std::thread::Builder::new()
+            .name(format!("maintain-{}", storage.get_version().state.database))
+            .spawn(|| maintainer.run_until_shutdown())
+            .with_path("start the maintenance thread of", &storage.directory)?;
+        Ok(Self {
+            running: Some((sender, thread)),
+        })
+    }
+
+    pub fn request_write_back(&self) {
+        if let Some((sender, _)) = &self.running {
+            // A full channel already holds a request.
+            let _ = sender.try_send(());
+        }
+    }
+}
+
+impl Drop for MaintenanceThread {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.running.take() {
+            drop(sender);
+            // The panic hook has reported a panic.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Why a maintenance task ended early.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Interruption {
+    #[error("the replica is closing")]
+    Shutdown,
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+pub(super) struct Maintainer {
+    storage: Arc<Storage>,
+    wakeups: Receiver<()>,
+    /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
+    /// either changes.
+    reclaimed_position: Option<(Lsn, usize)>,
+    next_reclaim_time: Instant,
+    scrub_cursor: Option<ScrubCursor>,
+    scrub_end_time: Instant,
+}
+
+impl Maintainer {
+    pub fn new(storage: Arc<Storage>, wakeups: Receiver<()>) -> Self {
+        let now = Instant::now();
+        Self {
+            storage,
+            wakeups,
+            reclaimed_position: None,
+            next_reclaim_time: now,
+            scrub_cursor: None,
+            scrub_end_time: now,
+        }
+    }
+
+    fn run_until_shutdown(mut self) {
+        while self.storage.check_health().is_ok() {
+            match self.run_tick() {
+                Ok(()) => {}
+                Err(Interruption::Shutdown) => return,
+                Err(Interruption::Storage(error)) => {
+                    tracing::warn!("database maintenance failed: {error}")
+                }
+            }
+        }
+    }
+
+    fn run_tick(&mut self) -> Result<(), Interruption> {
+        self.serve_write_back(TICK_INTERVAL)?;
+        let position = {
+            let state = &self.storage.get_version().state;
+            Some((state.horizon_lsn, state.ended_builds.len()))
+        };
+        if position != self.reclaimed_position && Instant::now() >= self.next_reclaim_time {
+            self.reclaim_space()?;
+            self.reclaimed_position = position;
+        }
+        self.continue_scrub();
+        Ok(self.flush_if_due()?)
+    }
+
+    /// Serves write-back requests for `duration`. Paced tasks wait here, so they never postpone
+    /// write-back, a checkpoint or shutdown.
+    fn serve_write_back(&self, duration: Duration) -> Result<(), Interruption> {
+        let deadline = Instant::now() + duration;
+        loop {
+            match self.wakeups.recv_deadline(deadline) {
+                Ok(()) => self.flush_if_due()?,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Err(Interruption::Shutdown),
+            }
+            if Instant::now() >= deadline {
+                return Ok(());
+            }
+        }
+    }
+
+    fn pace_bytes(&self, byte_count: u64, bytes_per_second: ByteSize) -> Result<(), Interruption> {
+        self.serve_write_back(Duration::from_secs_f64(
+            byte_count as f64 / bytes_per_second.as_u64() as f64,
+        ))
+    }
+
+    fn flush_if_due(&self) -> StorageResult<()> {
+        if self.storage.is_checkpoint_due() {
+            self.storage.checkpoint_current_version()?;
+        } else if self.storage.is_write_back_due() {
+            self.storage.write_back_images()?;
+        }
+        Ok(())
+    }
+
+    /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
+    pub fn reclaim_space(&mut self) -> Result<(), Interruption> {
+        let start_time = Instant::now();
+        self.storage.prune_catalog()?;
+        let CompactionPlan { version, file_ids } = self.storage.plan_compaction();
+        self.next_reclaim_time = start_time + start_time.elapsed() * SCAN_IDLE_FACTOR;
+        if file_ids.is_empty() {
+            return Ok(());
+        }
+        let config = &self.storage.config;
+        for (id, entries) in version
+            .state
+            .iter_image_batches(COPY_BATCH_SIZE, |image| file_ids.contains(&image.file))
+        {
+            self.storage.copy_images(&version, id, &entries)?;
+            self.pace_bytes((entries.len() * PAGE_SIZE) as u64, config.compaction_rate)?;
+            self.flush_if_due()?;
+        }
+        // Its descriptors would defer the freeing of every file's blocks to one moment.
+        drop(version);
+        for file in self.storage.release_files(&file_ids)? {
+            delete_file(&file)?;
+            self.pace_bytes(file.get_size_bytes(), config.deletion_rate)?;
+        }
+        Ok(())
+    }
+
+    fn continue_scrub(&mut self) {
+        let config = &self.storage.config;
+        if self.scrub_cursor.is_some() || self.scrub_end_time.elapsed() >= config.scrub_interval {
+            let image_limit =
+                config.scrub_rate.as_u64() * TICK_INTERVAL.as_secs() / PAGE_SIZE as u64;
+            self.scrub_cursor = self
+                .storage
+                .scrub_images(self.scrub_cursor, image_limit as usize);
+            self.scrub_end_time = Instant::now();
+        }
+    }
+}

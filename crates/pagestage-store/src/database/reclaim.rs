@@ -1,0 +1,146 @@
+//! Frees the memory and disk space of history behind the horizon, and of aborted builds (R5).
+//!
+//! Each step scans an immutable version without a lock, and applies its findings in small batches
+//! so that commands interleave with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use pagestage_proto::RelationId;
+
+use super::error::{IoContext, StorageResult};
+use super::images::{FileId, ImageFile};
+use super::relation::{PageEntry, Relation};
+use super::state::split_into_batches;
+use super::storage::{Storage, Version};
+
+/// Catalog entries that one update removes.
+const PRUNE_BATCH_SIZE: usize = 128;
+
+/// The files of one version that are more than half garbage.
+pub(super) struct CompactionPlan {
+    pub version: Arc<Version>,
+    /// Sealed files, so `version` has every reference to them that can still exist.
+    pub file_ids: BTreeSet<FileId>,
+}
+
+impl Storage {
+    /// Removes the catalog entries that no permitted read depends on.
+    pub fn prune_catalog(&self) -> StorageResult<()> {
+        // An installed snapshot may be pruned less far. Removing its truncations on the basis of
+        // this scan would bring back truncated pages.
+        let _history = self.checkpoints.lock();
+        let version = self.get_version();
+        let horizon_lsn = version.state.horizon_lsn;
+        for (id, relation) in &version.state.relations {
+            if relation.is_dropped_at(horizon_lsn) {
+                self.update_version(|current, _| {
+                    if current.state.get_relation(*id).is_none() {
+                        current.state.relations.remove(id);
+                    }
+                })?;
+                continue;
+            }
+            self.prune_relation(
+                *id,
+                relation.iter_expired_images(horizon_lsn),
+                |relation, page| {
+                    relation.pages.remove(&page);
+                },
+            )?;
+            // The images go first: a truncation must outlive those that it masks.
+            let expired_changes = relation.list_expired_changes(horizon_lsn).into_iter();
+            self.prune_relation(*id, expired_changes, Relation::remove_change)?;
+        }
+        Ok(())
+    }
+
+    fn prune_relation<T>(
+        &self,
+        id: RelationId,
+        entries: impl Iterator<Item = T>,
+        remove_entry: impl Fn(&mut Relation, T),
+    ) -> StorageResult<()> {
+        split_into_batches(entries, PRUNE_BATCH_SIZE).try_for_each(|batch| {
+            self.update_version(|current, _| {
+                let relation = Arc::make_mut(&mut current.state.relations[&id]);
+                batch
+                    .into_iter()
+                    .for_each(|entry| remove_entry(relation, entry));
+            })
+        })
+    }
+
+    /// Selects the files to compact, and seals the active file if it is one of them.
+    pub fn plan_compaction(&self) -> CompactionPlan {
+        // The slot counts are read first, or images appended during the scan would count as garbage.
+        let files = self.get_version().files.clone();
+        let slot_counts: Vec<_> = files
+            .values()
+            .map(|file| (file.id, u64::from(file.get_slot_count())))
+            .collect();
+        let mut live_counts = BTreeMap::<FileId, u64>::new();
+        for (_, pages) in self.get_version().state.iter_page_indexes() {
+            for image in pages.values().filter(|image| !image.is_zero()) {
+                *live_counts.entry(image.file).or_default() += 1;
+            }
+        }
+        let file_ids: BTreeSet<FileId> = slot_counts
+            .into_iter()
+            .filter(|(id, slot_count)| {
+                live_counts
+                    .get(id)
+                    .is_none_or(|live_count| live_count * 2 < *slot_count)
+            })
+            .map(|(id, _)| id)
+            .collect();
+
+        let mut appender = self.appender.lock();
+        if file_ids.contains(&appender.active_id) {
+            appender.seal_active_file();
+        }
+        CompactionPlan {
+            version: self.get_version(),
+            file_ids,
+        }
+    }
+
+    /// Copies images of `version` to the active file.
+    pub fn copy_images(
+        &self,
+        version: &Version,
+        id: RelationId,
+        entries: &[PageEntry],
+    ) -> StorageResult<()> {
+        let images = self.read_images_for_copy(version, id, entries);
+        pagestage_fault::hit("database.compaction.copy");
+        self.update_version(|current, batch| {
+            current.state.relocate_images(id, entries, &images, batch)
+        })
+    }
+
+    /// Removes files whose images were all copied from the current version, and returns them for
+    /// [`delete_file`].
+    pub fn release_files(&self, file_ids: &BTreeSet<FileId>) -> StorageResult<Vec<Arc<ImageFile>>> {
+        // The previous checkpoint references the files, and a crash would need them. The files
+        // stay listed until this succeeds, so that the next plan retries after a failure.
+        self.checkpoint_current_version()?;
+        self.update_version(|current, _| {
+            file_ids
+                .iter()
+                .filter_map(|id| current.files.remove(id))
+                .collect()
+        })
+    }
+}
+
+/// Unlinks a released file. Views that still reference it read through its open descriptor.
+pub(super) fn delete_file(file: &ImageFile) -> StorageResult<()> {
+    pagestage_fault::hit("database.compaction.unlink");
+    match std::fs::remove_file(&file.path) {
+        // A snapshot installation has deleted it.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path("delete", &file.path),
+    }
+}

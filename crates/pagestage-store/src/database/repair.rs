@@ -1,0 +1,175 @@
+//! Verified reads of logged images, scrubbing, and repair from a peer replica (R4).
+
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use pagestage_proto::{PAGE_SIZE, PageHash, PageImage, RelationId, StoreError};
+use serde::{Deserialize, Serialize};
+
+use super::error::StorageResult;
+use super::images::StoredImage;
+use super::relation::{PageEntry, PageVersion};
+use super::state::State;
+use super::storage::{Storage, Version};
+
+/// Most images that wait for repair. A later read or scrub reports the others again.
+const MAX_CORRUPT_IMAGES: usize = 4096;
+
+/// Names a logged image on every replica of a database.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ImageKey {
+    relation: RelationId,
+    version: PageVersion,
+    /// Tells apart successive images of a block of an open build, which share a version.
+    hash: u64,
+}
+
+impl ImageKey {
+    fn find_image(&self, state: &State) -> Option<StoredImage> {
+        let image = state.get_page_index(self.relation)?.get(&self.version)?;
+        (image.hash == PageHash(self.hash) && !image.is_zero()).then_some(*image)
+    }
+}
+
+/// The last image that a running scrub has verified.
+pub(super) type ScrubCursor = (RelationId, PageVersion);
+
+impl Storage {
+    /// Reads and verifies non-zero images, with one read per run of adjacent slots. An image that
+    /// is unreadable or does not match its hash is queued for repair.
+    pub fn read_images<'a>(
+        &'a self,
+        version: &'a Version,
+        relation: RelationId,
+        entries: &'a [PageEntry],
+    ) -> impl Iterator<Item = Result<PageImage, StoreError>> + 'a {
+        entries
+            .chunk_by(|first, second| first.1.is_followed_by(&second.1))
+            .flat_map(move |run| {
+                let first = run[0].1;
+                let data = version.files[&first.file]
+                    .read_slots(first.slot, run.len())
+                    .map(Bytes::from);
+                run.iter().enumerate().map(move |(index, entry)| {
+                    let data = data
+                        .as_ref()
+                        .map_err(|error| self.report_corruption(relation, entry, error))?;
+                    let data = data.slice(index * PAGE_SIZE..(index + 1) * PAGE_SIZE);
+                    Some(PageImage {
+                        hash: entry.1.hash,
+                        data,
+                    })
+                    .filter(PageImage::is_intact)
+                    .ok_or_else(|| {
+                        self.report_corruption(relation, entry, "the image does not match its hash")
+                    })
+                })
+            })
+    }
+
+    /// Like [`Self::read_images`], for a copy. A bad image becomes zeros under its original hash,
+    /// so that the copy is detectably bad too and can still be repaired.
+    pub fn read_images_for_copy(
+        &self,
+        version: &Version,
+        relation: RelationId,
+        entries: &[PageEntry],
+    ) -> Vec<PageImage> {
+        (self.read_images(version, relation, entries).zip(entries))
+            .map(|(image, (_, stored))| {
+                image.unwrap_or(PageImage {
+                    hash: stored.hash,
+                    data: Bytes::from_static(&[0; PAGE_SIZE]),
+                })
+            })
+            .collect()
+    }
+
+    /// Queues an image for repair, and returns the error for its reader.
+    #[cold]
+    pub fn report_corruption(
+        &self,
+        relation: RelationId,
+        entry: &PageEntry,
+        cause: impl std::fmt::Display,
+    ) -> StoreError {
+        let (version, image) = *entry;
+        let detail = format!(
+            "block {} of fork {} of relation {relation}: {cause}",
+            version.block, version.fork
+        );
+        let mut corrupt_images = self.corrupt_images.lock();
+        if corrupt_images.len() < MAX_CORRUPT_IMAGES
+            && corrupt_images.insert(ImageKey {
+                relation,
+                version,
+                hash: image.hash.0,
+            })
+        {
+            tracing::warn!(directory = %self.directory.display(), "corrupt page image: {detail}");
+        }
+        StoreError::Corrupt { detail }
+    }
+
+    pub fn list_corrupt_images(&self) -> Vec<ImageKey> {
+        let mut corrupt_images = self.corrupt_images.lock();
+        let version = self.get_version();
+        corrupt_images.retain(|key| key.find_image(&version.state).is_some());
+        corrupt_images.iter().copied().collect()
+    }
+
+    pub fn read_image(&self, key: &ImageKey) -> Option<PageImage> {
+        let version = self.get_version();
+        let entries = [(key.version, key.find_image(&version.state)?)];
+        self.read_images(&version, key.relation, &entries)
+            .next()?
+            .ok()
+    }
+
+    /// Stores `image` in a new slot, because the old one may be on a bad sector.
+    pub fn repair_image(&self, key: &ImageKey, image: &PageImage) -> StorageResult<()> {
+        if image.hash != PageHash(key.hash)
+            || !image.is_intact()
+            || !self.corrupt_images.lock().contains(key)
+        {
+            return Ok(());
+        }
+        self.update_version(|version, batch| {
+            if key.find_image(&version.state).is_some()
+                && let Some(pages) = version.state.get_page_index_mut(key.relation)
+            {
+                pages.insert(key.version, batch.add_image(image));
+            }
+        })?;
+        self.corrupt_images.lock().remove(key);
+        Ok(())
+    }
+
+    /// Verifies up to `image_limit` images of relations after `cursor`. Returns the cursor for the
+    /// next call, or `None` when the scrub is complete.
+    pub fn scrub_images(
+        &self,
+        cursor: Option<ScrubCursor>,
+        mut image_limit: usize,
+    ) -> Option<ScrubCursor> {
+        let version = self.get_version();
+        let first_relation = cursor.map_or(Unbounded, |(id, _)| Included(id));
+        for (id, relation) in version.state.relations.range((first_relation, Unbounded)) {
+            let start = cursor
+                .filter(|(cursor_id, _)| cursor_id == id)
+                .map_or(Unbounded, |(_, page)| Excluded(page));
+            let entries: Vec<PageEntry> = (relation.pages.range((start, Unbounded)))
+                .map(|(page, image)| (*page, *image))
+                .filter(|(_, image)| !image.is_zero())
+                .take(image_limit)
+                .collect();
+            // The read queues each bad image for repair, so its result is not needed.
+            self.read_images(&version, *id, &entries).for_each(drop);
+            image_limit -= entries.len();
+            if image_limit == 0 {
+                return entries.last().map(|(page, _)| (*id, *page));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,244 @@
+//! The catalog of a database at one log index, and queries about its builds.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use pagestage_proto::{
+    AbortReason, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation, Lsn, Manifest,
+    PageImage, RelationId, RelationNumber, StoreError, WriterId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::build::{self, OpenBuild};
+use super::images::{ImageBatch, StoredImage};
+use super::relation::{PageEntry, PageIndex, Relation};
+
+/// The writer of the newest epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterInfo {
+    pub writer: WriterId,
+    /// Identifies the attach request that started the epoch.
+    pub token: u64,
+    pub epoch: Epoch,
+    /// False after a rejected record or an expired lease.
+    pub is_open: bool,
+}
+
+/// What a holder may do with the extents of a build (R5).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum BuildExtents {
+    /// The build is open, or the replica has not seen it yet. Keep every extent.
+    Undecided,
+    /// No extent will ever be needed. This answer is final, even from a lagging replica.
+    Reclaimable,
+    /// The build committed with these extents; any other is reclaimable.
+    Retained(Arc<Manifest>),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct EndedBuild {
+    pub number: RelationNumber,
+    pub outcome: BuildOutcome,
+}
+
+/// Everything about a database except the bytes of its pages.
+///
+/// The maps are persistent trees, so a clone takes constant time and shares all unchanged nodes.
+/// Replicas differ in image locations and in how much expired history they have pruned; neither
+/// may influence the result of a command or a read.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub(super) struct State {
+    pub database: DatabaseId,
+    pub applied_index: u64,
+    pub last_lsn: Lsn,
+    /// The oldest LSN at which the whole database is readable.
+    pub horizon_lsn: Lsn,
+    pub writer: Option<WriterInfo>,
+    /// The rejection that ended the newest epoch, repeated to a writer that missed the reply.
+    pub rejection: Option<Arc<StoreError>>,
+    /// May still hold generations that expired; [`Self::get_relation`] hides them.
+    pub relations: OrdMap<RelationId, Arc<Relation>>,
+    pub open_builds: OrdMap<Generation, Arc<OpenBuild>>,
+    pub ended_builds: OrdMap<Generation, EndedBuild>,
+    /// The highest generation that was removed from `ended_builds`.
+    pub expired_generation: Generation,
+}
+
+impl State {
+    pub fn new(database: DatabaseId) -> Self {
+        Self {
+            database,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_epoch_open(&self, epoch: Epoch) -> bool {
+        self.writer
+            .is_some_and(|writer| writer.epoch == epoch && writer.is_open)
+    }
+
+    pub fn has_epoch_ended(&self, epoch: Epoch) -> bool {
+        self.writer.is_some_and(|writer| epoch <= writer.epoch) && !self.is_epoch_open(epoch)
+    }
+
+    /// Returns a generation that is live or was dropped after the horizon.
+    pub fn get_relation(&self, id: RelationId) -> Option<&Relation> {
+        let relation = self.relations.get(&id)?;
+        (!relation.is_dropped_at(self.horizon_lsn)).then_some(relation)
+    }
+
+    /// Yields the stored generations of `number`, newest first.
+    pub fn iter_generations(
+        &self,
+        number: RelationNumber,
+    ) -> impl Iterator<Item = (RelationId, &Relation)> {
+        let [first, last] = [0, u64::MAX].map(|value| RelationId {
+            number,
+            generation: Generation(value),
+        });
+        self.relations
+            .range(first..=last)
+            .rev()
+            .map(|(id, relation)| (*id, &**relation))
+    }
+
+    /// Yields the page index of every stored generation and open build.
+    pub fn iter_page_indexes(&self) -> impl Iterator<Item = (RelationId, &PageIndex)> {
+        let builds = self.open_builds.iter().map(|(generation, build)| {
+            (
+                RelationId {
+                    number: build.number,
+                    generation: *generation,
+                },
+                &build.pages,
+            )
+        });
+        self.relations
+            .iter()
+            .map(|(id, relation)| (*id, &relation.pages))
+            .chain(builds)
+    }
+
+    /// Returns the page index of a stored generation or an open build.
+    pub fn get_page_index(&self, id: RelationId) -> Option<&PageIndex> {
+        match self.relations.get(&id) {
+            Some(relation) => Some(&relation.pages),
+            None => self
+                .open_builds
+                .get(&id.generation)
+                .map(|build| &build.pages),
+        }
+    }
+
+    /// The mutable form of [`Self::get_page_index`].
+    pub fn get_page_index_mut(&mut self, id: RelationId) -> Option<&mut PageIndex> {
+        match self.relations.get_mut(&id) {
+            Some(relation) => Some(&mut Arc::make_mut(relation).pages),
+            None => Some(&mut Arc::make_mut(self.open_builds.get_mut(&id.generation)?).pages),
+        }
+    }
+
+    /// Yields the non-zero images that `is_selected` accepts, at most `batch_size` at a time.
+    pub fn iter_image_batches(
+        &self,
+        batch_size: usize,
+        is_selected: impl Fn(&StoredImage) -> bool + Copy,
+    ) -> impl Iterator<Item = (RelationId, Vec<PageEntry>)> {
+        self.iter_page_indexes().flat_map(move |(id, pages)| {
+            let entries = pages.iter().map(|(version, image)| (*version, *image));
+            let selected = entries.filter(move |(_, image)| !image.is_zero() && is_selected(image));
+            split_into_batches(selected, batch_size).map(move |batch| (id, batch))
+        })
+    }
+
+    /// Points each of `entries` at a new copy of its image, unless it has changed meanwhile.
+    pub fn relocate_images(
+        &mut self,
+        id: RelationId,
+        entries: &[PageEntry],
+        images: &[PageImage],
+        batch: &mut ImageBatch,
+    ) {
+        let Some(pages) = self.get_page_index_mut(id) else {
+            return;
+        };
+        for ((version, expected), image) in entries.iter().zip(images) {
+            if let Some(stored) = pages.get_mut(version).filter(|stored| *stored == expected) {
+                *stored = batch.add_image(image);
+            }
+        }
+    }
+
+    pub fn get_build_status(&self, generation: Generation) -> Result<BuildStatus, StoreError> {
+        let build = BuildId {
+            database: self.database,
+            generation,
+        };
+        let (relation, outcome) = if let Some(open) = self.open_builds.get(&generation) {
+            (Some(open.number), BuildOutcome::Running)
+        } else if let Some(ended) = self.ended_builds.get(&generation) {
+            (Some(ended.number), ended.outcome)
+        } else if generation > self.expired_generation && self.has_epoch_ended(generation.epoch()) {
+            (None, BuildOutcome::Aborted(AbortReason::EpochEnded))
+        } else {
+            return Err(StoreError::BuildNotFound(build));
+        };
+        Ok(BuildStatus {
+            build,
+            relation,
+            outcome,
+            progress: None,
+        })
+    }
+
+    pub fn get_build_extents(&self, generation: Generation) -> BuildExtents {
+        if let Some(ended) = self.ended_builds.get(&generation) {
+            return self
+                .get_relation(RelationId {
+                    number: ended.number,
+                    generation,
+                })
+                .and_then(|relation| relation.manifest.clone())
+                .map_or(BuildExtents::Reclaimable, BuildExtents::Retained);
+        }
+        let can_begin =
+            generation > self.expired_generation && !self.has_epoch_ended(generation.epoch());
+        if can_begin || self.open_builds.contains_key(&generation) {
+            BuildExtents::Undecided
+        } else {
+            BuildExtents::Reclaimable
+        }
+    }
+
+    /// Checks that `build` is open and that `manifest` is complete (R3).
+    pub fn check_manifest(&self, build: BuildId, manifest: &Manifest) -> Result<(), StoreError> {
+        self.check_database(build.database)?;
+        if self.get_build_status(build.generation)?.outcome != BuildOutcome::Running {
+            return Err(StoreError::BuildEnded(build));
+        }
+        build::check_manifest(build, manifest).map_err(|error| StoreError::BuildIncomplete {
+            build,
+            detail: error.to_string(),
+        })
+    }
+
+    pub fn check_database(&self, database: DatabaseId) -> Result<(), StoreError> {
+        if database != self.database {
+            let detail = format!(
+                "a request for database {database} reached database {}",
+                self.database
+            );
+            return Err(StoreError::InvalidRequest { detail });
+        }
+        Ok(())
+    }
+}
+
+/// Groups `items` into non-empty vectors of at most `batch_size`.
+pub(super) fn split_into_batches<T>(
+    mut items: impl Iterator<Item = T>,
+    batch_size: usize,
+) -> impl Iterator<Item = Vec<T>> {
+    std::iter::repeat_with(move || items.by_ref().take(batch_size).collect::<Vec<_>>())
+        .take_while(|batch| !batch.is_empty())
+}
