@@ -1,0 +1,144 @@
+//! The service's threads that send the log to the store.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use pagestage_client::{ClientError, LogAppender, Waker};
+use pagestage_proto::DecodeError;
+
+use super::NodeLog;
+use super::reader::LogReader;
+
+/// Group commit: while this many batches await acknowledgement, new records accumulate into one.
+const MAX_IN_FLIGHT_BATCHES: usize = 16;
+
+/// Only an upper bound: an acknowledgement, a new record and closing the log each end the wait.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why the log writer closed the log. The node must be reset.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LogWriterError {
+    #[error("the store refused the log: {0}")]
+    Refused(#[from] ClientError),
+    #[error("a log record in shared memory is corrupt: {0}")]
+    Corrupt(#[from] DecodeError),
+}
+
+/// Makes appended records durable. Dropping it closes the log without flushing it.
+pub(crate) struct LogWriter {
+    log: NodeLog,
+    failure: Arc<OnceLock<LogWriterError>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl LogWriter {
+    /// Opens the empty `log` after the durable LSN of a new `appender`, and starts sending.
+    pub(crate) fn start(log: &NodeLog, appender: LogAppender) -> io::Result<Self> {
+        let reader = LogReader::open(log.clone(), appender.get_durable_lsn());
+        let mut writer = Self {
+            log: log.clone(),
+            failure: Arc::default(),
+            threads: Vec::new(),
+        };
+        let waker = Waker::new()?;
+        let (sender_waker, failure) = (waker.clone(), Arc::clone(&writer.failure));
+        writer.spawn_thread("log-writer", move |log| {
+            if let Err(error) = send_records(log, reader, appender, &sender_waker) {
+                tracing::error!(%error, "the log writer has stopped");
+                failure.get_or_init(|| error);
+            }
+        })?;
+        writer.spawn_thread("log-waker", move |log| forward_notifications(log, &waker))?;
+        Ok(writer)
+    }
+
+    /// Returns the error that closed the log, if one did.
+    pub(crate) fn get_failure(&self) -> Option<&LogWriterError> {
+        self.failure.get()
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&NodeLog) + Send + 'static,
+    ) -> io::Result<()> {
+        let guard = CloseOnDrop(self.log.clone());
+        self.threads.push(
+            thread::Builder::new()
+                .name(name.into())
+                .spawn(move || run(&guard.0))?,
+        );
+        Ok(())
+    }
+}
+
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.log.close();
+        for thread in self.threads.drain(..) {
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Closes the log when a thread returns or panics, so that no process waits for it forever.
+struct CloseOnDrop(NodeLog);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+fn send_records(
+    log: &NodeLog,
+    mut reader: LogReader,
+    mut appender: LogAppender,
+    waker: &Waker,
+) -> Result<(), LogWriterError> {
+    let can_submit = |appender: &LogAppender| {
+        appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
+    };
+    while !log.is_closed() {
+        if can_submit(&appender) {
+            let batch = reader.read_batch()?;
+            pagestage_fault::hit("log.writer.before_submit");
+            appender.submit_records(batch);
+        }
+        if !reader.has_unacknowledged_record() {
+            // Sleeping on the futex itself saves an idle log the thread switch through `waker`.
+            log.state
+                .record_appended
+                .wait_until(Duration::MAX, || log.has_unread_record() || log.is_closed());
+            continue;
+        }
+        let timeout = if can_submit(&appender) {
+            Duration::ZERO
+        } else {
+            ACKNOWLEDGEMENT_TIMEOUT
+        };
+        let durable_lsn = appender.wait_for_progress(timeout, Some(waker))?;
+        if durable_lsn > log.get_durable_lsn() {
+            pagestage_fault::hit("log.writer.before_acknowledge");
+            reader.acknowledge(durable_lsn);
+        }
+    }
+    Ok(())
+}
+
+/// Wakes the sending thread after appends, because one thread cannot wait on a futex and a socket.
+fn forward_notifications(log: &NodeLog, waker: &Waker) {
+    while !log.is_closed() {
+        let last_lsn = log.get_last_lsn();
+        if log.has_unread_record() {
+            waker.wake();
+        }
+        log.state.record_appended.wait_until(Duration::MAX, || {
+            log.get_last_lsn() != last_lsn || log.is_closed()
+        });
+    }
+    waker.wake();
+}
