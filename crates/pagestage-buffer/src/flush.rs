@@ -1,0 +1,162 @@
+//! Writing back and discarding pages.
+
+use pagestage::{Lsn, PAGE_SIZE, Page, Persistence, RelationId, Result};
+
+use crate::frame::{FrameRef, LockedFrame};
+use crate::pool::MAX_BATCH_PAGES;
+use crate::statistics::Counter;
+use crate::tag::Tag;
+use crate::{BufferPool, PageId, PageStorage};
+
+impl<S: PageStorage> BufferPool<S> {
+    /// Writes the page to storage if it is dirty. It is durable after the next `flush_log`.
+    pub fn flush_page(&self, page_id: PageId) -> Result<()> {
+        self.flush_run(&[page_id.into()], &mut [[0; PAGE_SIZE]])
+            .map(drop)
+    }
+
+    /// Writes every page of `relation` that was dirty at the call, and waits for evictions in flight.
+    pub fn flush_relation(&self, relation: RelationId) -> Result<()> {
+        let tags = self.list_dirty_tags(|page_id| page_id.relation == relation);
+        self.flush_tags(&tags, |_| {})
+    }
+
+    /// Makes all earlier modifications of permanent relations durable, and returns the durable LSN.
+    pub fn run_checkpoint(&self) -> Result<Lsn> {
+        self.run_paced_checkpoint(|_| {})
+    }
+
+    /// Calls `pace` with the completed fraction between writes, while no frame is locked.
+    pub(crate) fn run_paced_checkpoint(&self, pace: impl FnMut(f64)) -> Result<Lsn> {
+        let is_staged = |relation| {
+            matches!(
+                self.storage.get_persistence(relation),
+                Ok(Persistence::Building | Persistence::LocalOnly)
+            )
+        };
+        let tags = self.list_dirty_tags(|page_id| !is_staged(page_id.relation));
+        self.flush_tags(&tags, pace)?;
+        let lsn = self.storage.flush_log()?;
+        self.add_to_counter(Counter::Checkpoints, 1);
+        Ok(lsn)
+    }
+
+    /// Frees the frames of a relation that was dropped, replaced or aborted.
+    ///
+    /// It skips locked frames, so a paused evictor cannot block it. That is safe because the
+    /// generation is never reused, and storage discards writes to it (F4).
+    pub fn discard_relation(&self, relation: RelationId) {
+        let is_match = |tag: Option<Tag>| {
+            tag.is_some_and(|tag| tag.snapshot.is_none() && tag.page.relation == relation)
+        };
+        for frame in self.frames.iter_frames() {
+            if is_match(frame.peek_tag())
+                && let Some(frame) = frame.try_lock(&self.process)
+                && is_match(frame.get_tag())
+            {
+                frame.discard();
+            }
+        }
+    }
+
+    /// Writes back and removes the selected pages of the node's database.
+    pub fn evict_pages(&self, mut is_selected: impl FnMut(PageId) -> bool) -> Result<()> {
+        for tag in self.frames.iter_frames().filter_map(FrameRef::peek_tag) {
+            if tag.snapshot.is_none()
+                && is_selected(tag.page)
+                && let Some(frame) = self.lock_cached_page(tag, |_| true)?
+            {
+                if frame.is_dirty() {
+                    self.write_back(std::slice::from_ref(&frame), &mut [[0; PAGE_SIZE]])?;
+                }
+                frame.discard();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the selected dirty pages in file order. A page that the scan misses was written back
+    /// during it, because a frame stays dirty and keeps its tag until then.
+    fn list_dirty_tags(&self, mut is_selected: impl FnMut(PageId) -> bool) -> Vec<Tag> {
+        let dirty_frames = self.frames.iter_frames().filter(|frame| frame.is_dirty());
+        let mut tags: Vec<Tag> = dirty_frames
+            .filter_map(FrameRef::peek_tag)
+            .filter(|tag| is_selected(tag.page))
+            .collect();
+        tags.sort_unstable();
+        tags
+    }
+
+    fn flush_tags(&self, tags: &[Tag], mut pace: impl FnMut(f64)) -> Result<()> {
+        let mut images = vec![[0; PAGE_SIZE]; tags.len().min(MAX_BATCH_PAGES)];
+        let mut flushed_count = 0;
+        while flushed_count < tags.len() {
+            pace(flushed_count as f64 / tags.len() as f64);
+            flushed_count += self.flush_run(&tags[flushed_count..], &mut images)?;
+        }
+        Ok(())
+    }
+
+    /// Flushes `tags[0]` and, in the same write, the consecutive blocks after it that can be locked
+    /// without waiting. Returns the number of tags handled.
+    fn flush_run(&self, tags: &[Tag], images: &mut [Page]) -> Result<usize> {
+        let first_frame = self.lock_cached_page(tags[0], FrameRef::is_dirty)?;
+        let Some(first_frame) = first_frame.filter(LockedFrame::is_dirty) else {
+            return Ok(1);
+        };
+        let next_frames = tags
+            .iter()
+            .enumerate()
+            .take(images.len())
+            .skip(1)
+            .map_while(|(index, &tag)| {
+                if tag != tags[0].add_blocks(index) {
+                    return None;
+                }
+                let frame = self
+                    .frames
+                    .find_set(tag)
+                    .find_frame(tag)?
+                    .try_lock(&self.process)?;
+                (frame.get_tag() == Some(tag) && frame.is_dirty()).then_some(frame)
+            });
+        let frames: Vec<_> = std::iter::once(first_frame).chain(next_frames).collect();
+        self.write_back(&frames, images)?;
+        Ok(frames.len())
+    }
+
+    /// Waits for the frame of `tag` for as long as it exists and satisfies `is_needed`.
+    fn lock_cached_page<'a>(
+        &'a self,
+        tag: Tag,
+        is_needed: impl Fn(FrameRef<'a>) -> bool,
+    ) -> Result<Option<LockedFrame<'a>>> {
+        let set = self.frames.find_set(tag);
+        while let Some(frame) = set.find_frame(tag).filter(|&frame| is_needed(frame)) {
+            // The page may have been evicted during the wait.
+            if let Some(frame) = self
+                .wait_for_frame(frame)?
+                .filter(|frame| frame.get_tag() == Some(tag))
+            {
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes dirty `frames` of consecutive blocks, using `images` as scratch space.
+    pub(crate) fn write_back(&self, frames: &[LockedFrame<'_>], images: &mut [Page]) -> Result<()> {
+        let first = frames[0].get_tag().expect("a dirty frame has a tag").page;
+        for (frame, image) in frames.iter().zip(images.iter_mut()) {
+            frame.read_image(image);
+        }
+        pagestage_fault::hit("buffer.write_back.before_write");
+        self.storage
+            .write_pages(first, &Vec::from_iter(&images[..frames.len()]))?;
+        pagestage_fault::hit("buffer.write_back.after_write");
+        // S6: only now, so that the write is redone if it fails or this process is killed.
+        frames.iter().for_each(LockedFrame::mark_clean);
+        self.add_to_counter(Counter::WrittenPages, frames.len());
+        Ok(())
+    }
+}

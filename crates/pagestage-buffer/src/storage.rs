@@ -1,0 +1,79 @@
+//! What the pool needs from the layer below it.
+
+use pagestage::{Fork, Lsn, Page, Persistence, ReadPoint, RelationId, Result, StorageManager};
+
+use crate::{PageId, Snapshot};
+
+/// The storage under a pool. Each method behaves like its [`StorageManager`] counterpart.
+pub trait PageStorage {
+    /// Reads consecutive pages of `snapshot`, or of the node's own database.
+    fn read_pages(
+        &self,
+        snapshot: Option<Snapshot>,
+        first: PageId,
+        pages: &mut [&mut Page],
+    ) -> Result<()>;
+    /// Overwrites consecutive pages.
+    fn write_pages(&self, first: PageId, pages: &[&Page]) -> Result<()>;
+    /// Returns the size of a fork.
+    fn get_block_count(&self, relation: RelationId, fork: Fork) -> Result<u32>;
+    /// Returns where the writes of `relation` go.
+    fn get_persistence(&self, relation: RelationId) -> Result<Persistence>;
+    /// Fails if this process may not read `relation`.
+    fn check_readable(&self, relation: RelationId) -> Result<()>;
+    /// Fails if this process may not modify `relation`.
+    fn check_modifiable(&self, relation: RelationId) -> Result<()>;
+    /// Fails if the node has stopped.
+    fn check_health(&self) -> Result<()>;
+    /// Waits until all logged writes are durable.
+    fn flush_log(&self) -> Result<Lsn>;
+}
+
+impl PageStorage for StorageManager {
+    fn read_pages(
+        &self,
+        snapshot: Option<Snapshot>,
+        first: PageId,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        let PageId {
+            relation,
+            fork,
+            block,
+        } = first;
+        match snapshot {
+            None => self.read(relation, fork, block, pages),
+            Some(Snapshot { database, lsn }) => {
+                self.read_remote(database, relation, fork, block, ReadPoint::At(lsn), pages)
+            }
+        }
+    }
+
+    fn write_pages(&self, first: PageId, pages: &[&Page]) -> Result<()> {
+        self.write(first.relation, first.fork, first.block, pages)
+    }
+
+    fn get_block_count(&self, relation: RelationId, fork: Fork) -> Result<u32> {
+        self.get_block_count(relation, fork)
+    }
+
+    fn get_persistence(&self, relation: RelationId) -> Result<Persistence> {
+        self.get_persistence(relation)
+    }
+
+    fn check_readable(&self, relation: RelationId) -> Result<()> {
+        self.check_readable(relation)
+    }
+
+    fn check_modifiable(&self, relation: RelationId) -> Result<()> {
+        self.check_modifiable(relation)
+    }
+
+    fn check_health(&self) -> Result<()> {
+        self.check_health()
+    }
+
+    fn flush_log(&self) -> Result<Lsn> {
+        self.flush_log()
+    }
+}
