@@ -1,0 +1,100 @@
+//! Configuration of a standalone compute node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pagestage::{DatabaseId, LimitsConfig, NodeConfig, PublishConfig, StagingConfig};
+use pagestage_buffer::BufferConfig;
+use pagestage_client::ClientConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::ComputeError;
+
+/// The contents of a compute node's configuration file. Attached processes get it from the node.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ComputeConfig {
+    /// The database that this node writes.
+    pub database: DatabaseId,
+    /// Holds the node's files, and names the node in [`attach`](crate::attach).
+    pub node_directory: PathBuf,
+    /// How long a shutdown waits for the store to acknowledge the final checkpoint.
+    #[serde(default = "get_default_shutdown_timeout", with = "humantime_serde")]
+    pub shutdown_timeout: Duration,
+    /// How to reach the page store.
+    pub store: ClientConfig,
+    /// Capacities of the node's tables.
+    #[serde(default)]
+    pub limits: LimitsConfig,
+    /// Local files of builds and local-only relations.
+    #[serde(default)]
+    pub staging: StagingConfig,
+    /// The finish protocol.
+    #[serde(default)]
+    pub publish: PublishConfig,
+    /// The buffer pool.
+    #[serde(default)]
+    pub buffer: BufferConfig,
+}
+
+fn get_default_shutdown_timeout() -> Duration {
+    Duration::from_secs(10)
+}
+
+impl ComputeConfig {
+    /// Returns the default configuration for the writer of `database`.
+    pub fn new(
+        database: DatabaseId,
+        node_directory: impl Into<PathBuf>,
+        store: ClientConfig,
+    ) -> Self {
+        Self {
+            database,
+            node_directory: node_directory.into(),
+            shutdown_timeout: get_default_shutdown_timeout(),
+            store,
+            limits: LimitsConfig::default(),
+            staging: StagingConfig::default(),
+            publish: PublishConfig::default(),
+            buffer: BufferConfig::default(),
+        }
+    }
+
+    /// Returns the storage manager's part of the configuration.
+    pub fn to_node_config(&self) -> NodeConfig {
+        NodeConfig {
+            limits: self.limits.clone(),
+            staging: self.staging.clone(),
+            publish: self.publish.clone(),
+            ..NodeConfig::new(self.database, &self.node_directory, self.store.clone())
+        }
+    }
+
+    /// Fails with [`pagestage::Error::InvalidConfig`], which names the key, if a value is impossible.
+    pub fn validate(&self) -> pagestage::Result<()> {
+        self.to_node_config().validate()?;
+        self.buffer.validate()
+    }
+
+    /// Returns every path in the configuration, for resolving relative ones.
+    pub fn iter_paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let tls_paths = self.store.tls.iter_mut().flat_map(|tls| {
+            [
+                &mut tls.ca_certificate,
+                &mut tls.certificate,
+                &mut tls.private_key,
+            ]
+        });
+        std::iter::once(&mut self.node_directory)
+            .chain(&mut self.staging.directories)
+            .chain(tls_paths)
+    }
+
+    /// Attached processes have their own working directories.
+    pub(crate) fn make_paths_absolute(&mut self) -> Result<(), ComputeError> {
+        for path in self.iter_paths_mut() {
+            *path = std::path::absolute(&path).map_err(ComputeError::wrap_io("resolve", path))?;
+        }
+        Ok(())
+    }
+}
