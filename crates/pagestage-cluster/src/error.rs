@@ -27,6 +27,12 @@ pub enum ClusterError {
     /// The request is invalid or conflicts with the contents of the directory. Nothing changed.
     #[error("{0}")]
     Refused(String),
+    /// A key or certificate could not be parsed or generated.
+    #[error("cannot issue a certificate")]
+    Certificate(#[from] rcgen::Error),
+    /// A request to the store failed.
+    #[error(transparent)]
+    Client(#[from] pagestage_client::ClientError),
     /// The operation needs a running node.
     #[error("{0} is not running")]
     NotRunning(Node),

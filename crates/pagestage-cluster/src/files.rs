@@ -1,6 +1,6 @@
 //! Creation of files and directories that only their user can access.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -29,4 +29,20 @@ pub(crate) fn write_private_file(path: &Path, contents: &str) -> Result<()> {
     file.as_file().sync_data().with_path("sync", path)?;
     file.persist(path).with_path("create", path)?;
     Ok(())
+}
+
+/// An exclusive lock on a cluster directory.
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing the descriptor would leave the lock held by a child that another thread forked.
+        let _ = self.0.unlock();
+    }
+}
+
+pub(crate) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
+    let file = File::open(directory).with_path("open", directory)?;
+    file.lock().with_path("lock", directory)?;
+    Ok(DirectoryLock(file))
 }

@@ -5,14 +5,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use pagestage_client::ClientConfig;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
 use crate::error::{ClusterError, PathContext, Result};
 use crate::files::write_private_file;
 use crate::health::fetch_health;
 use crate::process::NodeProcess;
+use crate::{Node, load_client_config};
 
 const MANIFEST_FILE_NAME: &str = "cluster.toml";
 const FORMAT_VERSION: i64 = 1;
@@ -32,6 +33,17 @@ pub(crate) struct Manifest {
     pub(crate) temporary: bool,
     address: Ipv4Addr,
     base_port: u16,
+}
+
+/// Whether a store node belongs to the store, as far as the cluster directory records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// The next [`up`](crate::LocalCluster::up) adds the node to the store.
+    Joining,
+    /// The node is an initial or an added member.
+    Member,
+    /// The node is no longer listed or started.
+    Removed,
 }
 
 /// The directory of a local cluster: where each node's files are, and where it listens.
@@ -151,6 +163,47 @@ impl ClusterLayout {
         &self.directory
     }
 
+    /// Reads the cluster's client configuration.
+    pub fn load_client_config(&self) -> Result<ClientConfig> {
+        load_client_config(&self.directory)
+    }
+
+    /// Returns the directory of the certificate authority of a cluster with TLS.
+    pub fn get_authority_directory(&self) -> PathBuf {
+        self.directory.join("ca")
+    }
+
+    /// Returns the number of store nodes, including removed ones, and of compute nodes.
+    pub fn get_node_counts(&self) -> (usize, usize) {
+        (
+            self.manifest.store_node_count,
+            self.manifest.compute_node_count,
+        )
+    }
+
+    pub(crate) fn get_membership(&self, node: Node) -> Membership {
+        let record = fs::read_to_string(self.get_membership_path(node)).unwrap_or_default();
+        match record.trim() {
+            "joining" => Membership::Joining,
+            "removed" => Membership::Removed,
+            _ => Membership::Member,
+        }
+    }
+
+    /// Records the `membership` of a store node.
+    pub fn set_membership(&self, node: Node, membership: Membership) -> Result<()> {
+        let record = match membership {
+            Membership::Joining => "joining\n",
+            Membership::Member => "member\n",
+            Membership::Removed => "removed\n",
+        };
+        write_private_file(&self.get_membership_path(node), record)
+    }
+
+    fn get_membership_path(&self, node: Node) -> PathBuf {
+        self.directory.join(format!("run/{node}.membership"))
+    }
+
     /// Returns the store nodes, then the compute nodes.
     pub fn list_nodes(&self) -> Vec<Node> {
         [self.list_store_nodes(), self.list_compute_nodes()].concat()
@@ -160,6 +213,7 @@ impl ClusterLayout {
     pub fn list_store_nodes(&self) -> Vec<Node> {
         (0..self.manifest.store_node_count)
             .map(Node::Store)
+            .filter(|&node| self.get_membership(node) != Membership::Removed)
             .collect()
     }
 
@@ -183,7 +237,7 @@ impl ClusterLayout {
 
     /// Returns the configuration file of `node`. It survives the loss of the node's directory.
     pub fn get_config_path(&self, node: Node) -> PathBuf {
-        self.directory.join(format!("{node}.toml"))
+        self.directory.join(node.get_config_file_name())
     }
 
     /// Returns the file that receives the standard output and standard error of `node`.

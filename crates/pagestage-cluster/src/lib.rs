@@ -11,19 +11,29 @@
 //! # Ok::<(), pagestage_cluster::ClusterError>(())
 //! ```
 
+mod certificates;
+mod config_file;
+mod deployment;
 mod error;
 mod files;
 mod health;
 mod layout;
 mod local;
 mod node;
+mod options;
 mod process;
+mod setup;
 mod templates;
 
+pub use certificates::CertificateAuthority;
+pub use config_file::{ConfigFile, load_client_config};
+pub use deployment::{DeployedNode, Deployment, Host};
 pub use error::ClusterError;
 pub use health::{Health, fetch_health, fetch_metrics};
-pub use layout::ClusterLayout;
-pub use local::{ClusterOptions, LocalCluster, remove_temporary_cluster};
+pub use layout::{ClusterLayout, Membership};
+pub use local::{LocalCluster, remove_temporary_cluster};
 pub use node::Node;
+pub use options::ClusterOptions;
+pub use templates::merge_tables;
 /// The crate whose `toml!` macro writes the overrides of [`ClusterOptions`].
 pub use toml;

@@ -11,13 +11,17 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use pagestage_client::{Route, StoreClient};
+use pagestage_proto::admin::AdminRequest;
+use pagestage_proto::{StoreAddress, StoreNodeId};
 use rustix::process::Signal;
 
 use crate::error::{ClusterError, PathContext, Result};
-use crate::files::create_private_directory;
-use crate::layout::{ClusterLayout, validate_node_counts};
+use crate::files::{create_private_directory, lock_directory};
+use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
-use crate::{Node, templates};
+use crate::setup::initialize_directory;
+use crate::{ClusterOptions, Node, templates};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a node may take to exit after SIGTERM before it receives SIGKILL.
@@ -26,51 +30,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_TAIL_LINE_COUNT: usize = 12;
 
-/// Settings of a [`LocalCluster`].
-#[derive(Clone, Debug)]
-pub struct ClusterOptions {
-    /// The `pagestage` executable that runs the nodes.
-    pub executable: PathBuf,
-    /// The number of store nodes. The default is 3.
-    pub store_node_count: usize,
-    /// The number of compute nodes. The default is 2.
-    pub compute_node_count: usize,
-    /// Whether all connections use mutual TLS.
-    pub tls: bool,
-    /// Keys that are merged into the configuration file of every store node.
-    pub store_overrides: toml::Table,
-    /// Keys that are merged into the configuration file of every compute node.
-    pub compute_overrides: toml::Table,
-    /// Whether each node runs with `PAGESTAGE_FAULT_DIR` set to its
-    /// [fault directory](ClusterLayout::get_fault_directory).
-    pub fault_injection: bool,
-    /// Additional environment variables of every node.
-    pub environment: Vec<(OsString, OsString)>,
-    /// The parent of a temporary cluster's directory. The default is `$TMPDIR`.
-    pub temporary_parent: Option<PathBuf>,
-    /// How long [`LocalCluster::up`] waits for the nodes to serve.
-    pub startup_timeout: Duration,
-}
-
-impl ClusterOptions {
-    /// Returns the default options for nodes that `executable` runs.
-    pub fn new(executable: impl Into<PathBuf>) -> Self {
-        Self {
-            executable: executable.into(),
-            store_node_count: 3,
-            compute_node_count: 2,
-            tls: false,
-            store_overrides: toml::Table::new(),
-            compute_overrides: toml::Table::new(),
-            fault_injection: false,
-            environment: Vec::new(),
-            temporary_parent: None,
-            startup_timeout: Duration::from_secs(120),
-        }
-    }
-}
-
-/// Starts, stops and disturbs the nodes of a cluster on this machine.
+/// Starts, stops, kills and pauses the nodes of a cluster on this machine.
 ///
 /// It dereferences to the [`ClusterLayout`], which has the paths, addresses and pids. The nodes
 /// outlive the value unless the cluster is [temporary](Self::create_temporary).
@@ -90,7 +50,10 @@ impl LocalCluster {
     /// If `directory` already holds a cluster, its data and configuration are kept, the overrides
     /// are merged in, and nodes are added up to the counts in `options`.
     pub fn create(directory: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
-        Self::initialize(directory.as_ref(), options, false)
+        Ok(Self::new(
+            initialize_directory(directory.as_ref(), &options, false)?,
+            options,
+        ))
     }
 
     /// Writes the files of a cluster to a new temporary directory and starts nothing.
@@ -108,7 +71,10 @@ impl LocalCluster {
             .permissions(fs::Permissions::from_mode(0o700))
             .tempdir_in(&parent)
             .with_path("create a directory in", &parent)?;
-        let mut cluster = Self::initialize(directory.path(), options, true)?;
+        let mut cluster = Self::new(
+            initialize_directory(directory.path(), &options, true)?,
+            options,
+        );
         let executable = &cluster.options.executable;
         let cleanup_process = Command::new(executable)
             .args(["cluster", "remove-on-eof", "--dir"])
@@ -141,38 +107,34 @@ impl LocalCluster {
         }
     }
 
-    fn initialize(directory: &Path, options: ClusterOptions, temporary: bool) -> Result<Self> {
-        validate_node_counts(options.store_node_count, options.compute_node_count)?;
-        create_private_directory(directory)?;
-        let _lock = lock_directory(directory)?;
-        let layout = if ClusterLayout::exists(directory) {
-            extend_layout(ClusterLayout::open(directory)?, &options)?
-        } else {
-            let mut layout = ClusterLayout::allocate(
-                directory,
-                options.store_node_count,
-                options.compute_node_count,
-            )?;
-            layout.manifest.tls = options.tls;
-            layout.manifest.temporary = temporary;
-            layout
-        };
-        // The manifest comes first: after a crash, a second call completes the other files with
-        // the same addresses.
-        layout.save_manifest()?;
-        templates::write_local_files(&layout, &options)?;
-        if options.fault_injection {
-            for node in layout.list_nodes() {
-                create_private_directory(&layout.get_fault_directory(node))?;
-            }
-        }
-        Ok(Self::new(layout, options))
-    }
-
     /// Starts every node that is not running, and returns when all nodes serve.
     pub fn up(&self) -> Result<()> {
-        self.start_nodes(&self.list_store_nodes())?;
+        let (joining_nodes, members): (Vec<Node>, Vec<Node>) = self
+            .list_store_nodes()
+            .iter()
+            .partition(|&&node| self.get_membership(node) == Membership::Joining);
+        self.start_nodes(&members)?;
+        joining_nodes
+            .into_iter()
+            .try_for_each(|node| self.add_member(node))?;
         self.start_nodes(&self.list_compute_nodes())
+    }
+
+    fn add_member(&self, node: Node) -> Result<()> {
+        self.spawn_node(node, &[])?;
+        let member = StoreAddress {
+            id: StoreNodeId(node.get_index() as u32),
+            address: self.get_store_address(node.get_index()).to_string(),
+        };
+        self.create_client()?
+            .send_admin_request(Route::AnyNode, AdminRequest::AddNode(member))?;
+        self.set_membership(node, Membership::Member)?;
+        self.start_node(node)
+    }
+
+    /// Returns a client of the store. With TLS it has the admin role.
+    pub fn create_client(&self) -> Result<StoreClient> {
+        Ok(StoreClient::new(&self.load_client_config()?)?)
     }
 
     /// Starts those of `nodes` that are not running, and returns when all of them serve.
@@ -438,47 +400,6 @@ pub fn remove_temporary_cluster(directory: &Path) -> Result<()> {
     }
     kill_nodes(&layout, &layout.list_nodes())?;
     fs::remove_dir_all(directory).with_path("remove", directory)
-}
-
-/// Returns `layout` with the node counts of `options`.
-fn extend_layout(mut layout: ClusterLayout, options: &ClusterOptions) -> Result<ClusterLayout> {
-    let directory = layout.get_directory().display().to_string();
-    let manifest = &mut layout.manifest;
-    if options.store_node_count < manifest.store_node_count
-        || options.compute_node_count < manifest.compute_node_count
-    {
-        return Err(ClusterError::Refused(format!(
-            "the cluster in {directory} has {} store nodes and {} compute nodes, and cannot shrink to {} and {}",
-            manifest.store_node_count,
-            manifest.compute_node_count,
-            options.store_node_count,
-            options.compute_node_count
-        )));
-    }
-    if options.tls && !manifest.tls {
-        return Err(ClusterError::Refused(format!(
-            "the cluster in {directory} was created without TLS"
-        )));
-    }
-    manifest.store_node_count = options.store_node_count;
-    manifest.compute_node_count = options.compute_node_count;
-    Ok(layout)
-}
-
-/// An exclusive lock on a cluster directory.
-struct DirectoryLock(File);
-
-impl Drop for DirectoryLock {
-    fn drop(&mut self) {
-        // Closing the descriptor would leave the lock held by a child that another thread forked.
-        let _ = self.0.unlock();
-    }
-}
-
-fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
-    let file = File::open(directory).with_path("open", directory)?;
-    file.lock().with_path("lock", directory)?;
-    Ok(DirectoryLock(file))
 }
 
 fn kill_nodes(layout: &ClusterLayout, nodes: &[Node]) -> Result<()> {

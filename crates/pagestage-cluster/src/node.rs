@@ -21,6 +21,11 @@ impl Node {
         }
     }
 
+    /// Returns the name of the node's configuration file.
+    pub fn get_config_file_name(self) -> String {
+        format!("{self}.toml")
+    }
+
     /// Returns the index of the node among those of its kind.
     pub fn get_index(self) -> usize {
         match self {

@@ -1,14 +1,208 @@
 //! The configuration files of a cluster's nodes and clients.
+//!
+//! Files hold only the keys that have no default, and an existing file is never replaced.
 
+use std::net::SocketAddr;
 use std::path::Path;
 
-use crate::error::Result;
-use crate::{ClusterLayout, ClusterOptions};
+use pagestage_client::ClientConfig;
+use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
+use pagestage_transport::Role;
+use serde::Serialize;
+use toml::{Table, Value};
 
-pub(crate) fn write_local_files(_layout: &ClusterLayout, _options: &ClusterOptions) -> Result<()> {
-    todo!()
+use crate::Node;
+use crate::certificates::{CertificateAuthority, get_tls_paths};
+use crate::config_file::{CLIENT_FILE_NAME, ConfigFile};
+use crate::error::{ClusterError, Result};
+use crate::files::write_private_file;
+
+/// Where a node keeps its data and listens.
+pub(crate) struct NodeSettings {
+    pub(crate) node: Node,
+    pub(crate) host: Option<String>,
+    pub(crate) data_directory: String,
+    /// `None` for a compute node.
+    pub(crate) listen_address: Option<SocketAddr>,
+    pub(crate) monitoring_address: SocketAddr,
 }
 
-pub(crate) fn override_config_file(_path: &Path, _overrides: &toml::Table) -> Result<()> {
-    todo!()
+/// Writes the configuration files and certificates of one cluster.
+pub(crate) struct ConfigWriter {
+    cluster_id: ClusterId,
+    store_nodes: Vec<StoreAddress>,
+    /// The first this many of `store_nodes` are the initial members. The others join later.
+    initial_member_count: usize,
+    authority: Option<CertificateAuthority>,
+    pub(crate) renew_certificates: bool,
+}
+
+impl ConfigWriter {
+    /// Continues the cluster whose client configuration is in `client_directory`, or starts a new
+    /// one. TLS is used if there is an `authority_directory`.
+    pub(crate) fn new(
+        client_directory: &Path,
+        store_addresses: Vec<String>,
+        authority_directory: Option<&Path>,
+    ) -> Result<Self> {
+        let client_path = client_directory.join(CLIENT_FILE_NAME);
+        let (cluster_id, initial_member_count) = if client_path.exists() {
+            if let Some(directory) = authority_directory.filter(|directory| !directory.exists()) {
+                return Err(ClusterError::Refused(format!(
+                    "the cluster's certificate authority is missing; restore {}",
+                    directory.display()
+                )));
+            }
+            let client: ClientConfig = ConfigFile::read(&client_path)?.deserialize()?;
+            let last_id = client
+                .store_nodes
+                .iter()
+                .map(|node| node.id.0 as usize)
+                .max();
+            (client.cluster_id, last_id.map_or(0, |id| id + 1))
+        } else {
+            // Any JSON or TOML parser reads an integer of 53 bits exactly.
+            (
+                ClusterId(rand::random_range(1..1 << 53)),
+                store_addresses.len(),
+            )
+        };
+        Ok(Self {
+            cluster_id,
+            store_nodes: (0..)
+                .zip(store_addresses)
+                .map(|(id, address)| StoreAddress {
+                    id: StoreNodeId(id),
+                    address,
+                })
+                .collect(),
+            initial_member_count,
+            authority: authority_directory
+                .map(|directory| CertificateAuthority::open_or_create(directory, cluster_id))
+                .transpose()?,
+            renew_certificates: false,
+        })
+    }
+
+    /// Returns whether `node` is a store node that the running cluster must admit.
+    pub(crate) fn is_added_member(&self, node: Node) -> bool {
+        matches!(node, Node::Store(index) if index >= self.initial_member_count)
+    }
+
+    /// Writes `client.toml` for `role` to `directory`.
+    pub(crate) fn write_client_files(
+        &self,
+        directory: &Path,
+        role: Role,
+        host: Option<&str>,
+    ) -> Result<()> {
+        self.write_certificate(directory, role, host)?;
+        write_new_file(
+            &directory.join(CLIENT_FILE_NAME),
+            &self.create_client_table(role),
+        )
+    }
+
+    /// Writes the configuration file of a node to `directory`.
+    pub(crate) fn write_node_files(&self, directory: &Path, settings: &NodeSettings) -> Result<()> {
+        let role = get_node_role(settings.node);
+        self.write_certificate(directory, role, settings.host.as_deref())?;
+        let mut table = Table::new();
+        match settings.node {
+            Node::Store(index) => {
+                let member_count = index
+                    .max(self.initial_member_count)
+                    .min(self.store_nodes.len());
+                insert_value(&mut table, "cluster_id", self.cluster_id);
+                insert_value(&mut table, "node_id", index);
+                insert_value(&mut table, "data_directory", &settings.data_directory);
+                insert_value(&mut table, "listen_address", settings.listen_address);
+                insert_value(&mut table, "members", &self.store_nodes[..member_count]);
+                self.insert_tls_table(&mut table, role);
+            }
+            Node::Compute(index) => {
+                insert_value(&mut table, "database", index);
+                insert_value(&mut table, "node_directory", &settings.data_directory);
+                insert_value(&mut table, "store", self.create_client_table(role));
+            }
+        }
+        let mut monitoring = Table::new();
+        insert_value(
+            &mut monitoring,
+            "listen_address",
+            settings.monitoring_address,
+        );
+        insert_value(&mut table, "monitoring", monitoring);
+        write_new_file(
+            &directory.join(settings.node.get_config_file_name()),
+            &table,
+        )
+    }
+
+    fn create_client_table(&self, role: Role) -> Table {
+        let mut table = Table::new();
+        insert_value(&mut table, "cluster_id", self.cluster_id);
+        insert_value(&mut table, "store_nodes", &self.store_nodes);
+        self.insert_tls_table(&mut table, role);
+        table
+    }
+
+    fn insert_tls_table(&self, table: &mut Table, role: Role) {
+        if self.authority.is_some() {
+            insert_value(table, "tls", get_tls_paths(role, Path::new("")));
+        }
+    }
+
+    fn write_certificate(&self, directory: &Path, role: Role, host: Option<&str>) -> Result<()> {
+        if let Some(authority) = &self.authority
+            && (self.renew_certificates || !get_tls_paths(role, directory).certificate.exists())
+        {
+            authority.issue_certificate(role, host, directory)?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn get_node_role(node: Node) -> Role {
+    match node {
+        Node::Store(index) => Role::Store(StoreNodeId(index as u32)),
+        Node::Compute(index) => Role::Writer(DatabaseId(index as u32)),
+    }
+}
+
+fn insert_value(table: &mut Table, key: &str, value: impl Serialize) {
+    table.insert(
+        key.to_owned(),
+        Value::try_from(value).expect("generated values are valid TOML"),
+    );
+}
+
+fn write_new_file(path: &Path, table: &Table) -> Result<()> {
+    if path.exists() {
+        return Ok(());
+    }
+    write_private_file(path, &table.to_string())
+}
+
+/// Merges `overrides` into the file at `path`. A file that already has those values is not rewritten.
+pub(crate) fn override_config_file(path: &Path, overrides: &Table) -> Result<()> {
+    let original: Table = ConfigFile::read(path)?.deserialize()?;
+    let mut table = original.clone();
+    merge_tables(&mut table, overrides);
+    if table == original {
+        return Ok(());
+    }
+    write_private_file(path, &table.to_string())
+}
+
+/// Sets every key of `overrides` in `table`. Nested tables are merged, not replaced.
+pub fn merge_tables(table: &mut Table, overrides: &Table) {
+    for (key, value) in overrides {
+        match (table.get_mut(key), value) {
+            (Some(Value::Table(nested)), Value::Table(nested_overrides)) => {
+                merge_tables(nested, nested_overrides)
+            }
+            _ => drop(table.insert(key.clone(), value.clone())),
+        }
+    }
 }

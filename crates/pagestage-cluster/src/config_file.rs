@@ -1,0 +1,132 @@
+//! Reads TOML configuration files, with errors that name the line.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use pagestage_client::{ClientConfig, TlsConfig};
+use serde::de::DeserializeOwned;
+use toml::Spanned;
+use toml::de::{DeTable, Deserializer, ValueDeserializer};
+
+use crate::error::{ClusterError, PathContext, Result};
+
+pub(crate) const CLIENT_FILE_NAME: &str = "client.toml";
+
+/// Reads `client.toml` in `cluster_directory`.
+pub fn load_client_config(cluster_directory: impl AsRef<Path>) -> Result<ClientConfig> {
+    let path = cluster_directory.as_ref().join(CLIENT_FILE_NAME);
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        return Err(ClusterError::Refused(format!(
+            "{} is not a cluster directory: it has no {CLIENT_FILE_NAME}",
+            cluster_directory.as_ref().display()
+        )));
+    }
+    let file = ConfigFile::read(&path)?;
+    let mut config: ClientConfig = file.deserialize()?;
+    file.resolve_tls_paths(config.tls.as_mut());
+    Ok(config)
+}
+
+/// The text of a configuration file. It may have a byte order mark and CRLF line endings.
+pub struct ConfigFile {
+    path: PathBuf,
+    /// The absolute path of the directory that holds the file.
+    directory: PathBuf,
+    text: String,
+}
+
+impl ConfigFile {
+    /// Reads the file at `path`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_path("read", path)?;
+        let mut directory = std::path::absolute(path).with_path("resolve", path)?;
+        directory.pop();
+        Ok(Self {
+            path: path.to_owned(),
+            directory,
+            text: text.trim_start_matches('\u{feff}').to_owned(),
+        })
+    }
+
+    /// Deserializes the whole file.
+    pub fn deserialize<T: DeserializeOwned>(&self) -> Result<T> {
+        toml::from_str(&self.text).map_err(|error| self.convert_error(&error))
+    }
+
+    /// Deserializes the table `name` as `U` and the rest of the file as `T`.
+    pub fn deserialize_with_table<T: DeserializeOwned, U: DeserializeOwned + Default>(
+        &self,
+        name: &str,
+    ) -> Result<(T, U)> {
+        let deserialize_parts = |mut root: Spanned<DeTable<'_>>| {
+            let table = root
+                .get_mut()
+                .remove(name)
+                .map(|table| U::deserialize(ValueDeserializer::from(table)));
+            Ok((
+                T::deserialize(Deserializer::from(root))?,
+                table.transpose()?.unwrap_or_default(),
+            ))
+        };
+        DeTable::parse(&self.text)
+            .and_then(deserialize_parts)
+            .map_err(|error| self.convert_error(&error))
+    }
+
+    /// Makes a `path` that is relative to the file's directory absolute.
+    pub fn resolve_path(&self, path: &mut PathBuf) {
+        *path = self.directory.join(&*path);
+    }
+
+    /// Applies [`resolve_path`](Self::resolve_path) to each path of `tls`.
+    pub fn resolve_tls_paths(&self, tls: Option<&mut TlsConfig>) {
+        if let Some(TlsConfig {
+            ca_certificate,
+            certificate,
+            private_key,
+        }) = tls
+        {
+            for path in [ca_certificate, certificate, private_key] {
+                self.resolve_path(path);
+            }
+        }
+    }
+
+    /// Creates an error on the line of the dotted `key`. If the file does not set the key, the
+    /// line is that of the innermost table on its path.
+    pub fn create_key_error(&self, key: &str, message: impl ToString) -> ClusterError {
+        let root = DeTable::parse(&self.text).ok();
+        let mut table = root.as_ref().map(Spanned::get_ref);
+        let mut span = None;
+        for name in key.split('.') {
+            let Some((key, value)) = table.and_then(|table| table.get_key_value(name)) else {
+                break;
+            };
+            span = Some(key.span());
+            table = value.get_ref().as_table();
+        }
+        self.create_error(span, message.to_string())
+    }
+
+    fn convert_error(&self, error: &toml::de::Error) -> ClusterError {
+        self.create_error(error.span(), error.message().to_owned())
+    }
+
+    fn create_error(&self, span: Option<Range<usize>>, mut message: String) -> ClusterError {
+        let mut location = self.path.display().to_string();
+        // The empty span at offset 0 stands for the whole file, as for a missing key.
+        if let Some(span) = span.filter(|span| span.end > 0) {
+            let line_index = self
+                .text
+                .bytes()
+                .take(span.start)
+                .filter(|&byte| byte == b'\n')
+                .count();
+            let line = self.text.lines().nth(line_index).unwrap_or_default();
+            location += &format!(", line {}", line_index + 1);
+            message += &format!("\n  {} | {line}", line_index + 1);
+        }
+        ClusterError::Config { location, message }
+    }
+}
