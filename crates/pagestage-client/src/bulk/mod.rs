@@ -1,1 +1,41 @@
-//! Upload of extents, and pacing of bulk traffic (R2, R6).
+//! The client side of the bulk channel: extent upload (R2) and credit pacing (R6).
+//!
+//! A publish has one [`PublishControl`]. Its [`Uploader`] sends pages as extents, and its
+//! [`CreditPacer`] paces the pages that go through the log.
+
+mod config;
+mod control;
+mod error;
+mod inventory;
+mod pacer;
+mod placement;
+mod pool;
+mod priority;
+mod transfer;
+mod uploader;
+
+pub use config::UploadConfig;
+pub use control::PublishControl;
+pub use error::{BulkError, SourceError, UploadError};
+pub use inventory::Inventory;
+pub use pacer::CreditPacer;
+pub use pool::BulkPool;
+pub use priority::lower_thread_priority;
+pub use uploader::{BlockRange, PageSource, Uploader};
+
+use std::time::Duration;
+
+/// The fault points of this module.
+pub const FAULT_POINTS: &[&str] = &[
+    "upload.extent.encoded",
+    "upload.extent.granted",
+    "upload.extent.stored",
+    "upload.extent.withhold",
+];
+
+/// A node that neither answers nor accepts bytes for this long counts as unreachable. A healthy
+/// node answers much sooner, also when it has no credit to grant.
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Longest wait on a socket between two checks for cancellation.
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);

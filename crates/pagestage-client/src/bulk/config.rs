@@ -1,0 +1,49 @@
+//! Settings of the uploader.
+
+use std::time::Duration;
+
+use pagestage_proto::extent_format::{Codec, MAX_EXTENT_PAGES};
+use serde::{Deserialize, Serialize};
+
+/// Settings of a compute node's publishes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UploadConfig {
+    /// Pages per extent.
+    pub extent_page_count: u32,
+    /// Threads per publish. Each has one extent in memory, which bounds the publish's memory (T7).
+    pub worker_count: usize,
+    /// Nice value of those threads, so that queries get the CPU first (R6).
+    pub worker_nice: i32,
+    /// How pages are compressed.
+    pub codec: Codec,
+    /// How long a publish waits for a full store to free space before it fails.
+    #[serde(with = "humantime_serde")]
+    pub store_full_timeout: Duration,
+}
+
+impl Default for UploadConfig {
+    fn default() -> Self {
+        Self {
+            extent_page_count: MAX_EXTENT_PAGES,
+            worker_count: 16,
+            worker_nice: 10,
+            codec: Codec::default(),
+            store_full_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+impl UploadConfig {
+    /// Returns a message that names the first key with an impossible value.
+    pub fn validate(&self) -> Result<(), String> {
+        let check_range = |key: &str, value: i64, min: i64, max: i64| {
+            ((min..=max).contains(&value).then_some(()))
+                .ok_or_else(|| format!("{key} is {value}, and must be from {min} to {max}"))
+        };
+        let page_count = self.extent_page_count.into();
+        check_range("extent_page_count", page_count, 1, MAX_EXTENT_PAGES.into())?;
+        check_range("worker_count", self.worker_count as i64, 1, 256)?;
+        check_range("worker_nice", self.worker_nice.into(), 0, 19)
+    }
+}

@@ -1,0 +1,64 @@
+//! Which holders really have a build's extents (R3).
+
+use std::collections::{BTreeSet, HashMap};
+
+use pagestage_proto::bulk::{BulkRequest, BulkResponse};
+use pagestage_proto::extent_format::ExtentHeader;
+use pagestage_proto::{BuildId, ExtentDescriptor, StoreMember, StoreNodeId};
+
+use super::{BulkPool, RESPONSE_TIMEOUT};
+
+/// The durable, undamaged copies of one build's extents, on the holders that answered.
+#[derive(Debug)]
+pub struct Inventory {
+    copies: HashMap<StoreNodeId, HashMap<u32, ExtentHeader>>,
+}
+
+impl Inventory {
+    /// Asks each of `members` that is a holder of one of `extents`.
+    pub fn fetch(
+        pool: &BulkPool,
+        members: &[StoreMember],
+        build: BuildId,
+        extents: &[ExtentDescriptor],
+    ) -> Self {
+        let holder_ids = BTreeSet::from_iter(extents.iter().flat_map(|extent| &extent.holders));
+        let holders = members
+            .iter()
+            .filter(|member| holder_ids.contains(&member.id));
+        let request = BulkRequest::ListExtents(build);
+        let requests = holders.clone().map(|holder| (holder, &request));
+        let results = pool.call_all(requests, RESPONSE_TIMEOUT);
+
+        let mut copies = HashMap::new();
+        for (holder, result) in holders.zip(results) {
+            match result {
+                Ok(BulkResponse::Extents(headers)) => {
+                    let entries = headers.iter().map(|header| (header.id.sequence, *header));
+                    copies.insert(holder.id, entries.collect());
+                }
+                result => tracing::debug!(node = %holder.id, ?result, "cannot list extents"),
+            }
+        }
+        Self { copies }
+    }
+
+    /// Returns whether `node` answered.
+    pub fn has_answered(&self, node: StoreNodeId) -> bool {
+        self.copies.contains_key(&node)
+    }
+
+    /// Returns the distinct holders of `extent` whose copy has its block range, digest and size.
+    pub fn get_confirmed_holders(&self, extent: &ExtentDescriptor) -> Vec<StoreNodeId> {
+        let expected = ExtentHeader::from(extent);
+        let mut confirmed = Vec::new();
+        for holder in &extent.holders {
+            let copies = self.copies.get(holder);
+            let header = copies.and_then(|headers| headers.get(&extent.id.sequence));
+            if header == Some(&expected) && !confirmed.contains(holder) {
+                confirmed.push(*holder);
+            }
+        }
+        confirmed
+    }
+}

@@ -1,0 +1,131 @@
+//! Credit pacing of build pages that go through the log (R6).
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, CreditRequest};
+use pagestage_proto::{BuildId, StoreMember, StoreNodeId, WaitReason};
+
+use super::control::StoreBackoff;
+use super::{BulkPool, PublishControl, RESPONSE_TIMEOUT, UploadConfig, UploadError};
+use crate::{ClientConfig, ClientError, StoreClient};
+
+/// Bytes per credit request. A build starts with this much, so a tiny one sends no request.
+const CREDIT_BYTES: u32 = 2 << 20;
+
+/// How long a replica that did not answer is left out.
+const RETRY_DELAY: Duration = Duration::from_secs(20);
+
+/// Obtains credit from every reachable log replica of a build's database.
+pub struct CreditPacer {
+    build: BuildId,
+    control: Arc<PublishControl>,
+    store_full_timeout: Duration,
+    client: StoreClient,
+    pool: BulkPool,
+    /// Empty until fetched, and again after a failure, as the placement may have changed.
+    replicas: Vec<StoreMember>,
+    failure_times: HashMap<StoreNodeId, Instant>,
+    balance_bytes: u64,
+}
+
+impl CreditPacer {
+    /// Returns a pacer for `build`. It opens no connection yet.
+    pub fn new(
+        client_config: &ClientConfig,
+        config: &UploadConfig,
+        build: BuildId,
+        control: Arc<PublishControl>,
+    ) -> Result<Self, ClientError> {
+        let mut client = StoreClient::new(client_config)?;
+        client.set_timeout(Some(RESPONSE_TIMEOUT));
+        Ok(Self {
+            build,
+            control,
+            store_full_timeout: config.store_full_timeout,
+            pool: BulkPool::new(client.connector().clone()),
+            client,
+            replicas: Vec::new(),
+            failure_times: HashMap::new(),
+            balance_bytes: CREDIT_BYTES.into(),
+        })
+    }
+
+    /// Waits until the operator's controls and the replicas admit `byte_count` bytes of pages, and
+    /// counts them as published.
+    pub fn acquire(&mut self, byte_count: u64) -> Result<(), UploadError> {
+        self.control.wait_for_admission(byte_count)?;
+        while self.balance_bytes < byte_count {
+            self.request_credit()?;
+            self.balance_bytes += u64::from(CREDIT_BYTES);
+        }
+        self.balance_bytes -= byte_count;
+        self.control.add_published_bytes(byte_count);
+        Ok(())
+    }
+
+    /// Waits for a grant from each replica, except for unreachable ones and a full minority. The
+    /// log itself waits for a quorum, so leaving them out is safe.
+    fn request_credit(&mut self) -> Result<(), UploadError> {
+        let mut pending = self.list_reachable_replicas();
+        let minority_size = self.replicas.len() / 2;
+        let mut backoff = StoreBackoff::new(self.store_full_timeout);
+        loop {
+            self.control.check_not_cancelled()?;
+            let (throttled, full) = self.ask_replicas(pending)?;
+            if !throttled.is_empty() {
+                self.control.record_wait(WaitReason::Credits);
+            } else if full.len() > minority_size {
+                backoff.wait(&self.control, true)?;
+            } else {
+                return Ok(());
+            }
+            pending = [throttled, full].concat();
+        }
+    }
+
+    /// Requests credit from `replicas`, and returns those that are throttled and those that are full.
+    fn ask_replicas(
+        &mut self,
+        replicas: Vec<StoreMember>,
+    ) -> Result<(Vec<StoreMember>, Vec<StoreMember>), UploadError> {
+        let request = BulkRequest::AcquireLogCredit(CreditRequest {
+            build: self.build,
+            byte_count: CREDIT_BYTES,
+            priority: self.control.get_priority(),
+        });
+        let requests = replicas.iter().map(|replica| (replica, &request));
+        let results = self.pool.call_all(requests, RESPONSE_TIMEOUT);
+        let (mut throttled, mut full) = (Vec::new(), Vec::new());
+        for (replica, result) in replicas.into_iter().zip(results) {
+            match result {
+                Ok(BulkResponse::Throttled) => throttled.push(replica),
+                Ok(_) => {}
+                Err(error) if error.is_store_full() => full.push(replica),
+                Err(error) => {
+                    error.check_not_refused()?;
+                    tracing::warn!(node = %replica.id, %error, "cannot obtain log credit");
+                    self.failure_times.insert(replica.id, Instant::now());
+                    self.replicas.clear();
+                }
+            }
+        }
+        Ok((throttled, full))
+    }
+
+    fn list_reachable_replicas(&mut self) -> Vec<StoreMember> {
+        if self.replicas.is_empty()
+            && let Ok(mut map) = self.client.get_cluster_map()
+            && let Some(placement) = map.placements.get(&self.build.database)
+        {
+            map.members.retain(|member| placement.contains(&member.id));
+            self.replicas = map.members;
+        }
+        (self.failure_times).retain(|_, time| time.elapsed() < RETRY_DELAY);
+        (self.replicas.iter())
+            .filter(|replica| !self.failure_times.contains_key(&replica.id))
+            .cloned()
+            .collect()
+    }
+}

@@ -1,0 +1,134 @@
+//! Choice of the store nodes that receive an extent (R2).
+
+use std::time::{Duration, Instant};
+
+use pagestage_proto::bulk::get_min_copy_count;
+use pagestage_proto::{StoreMember, StoreNodeId};
+use parking_lot::Mutex;
+
+/// Time after a failure at which a node is tried again, with one extent at a time.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy)]
+struct Failure {
+    time: Instant,
+    is_full: bool,
+}
+
+#[derive(Debug)]
+struct Node {
+    member: StoreMember,
+    in_flight_count: usize,
+    failure: Option<Failure>,
+}
+
+impl Node {
+    fn is_eligible(&self) -> bool {
+        let is_retry_due =
+            |failure: Failure| self.in_flight_count == 0 && failure.time.elapsed() >= RETRY_DELAY;
+        !self.member.is_draining && self.failure.is_none_or(is_retry_due)
+    }
+}
+
+#[derive(Debug)]
+struct State {
+    nodes: Vec<Node>,
+    /// Index from which the next selection searches, so that ties go round-robin.
+    cursor: usize,
+}
+
+/// Selects the node with the fewest extents in flight, so that a slow node receives fewer.
+#[derive(Debug)]
+pub(super) struct NodeSelector(Mutex<State>);
+
+/// Counts one extent in flight to a node, until it is dropped.
+pub(super) struct NodeLease<'a> {
+    selector: &'a NodeSelector,
+    pub(super) member: StoreMember,
+}
+
+impl NodeSelector {
+    /// Builds with different values of `first_index` start on different nodes.
+    pub(super) fn new(first_index: usize) -> Self {
+        Self(Mutex::new(State {
+            nodes: Vec::new(),
+            cursor: first_index,
+        }))
+    }
+
+    /// Replaces the membership, and keeps what is known about the remaining nodes.
+    pub(super) fn set_members(&self, members: Vec<StoreMember>) {
+        let mut state = self.0.lock();
+        let to_node = |member: StoreMember| {
+            let known = state.nodes.iter().find(|node| node.member.id == member.id);
+            Node {
+                member,
+                in_flight_count: known.map_or(0, |node| node.in_flight_count),
+                failure: known.and_then(|node| node.failure),
+            }
+        };
+        state.nodes = members.into_iter().map(to_node).collect();
+    }
+
+    pub(super) fn get_members(&self) -> Vec<StoreMember> {
+        let state = self.0.lock();
+        state.nodes.iter().map(|node| node.member.clone()).collect()
+    }
+
+    pub(super) fn get_min_copy_count(&self) -> usize {
+        get_min_copy_count(self.0.lock().nodes.len())
+    }
+
+    /// Returns whether the last attempt on some node found its disk full.
+    pub(super) fn has_full_node(&self) -> bool {
+        let state = self.0.lock();
+        let mut failures = state.nodes.iter().filter_map(|node| node.failure);
+        failures.any(|failure| failure.is_full)
+    }
+
+    pub(super) fn select_node(&self, excluded: &[StoreNodeId]) -> Option<NodeLease<'_>> {
+        let State { nodes, cursor } = &mut *self.0.lock();
+        let index = (0..nodes.len())
+            .map(|offset| (*cursor + offset) % nodes.len())
+            .filter(|index| nodes[*index].is_eligible())
+            .filter(|index| !excluded.contains(&nodes[*index].member.id))
+            .min_by_key(|index| nodes[*index].in_flight_count)?;
+        *cursor = index + 1;
+        nodes[index].in_flight_count += 1;
+        Some(NodeLease {
+            selector: self,
+            member: nodes[index].member.clone(),
+        })
+    }
+}
+
+impl NodeLease<'_> {
+    pub(super) fn record_success(&self) {
+        self.update_node(|node| node.failure = None);
+    }
+
+    pub(super) fn record_failure(&self, is_full: bool) {
+        let time = Instant::now();
+        self.update_node(|node| node.failure = Some(Failure { time, is_full }));
+    }
+
+    /// Returns whether the node's last transfer failed, or it has left the store.
+    pub(super) fn has_node_failed(&self) -> bool {
+        self.update_node(|node| node.failure.is_some()) != Some(false)
+    }
+
+    fn update_node<T>(&self, update: impl FnOnce(&mut Node) -> T) -> Option<T> {
+        let mut state = self.selector.0.lock();
+        let mut nodes = state.nodes.iter_mut();
+        nodes
+            .find(|node| node.member.id == self.member.id)
+            .map(update)
+    }
+}
+
+impl Drop for NodeLease<'_> {
+    fn drop(&mut self) {
+        // The count restarts at zero if the node left and rejoined during the lease.
+        self.update_node(|node| node.in_flight_count = node.in_flight_count.saturating_sub(1));
+    }
+}

@@ -1,0 +1,167 @@
+//! Reusable connections of the bulk channel.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult};
+use pagestage_proto::{ExtentId, StoreMember, StoreNodeId};
+use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
+use parking_lot::Mutex;
+
+use super::{BulkError, CANCELLATION_CHECK_INTERVAL};
+
+/// Sends bulk requests to store nodes from any number of threads. It keeps at most as many
+/// connections to a node as were in use at one time.
+#[derive(Debug)]
+pub struct BulkPool {
+    connector: Connector,
+    idle_connections: Mutex<HashMap<StoreNodeId, Vec<Connection>>>,
+    is_closed: AtomicBool,
+}
+
+/// A request of [`BulkPool::call_all`].
+enum Call {
+    Pending(Box<Connection>),
+    Complete(Result<BulkResponse, BulkError>),
+}
+
+impl BulkPool {
+    /// Returns a pool without connections.
+    pub fn new(connector: Connector) -> Self {
+        Self {
+            connector,
+            idle_connections: Mutex::default(),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    /// Makes current and later calls time out promptly.
+    pub fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    /// Sends `request` to `member` and waits for the response.
+    pub fn call(
+        &self,
+        member: &StoreMember,
+        request: &BulkRequest,
+        timeout: Duration,
+    ) -> Result<BulkResponse, BulkError> {
+        self.call_all([(member, request)], timeout).remove(0)
+    }
+
+    /// Sends all requests at once, and returns their results in the same order.
+    pub fn call_all<'a>(
+        &self,
+        requests: impl IntoIterator<Item = (&'a StoreMember, &'a BulkRequest)>,
+        timeout: Duration,
+    ) -> Vec<Result<BulkResponse, BulkError>> {
+        let deadline = Instant::now() + timeout;
+        let mut calls = Vec::from_iter(requests.into_iter().map(|(member, request)| {
+            match self.start_request(member, request) {
+                Ok(connection) => (member.id, Call::Pending(Box::new(connection))),
+                Err(error) => (member.id, Call::Complete(Err(error.into()))),
+            }
+        }));
+        loop {
+            let pending = Vec::from_iter(calls.iter().filter_map(|(_, call)| match call {
+                Call::Pending(connection) => Some(&**connection),
+                Call::Complete(_) => None,
+            }));
+            if pending.is_empty() || self.wait_for_input(pending, deadline).is_err() {
+                break;
+            }
+            calls = (calls.into_iter())
+                .map(|(node, call)| (node, self.poll_call(node, call)))
+                .collect();
+        }
+        Vec::from_iter(calls.into_iter().map(|(_, call)| match call {
+            Call::Pending(_) => Err(TransportError::Timeout.into()),
+            Call::Complete(result) => result,
+        }))
+    }
+
+    /// Fills `buffer`, which has the extent's size, with `member`'s copy. It is not validated.
+    pub fn fetch_extent(
+        &self,
+        member: &StoreMember,
+        extent: ExtentId,
+        buffer: &mut [u8],
+        timeout: Duration,
+    ) -> Result<(), BulkError> {
+        let deadline = Instant::now() + timeout;
+        let mut connection = self.start_request(member, &BulkRequest::GetExtent(extent))?;
+        let response = loop {
+            self.wait_for_input([&connection], deadline)?;
+            if let Some(result) = connection.try_receive::<BulkResult>()? {
+                break result?;
+            }
+        };
+        let stored_bytes = buffer.len() as u32;
+        if response != (BulkResponse::ExtentFollows { stored_bytes }) {
+            return Err(BulkError::UnexpectedResponse);
+        }
+        connection.receive_raw(buffer, deadline)?;
+        self.release_connection(member.id, connection);
+        Ok(())
+    }
+
+    /// Starts to send `request` on an idle or new connection, without blocking.
+    pub(super) fn start_request(
+        &self,
+        member: &StoreMember,
+        request: &BulkRequest,
+    ) -> Result<Connection, TransportError> {
+        let mut connection = match self.take_idle_connection(member.id) {
+            Some(connection) => connection,
+            None => (self.connector).start_connect(member.id, &member.address, Channel::Bulk)?,
+        };
+        connection.enqueue(request)?;
+        connection.try_flush()?;
+        Ok(connection)
+    }
+
+    /// Keeps `connection`, which has no request in flight, for reuse.
+    pub(super) fn release_connection(&self, node: StoreNodeId, connection: Connection) {
+        let mut idle_connections = self.idle_connections.lock();
+        idle_connections.entry(node).or_default().push(connection);
+    }
+
+    /// Skips the connections that the node has closed, so that its restart fails no later request.
+    fn take_idle_connection(&self, node: StoreNodeId) -> Option<Connection> {
+        loop {
+            let mut connection = self.idle_connections.lock().get_mut(&node)?.pop()?;
+            if let Ok(None) = connection.try_receive::<BulkResult>() {
+                return Some(connection);
+            }
+        }
+    }
+
+    fn wait_for_input<'a>(
+        &self,
+        connections: impl IntoIterator<Item = &'a Connection>,
+        deadline: Instant,
+    ) -> Result<(), TransportError> {
+        let now = Instant::now();
+        if now >= deadline || self.is_closed.load(Ordering::Relaxed) {
+            return Err(TransportError::Timeout);
+        }
+        let wake_time = deadline.min(now + CANCELLATION_CHECK_INTERVAL);
+        Ok(wait_readable(connections, None, wake_time)?)
+    }
+
+    fn poll_call(&self, node: StoreNodeId, call: Call) -> Call {
+        let Call::Pending(mut connection) = call else {
+            return call;
+        };
+        match connection.try_receive::<BulkResult>() {
+            Ok(None) => Call::Pending(connection),
+            Ok(Some(result)) => {
+                self.release_connection(node, *connection);
+                Call::Complete(result.map_err(Into::into))
+            }
+            Err(error) => Call::Complete(Err(error.into())),
+        }
+    }
+}

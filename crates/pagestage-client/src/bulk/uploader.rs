@@ -1,0 +1,262 @@
+//! Parallel read, compression and upload of a build's pages (R2).
+//!
+//! Each worker thread takes one extent at a time through all stages, in buffers that it reuses.
+//! The stages of different workers overlap, so no queue or hand-off exists between them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
+use pagestage_proto::{
+    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, StoreNodeId,
+};
+use parking_lot::Mutex;
+
+use super::control::StoreBackoff;
+use super::placement::NodeSelector;
+use super::transfer::Transfer;
+use super::{
+    BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, SourceError, UploadConfig, UploadError,
+    lower_thread_priority,
+};
+use crate::{ClientConfig, ClientError, StoreClient};
+
+/// Most pages per [`PageSource::read_pages`] call. They stay in the L2 cache until compressed.
+const READ_BATCH_PAGES: usize = 32;
+
+/// Age at which the store's membership is fetched again.
+const MEMBERSHIP_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Consecutive blocks of one fork.
+pub type BlockRange = (Fork, Range<u32>);
+
+/// Supplies the pages of a build. Several threads call it at once.
+pub trait PageSource: Sync {
+    /// Fills `pages` with consecutive pages from `first_block`, and `hashes` with the write path's
+    /// hash of each, against which it has verified them (S5). A pass reads each block once.
+    fn read_pages(
+        &self,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &mut [u8],
+        hashes: &mut [PageHash],
+    ) -> Result<(), SourceError>;
+
+    /// Announces that the pass is about to read `blocks`, the range of one extent.
+    fn prefetch_pages(&self, _fork: Fork, _blocks: Range<u32>) {}
+}
+
+/// Uploads the extents of one build. It waits for an unreachable store until it is cancelled.
+pub struct Uploader {
+    config: UploadConfig,
+    build: BuildId,
+    control: Arc<PublishControl>,
+    /// The client that fetches the membership, and the time of its last success.
+    membership: Mutex<(StoreClient, Option<Instant>)>,
+    pool: BulkPool,
+    selector: NodeSelector,
+    next_sequence: u32,
+    /// The latest extent of each block range.
+    extents: Mutex<BTreeMap<(Fork, BlockNumber), ExtentDescriptor>>,
+}
+
+/// The extents that a pass has not started, or the error that ends it.
+type WorkQueue = Mutex<Result<std::vec::IntoIter<(u32, BlockRange)>, UploadError>>;
+
+impl Uploader {
+    /// Returns an uploader for `build`. It opens no connection yet.
+    pub fn new(
+        client_config: &ClientConfig,
+        config: &UploadConfig,
+        build: BuildId,
+        control: Arc<PublishControl>,
+    ) -> Result<Self, ClientError> {
+        let mut client = StoreClient::new(client_config)?;
+        client.set_timeout(Some(RESPONSE_TIMEOUT));
+        let first_node_index = build.database.0.wrapping_add(build.generation.0 as u32);
+        Ok(Self {
+            config: config.clone(),
+            build,
+            control,
+            pool: BulkPool::new(client.connector().clone()),
+            membership: Mutex::new((client, None)),
+            selector: NodeSelector::new(first_node_index as usize),
+            next_sequence: 0,
+            extents: Mutex::default(),
+        })
+    }
+
+    /// Returns the number of pages per extent. Extents start at multiples of it.
+    pub fn get_extent_page_count(&self) -> u32 {
+        self.config.extent_page_count
+    }
+
+    /// Returns the latest extent of each uploaded range, in manifest order.
+    pub fn get_extents(&self) -> Vec<ExtentDescriptor> {
+        self.extents.lock().values().cloned().collect()
+    }
+
+    /// Uploads `ranges`, and returns when every extent is durable. The new extents replace those
+    /// of earlier passes, so a range must end where an extent or its fork ends.
+    ///
+    /// # Panics
+    /// If a range does not start at a multiple of [`Self::get_extent_page_count`].
+    pub fn upload_pass(
+        &mut self,
+        ranges: &[BlockRange],
+        source: &dyn PageSource,
+    ) -> Result<(), UploadError> {
+        let extent_ranges = split_ranges(ranges, self.config.extent_page_count);
+        let work = Vec::from_iter((self.next_sequence..).zip(extent_ranges));
+        self.next_sequence += work.len() as u32;
+        let worker_count = self.config.worker_count.min(work.len());
+        self.refresh_membership();
+
+        let queue: WorkQueue = Mutex::new(Ok(work.into_iter()));
+        let end_pass = |error| {
+            if let queue @ Ok(_) = &mut *queue.lock() {
+                *queue = Err(error);
+            }
+        };
+        let run_worker = || self.run_worker(&queue, source).unwrap_or_else(end_pass);
+        thread::scope(|scope| {
+            for _ in 0..worker_count {
+                let builder = thread::Builder::new().name("upload".into());
+                if let Err(error) = builder.spawn_scoped(scope, run_worker) {
+                    end_pass(error.into());
+                }
+            }
+        });
+        queue.into_inner().map(drop)
+    }
+
+    /// Asks the holders what they have, and returns the ranges of the extents that lack the copies
+    /// to commit. After a refused prepare, another pass over these ranges completes the upload.
+    pub fn find_lost_ranges(&self) -> Vec<BlockRange> {
+        self.refresh_membership();
+        let extents = self.get_extents();
+        let members = self.selector.get_members();
+        let inventory = Inventory::fetch(&self.pool, &members, self.build, &extents);
+        let min_copy_count = self.selector.get_min_copy_count();
+        (extents.iter())
+            .filter(|extent| inventory.get_confirmed_holders(extent).len() < min_copy_count)
+            .map(|extent| {
+                let first_block = extent.first_block.0;
+                (extent.fork, first_block..first_block + extent.block_count)
+            })
+            .collect()
+    }
+
+    fn run_worker(&self, queue: &WorkQueue, source: &dyn PageSource) -> Result<(), UploadError> {
+        lower_thread_priority(self.config.worker_nice);
+        let mut encoder = ExtentEncoder::new(self.config.codec);
+        let mut page_buffer = vec![0; READ_BATCH_PAGES * PAGE_SIZE];
+        let take_work = || queue.lock().as_mut().ok()?.next();
+        while let Some((sequence, (fork, blocks))) = take_work() {
+            let page_bytes = (blocks.len() * PAGE_SIZE) as u64;
+            self.control.wait_for_admission(page_bytes)?;
+
+            let build = self.build;
+            let mut writer =
+                encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
+            encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
+                .map_err(UploadError::Source)?;
+            let (header, extent) = writer.finish();
+            pagestage_fault::hit("upload.extent.encoded");
+
+            let descriptor = header.to_descriptor(self.store_extent(extent)?);
+            pagestage_fault::hit("upload.extent.stored");
+            let replaced = (self.extents.lock()).insert((fork, header.first_block), descriptor);
+            if replaced.is_none() {
+                self.control.add_published_bytes(page_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends `extent` until it has enough durable copies, and returns their holders.
+    fn store_extent(&self, extent: &[u8]) -> Result<Vec<StoreNodeId>, UploadError> {
+        if pagestage_fault::is_triggered("upload.extent.withhold") {
+            let members = self.selector.get_members();
+            return Ok(members.iter().map(|member| member.id).collect());
+        }
+        let mut transfer = Transfer::new(
+            &self.pool,
+            &self.selector,
+            &self.control,
+            self.build,
+            extent,
+        );
+        let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
+        loop {
+            self.refresh_membership();
+            let holders = transfer.send_copies()?;
+            if holders.len() >= self.selector.get_min_copy_count() {
+                return Ok(holders.to_vec());
+            }
+            backoff.wait(&self.control, self.selector.has_full_node())?;
+        }
+    }
+
+    /// Fetches the membership if it is old, unless another worker is doing so.
+    fn refresh_membership(&self) {
+        let Some(mut membership) = self.membership.try_lock() else {
+            return;
+        };
+        let (client, fetch_time) = &mut *membership;
+        if fetch_time.is_some_and(|time| time.elapsed() < MEMBERSHIP_LIFETIME) {
+            return;
+        }
+        match client.get_cluster_map() {
+            Ok(map) => {
+                self.selector.set_members(map.members);
+                *fetch_time = Some(Instant::now());
+            }
+            Err(error) => tracing::debug!(%error, "cannot fetch the store's membership"),
+        }
+    }
+}
+
+/// Yields the block range of each extent of `ranges`.
+fn split_ranges(ranges: &[BlockRange], page_count: u32) -> impl Iterator<Item = BlockRange> {
+    ranges.iter().flat_map(move |(fork, blocks)| {
+        assert!(
+            blocks.start.is_multiple_of(page_count),
+            "block range {blocks:?} does not start at a multiple of {page_count}"
+        );
+        let starts = blocks.clone().step_by(page_count as usize);
+        starts.map(move |start| {
+            (
+                *fork,
+                start..blocks.end.min(start.saturating_add(page_count)),
+            )
+        })
+    })
+}
+
+fn encode_pages(
+    source: &dyn PageSource,
+    (fork, blocks): BlockRange,
+    page_buffer: &mut [u8],
+    writer: &mut ExtentWriter<'_>,
+) -> Result<(), SourceError> {
+    source.prefetch_pages(fork, blocks.clone());
+    let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
+    for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
+        let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);
+        let pages = &mut page_buffer[..page_count * PAGE_SIZE];
+        source.read_pages(
+            fork,
+            BlockNumber(first_block),
+            pages,
+            &mut hashes[..page_count],
+        )?;
+        for (page, hash) in pages.chunks_exact(PAGE_SIZE).zip(hashes) {
+            writer.push_page(page, hash);
+        }
+    }
+    Ok(())
+}
