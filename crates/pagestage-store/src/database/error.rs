@@ -38,6 +38,11 @@ impl StorageError {
         )
     }
 
+    /// Returns whether the replica's files are damaged, so that it must be rebuilt from a peer.
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
     fn get_io_kind(&self) -> io::ErrorKind {
         match self {
             Self::Io { source, .. } => source.kind(),

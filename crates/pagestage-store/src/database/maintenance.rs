@@ -60,16 +60,24 @@ impl Drop for MaintenanceThread {
     }
 }
 
+/// Runs one reclamation on the calling thread. It may overlap with the maintenance thread's.
+pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
+    match Maintainer::new(Arc::clone(storage), crossbeam_channel::never()).reclaim_space() {
+        Err(Interruption::Storage(error)) => Err(error),
+        Ok(()) | Err(Interruption::Shutdown) => Ok(()),
+    }
+}
+
 /// Why a maintenance task ended early.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Interruption {
+enum Interruption {
     #[error("the replica is closing")]
     Shutdown,
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
 
-pub(super) struct Maintainer {
+struct Maintainer {
     storage: Arc<Storage>,
     wakeups: Receiver<()>,
     /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
@@ -81,7 +89,7 @@ pub(super) struct Maintainer {
 }
 
 impl Maintainer {
-    pub fn new(storage: Arc<Storage>, wakeups: Receiver<()>) -> Self {
+    fn new(storage: Arc<Storage>, wakeups: Receiver<()>) -> Self {
         let now = Instant::now();
         Self {
             storage,
@@ -151,7 +159,7 @@ impl Maintainer {
     }
 
     /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
-    pub fn reclaim_space(&mut self) -> Result<(), Interruption> {
+    fn reclaim_space(&mut self) -> Result<(), Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
         let CompactionPlan { version, file_ids } = self.storage.plan_compaction();

@@ -141,6 +141,12 @@ impl Database {
         self.storage.checkpoint_current_version()
     }
 
+    /// Frees the history behind the horizon now, at the configured rates, instead of waiting for
+    /// the maintenance thread.
+    pub fn reclaim_space(&self) -> Result<(), StorageError> {
+        maintenance::reclaim_space(&self.storage)
+    }
+
     /// Fails once an fsync has failed.
     pub fn check_health(&self) -> Result<(), StorageError> {
         self.storage.check_health()

@@ -1,0 +1,241 @@
+//! Checkpoints, compaction, snapshots and repair under disk faults (R4, R5, R7).
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use pagestage_fault::{Action, ArmedFault, Rule};
+use pagestage_proto::*;
+use pagestage_store::database::{Command, Database, StorageError};
+use rustix::io::Errno;
+
+use crate::replica::*;
+
+const TIMEOUT: Duration = Duration::from_mins(1);
+
+fn inject_error(replica: &Replica, point: &str, errno: Errno) -> ArmedFault {
+    replica
+        .environment
+        .faults
+        .arm_point(point, Rule::always(Action::Error(errno.raw_os_error())))
+        .unwrap()
+}
+
+fn overwrite_byte(path: &Path, offset: usize) {
+    File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(&[0xee], offset as u64)
+        .unwrap();
+}
+
+#[track_caller]
+fn wait_until(is_done: impl Fn() -> bool) {
+    let start_time = Instant::now();
+    while !is_done() {
+        assert!(start_time.elapsed() < TIMEOUT, "timed out");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn entry_is_applied_atomically_once_the_disk_has_space() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1]);
+    let records = [
+        Record::TruncateFork {
+            relation,
+            fork: Fork::MAIN,
+            block_count: 0,
+        },
+        make_write(relation, 1, &[2]),
+    ];
+    let fault = inject_error(&replica, "database.images.write", Errno::NOSPC);
+    let error = replica
+        .database
+        .apply(9, Command::Append(replica.make_append(records.clone())))
+        .unwrap_err();
+    assert!(error.is_disk_full());
+    assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![1]));
+    drop(fault);
+    replica.append_records(records);
+    assert_eq!(replica.read_latest(relation, 0..2), Ok(vec![0, 2]));
+}
+
+#[test]
+fn failed_fsync_is_not_retried_into_success() {
+    for point in ["database.images.fsync", "database.checkpoint.fsync"] {
+        let mut replica = Replica::new();
+        let durable_index = replica.database.checkpoint().unwrap();
+        let relation = replica.create_relation(1, &[1, 2]);
+        let fault = inject_error(&replica, point, Errno::IO);
+        replica.database.checkpoint().unwrap_err();
+        drop(fault);
+        assert!(matches!(
+            replica.database.checkpoint(),
+            Err(StorageError::SyncFailed { .. })
+        ));
+        assert!(matches!(
+            replica.database.apply(9, Command::Noop),
+            Err(StorageError::SyncFailed { .. })
+        ));
+        assert_eq!(replica.database.get_durable_index(), durable_index);
+        assert_eq!(
+            replica
+                .restart_after_power_loss()
+                .read_latest(relation, 0..2),
+            Ok(vec![1, 2])
+        );
+    }
+}
+
+#[test]
+fn commands_and_reads_continue_during_a_checkpoint() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1]);
+    let command = Command::Append(replica.make_append([make_write(relation, 0, &[2])]));
+    std::thread::scope(|scope| {
+        let fault = replica
+            .environment
+            .faults
+            .arm_point("database.images.fsync", Rule::once(Action::Pause))
+            .unwrap();
+        let checkpoint = scope.spawn(|| replica.database.checkpoint().unwrap());
+        fault.wait_for_hit(TIMEOUT).unwrap();
+        replica.database.apply(3, command.clone()).unwrap().unwrap();
+        assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![2]));
+        drop(fault);
+        assert_eq!(checkpoint.join().unwrap(), 2);
+    });
+    replica.log.push(command);
+    assert_eq!(
+        replica
+            .restart_after_power_loss()
+            .read_latest(relation, 0..1),
+        Ok(vec![2])
+    );
+}
+
+#[test]
+fn overwritten_dropped_and_aborted_images_are_deleted() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[200, 1]);
+    let aborted = replica.begin_build(2);
+    for fill in 1..=100 {
+        replica.append_records([
+            make_write(relation, 1, &[fill]),
+            make_build_page(aborted, fill.into(), fill, None),
+        ]);
+    }
+    let lsn = replica.append_records([Record::AbortBuild {
+        relation: aborted,
+        reason: AbortReason::Requested,
+    }]);
+    let old_snapshot = replica.database.export_snapshot();
+    replica.advance_horizon(lsn);
+    replica.database.reclaim_space().unwrap();
+    wait_until(|| replica.list_image_files().len() <= 2);
+
+    // A version that was captured earlier still reads the deleted files.
+    let (mut stream, peer) = (Vec::new(), replica.create_peer());
+    old_snapshot.write_to(&mut stream).unwrap();
+    peer.database.install_snapshot(stream.as_slice()).unwrap();
+    assert_eq!(
+        peer.read_fork(ReadPoint::At(Lsn(2)), relation, Fork::MAIN, 0..2),
+        Ok(vec![200, 1])
+    );
+
+    let mut replica = replica.restart_after_power_loss();
+    assert_eq!(replica.read_latest(relation, 0..2), Ok(vec![200, 100]));
+    let lsn = replica.append_records([Record::DropRelation { relation }]);
+    replica.advance_horizon(lsn);
+    // This time the maintenance thread reclaims.
+    wait_until(|| replica.list_image_files().is_empty());
+    assert_eq!(replica.database.get_statistics().relation_count, 0);
+}
+
+#[test]
+fn compaction_deletes_no_file_that_the_checkpoint_needs() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1; 8]);
+    replica.database.checkpoint().unwrap();
+    let _fault = inject_error(&replica, "database.checkpoint.write", Errno::NOSPC);
+    let lsn = replica.append_records([make_write(relation, 1, &[2; 7])]);
+    replica.advance_horizon(lsn);
+    assert!(replica.database.reclaim_space().unwrap_err().is_disk_full());
+    assert_eq!(
+        replica
+            .restart_after_power_loss()
+            .read_latest(relation, 0..2),
+        Ok(vec![1, 2])
+    );
+}
+
+#[test]
+fn scrub_finds_a_bad_image_and_a_peer_repairs_it() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1, 2, 3]);
+    let peer = replica.copy_by_snapshot();
+    replica.database.checkpoint().unwrap();
+    overwrite_byte(&replica.list_image_files()[0], 3 * PAGE_SIZE + 17);
+    replica.config.scrub_interval = Duration::ZERO;
+    replica.config.scrub_rate = bytesize::ByteSize(2 * PAGE_SIZE as u64);
+    let replica = replica.restart_after_power_loss();
+    wait_until(|| !replica.database.list_corrupt_images().is_empty());
+
+    // A snapshot carries the damage as damage.
+    for damaged in [replica.copy_by_snapshot(), replica] {
+        let [key] = damaged.database.list_corrupt_images()[..] else {
+            panic!("expected one bad image")
+        };
+        assert_eq!(damaged.database.read_image(&key), None);
+        assert_eq!(damaged.read_latest(relation, 0..2), Ok(vec![1, 2]));
+        damaged.database.repair_image(&key, make_image(9)).unwrap();
+        assert!(matches!(
+            damaged.read_latest(relation, 0..3),
+            Err(StoreError::Corrupt { .. })
+        ));
+        damaged
+            .database
+            .repair_image(&key, peer.database.read_image(&key).unwrap())
+            .unwrap();
+        assert_eq!(damaged.read_latest(relation, 0..3), Ok(vec![1, 2, 3]));
+        assert_eq!(damaged.database.list_corrupt_images(), []);
+    }
+}
+
+#[test]
+fn truncated_snapshot_leaves_the_replica_unchanged() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1]);
+    let mut peer = replica.copy_by_snapshot();
+    replica.append_records([make_write(relation, 0, &[2; 200])]);
+    let stream = replica.encode_snapshot();
+    for length in [0, 30, stream.len() - 1] {
+        peer.database
+            .install_snapshot(&stream[..length])
+            .unwrap_err();
+        assert_eq!(peer.read_latest(relation, 0..1), Ok(vec![1]));
+        assert_eq!(peer.list_image_files().len(), 1);
+    }
+    peer.append_records([make_write(relation, 1, &[3])]);
+    assert_eq!(
+        peer.restart_after_power_loss().read_latest(relation, 0..2),
+        Ok(vec![1, 3])
+    );
+}
+
+#[test]
+fn damaged_checkpoint_is_refused_and_no_file_is_deleted() {
+    let mut replica = Replica::new();
+    replica.create_relation(1, &[1]);
+    replica.database.checkpoint().unwrap();
+    let image_path = replica.list_image_files().remove(0);
+    drop(replica.database);
+    overwrite_byte(&replica.directory.path().join("checkpoint"), 30);
+    let result = Database::open(replica.directory.path(), DATABASE, &replica.config);
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+    assert!(fs::exists(image_path).unwrap());
+}
