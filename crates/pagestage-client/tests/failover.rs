@@ -1,0 +1,262 @@
+//! The client against scripted store nodes that stall, corrupt, redirect and disconnect.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use pagestage_client::{ClientConfig, ClientError, LogAppender, StoreClient};
+use pagestage_proto::*;
+use pagestage_transport::{Channel, Connection, Server, ServerConfig};
+use parking_lot::Mutex;
+
+const DATABASE: DatabaseId = DatabaseId(0);
+const RELATION: RelationId = RelationId {
+    number: RelationNumber(1),
+    generation: Generation(1),
+};
+const AT: ReadPoint = ReadPoint::At(Lsn(5));
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn start_nodes(
+    handler: impl Fn(u32, Channel, Connection) + Send + Sync + 'static,
+) -> (Vec<Server>, StoreClient) {
+    let handler = Arc::new(handler);
+    let start_node = |id| {
+        let listen_address = "127.0.0.1:0".parse().unwrap();
+        let config = ServerConfig {
+            cluster: ClusterId(1),
+            node: id,
+            listen_address,
+            tls: None,
+            max_connections: 64,
+        };
+        let mut server = Server::bind(config).unwrap();
+        let handler = handler.clone();
+        server
+            .start(move |connection, peer| handler(id.0, peer.channel, connection))
+            .unwrap();
+        let address = server.local_address().to_string();
+        (server, StoreAddress { id, address })
+    };
+    let (servers, addresses) = (0..3).map(StoreNodeId).map(start_node).unzip();
+    (
+        servers,
+        StoreClient::new(&ClientConfig::new(ClusterId(1), addresses)).unwrap(),
+    )
+}
+
+fn serve_requests(mut connection: Connection, answer: impl Fn(Request) -> ResponseResult) {
+    while let Ok(request) = connection.receive(Instant::now() + TIMEOUT) {
+        let response = match request {
+            Request::GetClusterMap => Ok(Response::ClusterMap(ClusterMap::default())),
+            request => answer(request),
+        };
+        connection.enqueue(&response).unwrap();
+    }
+}
+
+fn ignore_requests(mut connection: Connection) {
+    while connection
+        .receive::<Request>(Instant::now() + TIMEOUT)
+        .is_ok()
+    {}
+}
+
+fn create_images(first_block: BlockNumber, block_count: u32) -> impl Iterator<Item = PageImage> {
+    (first_block.0..first_block.0 + block_count)
+        .map(|block| PageImage::new(block.to_le_bytes().repeat(PAGE_SIZE / 4).into()))
+}
+
+fn answer_read(request: Request) -> ResponseResult {
+    let Request::ReadPages { range, .. } = request else {
+        panic!("unexpected {request:?}")
+    };
+    Ok(Response::Pages {
+        lsn: Lsn(5),
+        runs: create_images(range.first_block, range.block_count)
+            .map(PageRun::Image)
+            .collect(),
+    })
+}
+
+fn answer_corrupt_read(_: Request) -> ResponseResult {
+    let image = PageImage {
+        hash: PageHash(1),
+        data: vec![9; PAGE_SIZE].into(),
+    };
+    Ok(Response::Pages {
+        lsn: Lsn(5),
+        runs: vec![PageRun::Image(image)],
+    })
+}
+
+fn create_range(first_block: u32, block_count: u32) -> PageRange {
+    PageRange {
+        database: DATABASE,
+        relation: RELATION,
+        fork: Fork::MAIN,
+        first_block: BlockNumber(first_block),
+        block_count,
+    }
+}
+
+fn check_read(
+    client: &mut StoreClient,
+    first_block: u32,
+    block_count: u32,
+) -> Result<(), ClientError> {
+    let mut output = vec![0; block_count as usize * PAGE_SIZE];
+    client.read_pages(create_range(first_block, block_count), AT, &mut output)?;
+    assert!(
+        output
+            .chunks(PAGE_SIZE)
+            .eq(create_images(BlockNumber(first_block), block_count).map(|image| image.data))
+    );
+    Ok(())
+}
+
+#[test]
+fn read_skips_a_silent_node_and_a_corrupt_copy() {
+    let (_servers, mut client) = start_nodes(|node, _, connection| match node {
+        0 => ignore_requests(connection),
+        1 => serve_requests(connection, answer_corrupt_read),
+        _ => serve_requests(connection, answer_read),
+    });
+    check_read(&mut client, 3, 1).unwrap();
+    check_read(&mut client, 7, 4 * MAX_READ_BLOCKS + 1).unwrap();
+}
+
+#[test]
+fn late_response_is_not_taken_for_a_later_request() {
+    let (release, released) = crossbeam_channel::unbounded::<()>();
+    let (mut servers, mut client) = start_nodes(move |node, _, connection| {
+        if node == 0 {
+            released.recv().unwrap_err();
+        }
+        serve_requests(connection, answer_read);
+    });
+    check_read(&mut client, 1, 1).unwrap();
+    drop(release);
+    servers.truncate(1);
+    check_read(&mut client, 2, 1).unwrap();
+}
+
+#[test]
+fn read_fails_when_every_copy_is_corrupt() {
+    let (_servers, mut client) =
+        start_nodes(|_, _, connection| serve_requests(connection, answer_corrupt_read));
+    assert!(matches!(
+        check_read(&mut client, 0, 1),
+        Err(ClientError::Store(StoreError::Corrupt { .. }))
+    ));
+}
+
+#[test]
+fn wait_ends_on_timeout_or_interrupt() {
+    let (_servers, mut client) = start_nodes(|_, _, connection| ignore_requests(connection));
+    client.set_timeout(Some(Duration::from_millis(50)));
+    assert!(matches!(
+        check_read(&mut client, 0, 1),
+        Err(ClientError::Timeout { .. })
+    ));
+    client.set_timeout(None);
+    client.set_interrupt_check(|| true);
+    assert!(matches!(
+        check_read(&mut client, 0, 1),
+        Err(ClientError::Interrupted)
+    ));
+}
+
+#[test]
+fn prefetched_pages_are_claimed_in_any_order() {
+    let (_servers, mut client) =
+        start_nodes(|_, _, connection| serve_requests(connection, answer_read));
+    for block in 0..200 {
+        client.prefetch_pages(create_range(block, 1), AT);
+    }
+    for block in (0..200).rev() {
+        check_read(&mut client, block, 1).unwrap();
+    }
+}
+
+#[test]
+fn read_follows_an_extent_to_a_holder_that_has_it() {
+    let extent = ExtentDescriptor {
+        id: ExtentId {
+            build: BuildId {
+                database: DATABASE,
+                generation: RELATION.generation,
+            },
+            sequence: 0,
+        },
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        block_count: 512,
+        digest: Digest(0),
+        stored_bytes: 0,
+        holders: vec![StoreNodeId(1), StoreNodeId(2)],
+    };
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        serve_requests(connection, |request| match request {
+            Request::ReadPages { range, .. } => {
+                let run = PageRun::InExtent {
+                    extent: extent.clone(),
+                    block_count: range.block_count,
+                };
+                Ok(Response::Pages {
+                    lsn: Lsn(5),
+                    runs: vec![run],
+                })
+            }
+            Request::ReadExtent {
+                first_block,
+                block_count,
+                ..
+            } if node == 2 => Ok(Response::ExtentPages(
+                create_images(first_block, block_count).collect(),
+            )),
+            _ => Err(StoreError::ExtentNotFound(extent.id)),
+        });
+    });
+    check_read(&mut client, 10, 300).unwrap();
+    check_read(&mut client, 4, 1).unwrap();
+}
+
+#[test]
+fn appender_resends_unacknowledged_batches_to_the_new_leader() {
+    let leader = AtomicU32::new(0);
+    let received = Arc::new(Mutex::new(Vec::new()));
+    let log = received.clone();
+    let (_servers, client) = start_nodes(move |node, channel, mut connection| {
+        if channel == Channel::Foreground {
+            return serve_requests(connection, |_| match leader.load(SeqCst) {
+                leader if leader == node => Ok(Response::Relation {
+                    lsn: Lsn(0),
+                    info: None,
+                }),
+                leader => Err(StoreError::NotLeader {
+                    leader: Some(StoreNodeId(leader)),
+                }),
+            });
+        }
+        while let Ok(request) = connection.receive::<AppendRequest>(Instant::now() + TIMEOUT) {
+            log.lock().push((node, request.first_lsn.0));
+            if (node, request.first_lsn) == (0, Lsn(12)) {
+                return leader.store(2, SeqCst);
+            }
+            connection
+                .enqueue::<AppendResponse>(&Ok(request.first_lsn))
+                .unwrap();
+        }
+    });
+    let records = vec![Record::DropRelation { relation: RELATION }];
+    let mut appender = LogAppender::new(&client, DATABASE, Epoch(1), Lsn(10));
+    assert_eq!(
+        appender.append_records(records.clone(), TIMEOUT).unwrap(),
+        Lsn(11)
+    );
+    appender.submit_records(records.clone());
+    assert_eq!(appender.append_records(records, TIMEOUT).unwrap(), Lsn(13));
+    assert_eq!(*received.lock(), [(0, 11), (0, 12), (2, 12), (2, 13)]);
+    assert_eq!(appender.get_in_flight_bytes(), 0);
+}

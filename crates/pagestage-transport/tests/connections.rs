@@ -1,0 +1,262 @@
+//! Framing, limits and authentication over loopback sockets.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode, encode};
+use pagestage_transport::*;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+
+const CLUSTER: ClusterId = ClusterId(7);
+const NODE: StoreNodeId = StoreNodeId(1);
+
+fn get_deadline() -> Instant {
+    Instant::now() + Duration::from_secs(60)
+}
+
+struct Authority {
+    directory: tempfile::TempDir,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl Authority {
+    fn new() -> Self {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let issuer =
+            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("ca"), issuer.pem()).unwrap();
+        Self { directory, issuer }
+    }
+
+    fn issue_certificate(&self, role: Role) -> TlsConfig {
+        let key = KeyPair::generate().unwrap();
+        let parameters = CertificateParams::new([role.to_certificate_name()]).unwrap();
+        let config = TlsConfig {
+            ca_certificate: self.directory.path().join("ca"),
+            certificate: self.directory.path().join(format!("{role}.crt")),
+            private_key: self.directory.path().join(format!("{role}.key")),
+        };
+        fs::write(
+            &config.certificate,
+            parameters.signed_by(&key, &self.issuer).unwrap().pem(),
+        )
+        .unwrap();
+        fs::write(&config.private_key, key.serialize_pem()).unwrap();
+        config
+    }
+}
+
+fn create_config(tls: Option<TlsConfig>) -> ServerConfig {
+    ServerConfig {
+        cluster: CLUSTER,
+        node: NODE,
+        listen_address: "127.0.0.1:0".parse().unwrap(),
+        tls,
+        max_connections: 16,
+    }
+}
+
+/// Answers each string with the peer's role, the string, and the string again as raw bytes.
+fn start_echo_server(config: ServerConfig) -> Server {
+    let mut server = Server::bind(config).unwrap();
+    let echo = |mut connection: Connection, peer: Peer| {
+        while let Ok(text) = connection.receive::<String>(get_deadline()) {
+            connection.enqueue(&(peer.role, &text)).unwrap();
+            connection
+                .send_raw(text.as_bytes(), get_deadline())
+                .unwrap();
+        }
+    };
+    server.start(echo).unwrap();
+    server
+}
+
+fn connect_to(
+    server: &Server,
+    tls: Option<&TlsConfig>,
+    channel: Channel,
+) -> Result<Connection, TransportError> {
+    Connector::new(CLUSTER, tls)?.connect(
+        NODE,
+        &server.local_address().to_string(),
+        channel,
+        get_deadline(),
+    )
+}
+
+fn check_echo(connection: &mut Connection, expected_role: Role) {
+    let texts = [0, 1, 1637, 1638, 6553, 1_000_000, 3].map(|count| "0123456789".repeat(count));
+    for text in &texts {
+        connection.enqueue(text).unwrap();
+    }
+    for text in texts {
+        let (role, echoed): (Role, String) = connection.receive(get_deadline()).unwrap();
+        let mut raw = vec![0; text.len()];
+        connection.receive_raw(&mut raw, get_deadline()).unwrap();
+        assert_eq!(role, expected_role);
+        assert!(echoed == text && raw == text.as_bytes());
+    }
+}
+
+/// Sends `bytes`, and returns all that the server sends before it closes the connection.
+fn exchange_bytes(server: &Server, bytes: &[u8]) -> Vec<u8> {
+    let mut socket = TcpStream::connect(server.local_address()).unwrap();
+    socket.write_all(bytes).unwrap();
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).unwrap();
+    reply
+}
+
+fn encode_hello(version: u32) -> Vec<u8> {
+    let body = encode(&(
+        version,
+        CLUSTER,
+        NODE,
+        None::<StoreNodeId>,
+        Channel::Foreground,
+    ));
+    [
+        &(body.len() as u32).to_le_bytes()[..],
+        &crc32c::crc32c(&body).to_le_bytes(),
+        &body,
+    ]
+    .concat()
+}
+
+#[test]
+fn pipelined_messages_round_trip() {
+    let server = start_echo_server(create_config(None));
+    check_echo(
+        &mut connect_to(&server, None, Channel::Peer).unwrap(),
+        Role::Local,
+    );
+}
+
+#[test]
+fn certificate_names_the_role() {
+    let authority = Authority::new();
+    let server = start_echo_server(create_config(Some(
+        authority.issue_certificate(Role::Store(NODE)),
+    )));
+    for role in [
+        Role::Reader,
+        Role::Writer(DatabaseId(12)),
+        Role::Admin,
+        Role::Store(StoreNodeId(2)),
+    ] {
+        let tls = authority.issue_certificate(role);
+        check_echo(
+            &mut connect_to(&server, Some(&tls), Channel::Foreground).unwrap(),
+            role,
+        );
+        assert_eq!(
+            connect_to(&server, Some(&tls), Channel::Peer).is_ok(),
+            matches!(role, Role::Store(_))
+        );
+        assert_eq!(
+            connect_to(&server, Some(&tls), Channel::Log).is_ok(),
+            matches!(role, Role::Store(_) | Role::Writer(_))
+        );
+    }
+}
+
+#[test]
+fn missing_and_foreign_certificates_are_refused() {
+    let authority = Authority::new();
+    let server_tls = authority.issue_certificate(Role::Store(NODE));
+    let server = start_echo_server(create_config(Some(server_tls.clone())));
+    connect_to(&server, None, Channel::Foreground).unwrap_err();
+
+    let foreign_authority = Authority::new();
+    let foreign_tls = TlsConfig {
+        ca_certificate: server_tls.ca_certificate,
+        ..foreign_authority.issue_certificate(Role::Admin)
+    };
+    connect_to(&server, Some(&foreign_tls), Channel::Foreground).unwrap_err();
+}
+
+#[test]
+fn client_refuses_a_server_without_a_store_certificate() {
+    let authority = Authority::new();
+    let tls = authority.issue_certificate(Role::Reader);
+    let server = start_echo_server(create_config(Some(tls.clone())));
+    assert!(
+        connect_to(&server, Some(&tls), Channel::Foreground)
+            .unwrap_err()
+            .is_permanent()
+    );
+}
+
+#[test]
+fn listener_beyond_loopback_requires_tls() {
+    let config = ServerConfig {
+        listen_address: "0.0.0.0:0".parse().unwrap(),
+        ..create_config(None)
+    };
+    assert!(matches!(
+        Server::bind(config),
+        Err(TransportError::TlsRequired(_))
+    ));
+}
+
+#[test]
+fn other_cluster_and_unknown_version_are_refused() {
+    let server = start_echo_server(create_config(None));
+    let connector = Connector::new(ClusterId(8), None).unwrap();
+    let result = connector.connect(
+        NODE,
+        &server.local_address().to_string(),
+        Channel::Log,
+        get_deadline(),
+    );
+    assert!(matches!(
+        result,
+        Err(TransportError::Refused(Refusal::WrongNode {
+            cluster: CLUSTER,
+            ..
+        }))
+    ));
+
+    let reply: Result<(), Refusal> =
+        decode(&exchange_bytes(&server, &encode_hello(99))[8..]).unwrap();
+    assert!(matches!(
+        reply,
+        Err(Refusal::UnsupportedVersion { offered: 99, .. })
+    ));
+}
+
+#[test]
+fn malformed_frames_close_only_their_connection() {
+    let server = start_echo_server(create_config(None));
+    let mut connection = connect_to(&server, None, Channel::Foreground).unwrap();
+    let mut corrupt_hello = encode_hello(pagestage_proto::PROTOCOL_VERSION);
+    corrupt_hello[4] ^= 1;
+    for bytes in [&corrupt_hello[..], &[0xff; 8], &[0; 8]] {
+        assert_eq!(exchange_bytes(&server, bytes), b"");
+    }
+    let oversized = connection.enqueue(&"x".repeat(MAX_FRAME_BYTES));
+    assert!(matches!(
+        oversized,
+        Err(TransportError::FrameTooLarge { .. })
+    ));
+    check_echo(&mut connection, Role::Local);
+}
+
+#[test]
+fn connections_above_the_limit_are_closed() {
+    let server = start_echo_server(ServerConfig {
+        max_connections: 1,
+        ..create_config(None)
+    });
+    let mut connection = connect_to(&server, None, Channel::Foreground).unwrap();
+    let error = connect_to(&server, None, Channel::Foreground).unwrap_err();
+    assert!(
+        matches!(error, TransportError::Closed | TransportError::Io(_)),
+        "{error}"
+    );
+    check_echo(&mut connection, Role::Local);
+}
