@@ -102,6 +102,10 @@ pub struct BuildProgress {
     /// Recent rate of the current phase.
     pub bytes_per_second: u64,
     pub elapsed_ms: u64,
+    /// This and the next two fields show the effect of [`BuildControl`]s.
+    pub is_paused: bool,
+    pub priority: u8,
+    pub rate_cap: Option<u64>,
 }
 
 /// An operator's instruction to a running build. Each is idempotent.
