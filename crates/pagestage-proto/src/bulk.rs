@@ -4,10 +4,12 @@
 //! extent follow their message unframed, so that they arrive in a buffer fit for direct I/O; the
 //! [extent format](crate::extent_format) has its own checksums.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::extent_format::ExtentHeader;
-use crate::{BuildId, ExtentDescriptor, ExtentId, StoreError};
+use crate::{BuildId, ExtentDescriptor, ExtentId, Manifest, StoreError};
 
 /// Number of copies that an extent has when enough nodes are reachable (R2).
 pub const EXTENT_COPY_COUNT: usize = 3;
@@ -42,8 +44,8 @@ pub enum Disposition {
     Reclaimable,
 }
 
-/// A request on the bulk channel. The database's writer may send the first three; only store nodes
-/// send the others.
+/// A request on the bulk channel. A database's writer may acquire credits, and put and list
+/// extents; only store nodes send the other requests.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulkRequest {
     /// Asks for credit for build pages that go through the log. Answers
@@ -67,8 +69,8 @@ pub enum BulkRequest {
     CopyExtent(ExtentDescriptor),
     /// Answers [`BulkResponse::Dispositions`], in the same order.
     GetDispositions(Vec<BuildId>),
-    /// Answers [`BulkResponse::Sequences`] with the extents of a committed build's manifest.
-    GetCommittedSequences(BuildId),
+    /// A replica that has applied the build's commit answers [`BulkResponse::Manifest`].
+    GetManifest(BuildId),
 }
 
 /// A successful response on the bulk channel.
@@ -85,7 +87,7 @@ pub enum BulkResponse {
         stored_bytes: u32,
     },
     Dispositions(Vec<Disposition>),
-    Sequences(Vec<u32>),
+    Manifest(Arc<Manifest>),
 }
 
 /// What a database's leader needs to know about a node to plan repairs.

@@ -1,1 +1,240 @@
-//! Extent storage and admission control.
+//! The bulk part of a store node: extents (R2), their reclamation (R5) and repair (R7), and the
+//! credits that keep them from delaying foreground requests (R6).
+
+mod admission;
+mod buffer;
+mod config;
+mod metrics;
+mod prepare;
+mod reclaim;
+mod repair;
+mod repair_plan;
+mod scrub;
+mod server;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use pagestage_client::bulk::BulkPool;
+use pagestage_proto::{
+    BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentId, Manifest, PageImage, StoreError,
+    StoreNodeId,
+};
+use pagestage_transport::{Connection, Connector, Role};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+use crate::database::{BuildExtents, ExtentRelocation};
+use admission::Admission;
+pub use admission::ForegroundKind;
+use buffer::BufferPool;
+pub use config::BulkConfig;
+use metrics::BulkMetrics;
+use storage::ExtentStorage;
+
+/// The fault points of this module.
+pub const FAULT_POINTS: &[&str] = &[
+    "bulk.credit.granted",
+    "bulk.credit.drop_reply",
+    "bulk.extent.create_file",
+    "bulk.extent.write",
+    "bulk.extent.fsync",
+    "bulk.extent.reply",
+    "bulk.extent.read",
+    "bulk.recovery.scan",
+    "bulk.reclaim.truncate",
+    "bulk.reclaim.unlink",
+    "bulk.repair.relocate",
+];
+
+/// What the bulk store needs from the node's Raft groups. Every answer may be stale.
+pub trait ClusterView: Send + Sync {
+    /// Returns the node's copy of membership and placement.
+    fn get_cluster_map(&self) -> ClusterMap;
+
+    /// Returns what the node's replica of the build's database has applied, or
+    /// [`BuildExtents::Undecided`] if the node has no replica. Must not block.
+    fn get_build_extents(&self, build: BuildId) -> BuildExtents;
+
+    /// Returns the retained builds of the databases that the node leads.
+    fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
+
+    /// Proposes `relocations` to the log of `database`, and waits until they are applied.
+    fn relocate_extents(
+        &self,
+        database: DatabaseId,
+        relocations: Vec<ExtentRelocation>,
+    ) -> Result<(), StoreError>;
+}
+
+/// The state that connection threads and background threads share.
+struct BulkNode {
+    id: StoreNodeId,
+    config: BulkConfig,
+    cluster: Arc<dyn ClusterView>,
+    peers: BulkPool,
+    storage: ExtentStorage,
+    admission: Admission,
+    buffers: BufferPool,
+    metrics: BulkMetrics,
+    /// Disconnects at shutdown.
+    stop_receiver: Receiver<()>,
+}
+
+/// The node is shutting down.
+#[derive(Debug)]
+struct Stopped;
+
+impl BulkNode {
+    fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
+        match self.stop_receiver.recv_timeout(duration) {
+            Err(RecvTimeoutError::Timeout) => Ok(()),
+            _ => Err(Stopped),
+        }
+    }
+
+    /// Sleeps for the time that `byte_count` bytes take at `rate` per second.
+    fn sleep_for_bytes(&self, byte_count: u64, rate: bytesize::ByteSize) -> Result<(), Stopped> {
+        self.sleep(Duration::from_secs_f64(byte_count as f64 / rate.0 as f64))
+    }
+
+    fn is_draining(&self, map: &ClusterMap) -> bool {
+        (map.members.iter()).any(|member| member.id == self.id && member.is_draining)
+    }
+}
+
+fn run_admission(node: &BulkNode) -> Result<(), Stopped> {
+    loop {
+        node.sleep(admission::TICK_INTERVAL)?;
+        node.admission.update_rate();
+        node.buffers.free_idle_buffers();
+    }
+}
+
+/// A store node's extents, and the threads that maintain them.
+pub struct BulkStore {
+    node: Arc<BulkNode>,
+    stop_sender: Mutex<Option<Sender<()>>>,
+    threads: Mutex<Vec<JoinHandle<Result<(), Stopped>>>>,
+}
+
+impl BulkStore {
+    /// Opens or creates `directory`, and starts the background threads.
+    pub fn open(
+        directory: &Path,
+        id: StoreNodeId,
+        config: BulkConfig,
+        connector: Connector,
+        cluster: Arc<dyn ClusterView>,
+    ) -> io::Result<Arc<Self>> {
+        type Task = fn(&BulkNode) -> Result<(), Stopped>;
+        const TASKS: [(&str, Task); 4] = [
+            ("bulk-admission", run_admission),
+            ("bulk-reclaim", reclaim::run_reclamation),
+            ("bulk-repair", repair::run_repair),
+            ("bulk-scrub", scrub::run_scrubber),
+        ];
+        let (stop_sender, stop_receiver) = crossbeam_channel::bounded(0);
+        let metrics = BulkMetrics::default();
+        let store = Self {
+            node: Arc::new(BulkNode {
+                id,
+                cluster,
+                peers: BulkPool::new(connector),
+                storage: ExtentStorage::open(directory, &config, metrics.clone())?,
+                admission: Admission::new(&config, metrics.clone()),
+                buffers: BufferPool::default(),
+                config,
+                metrics,
+                stop_receiver,
+            }),
+            stop_sender: Mutex::new(Some(stop_sender)),
+            threads: Mutex::default(),
+        };
+        for (name, run_task) in TASKS {
+            let node = store.node.clone();
+            let builder = thread::Builder::new().name(name.into());
+            let handle = builder.spawn(move || run_task(&node))?;
+            store.threads.lock().push(handle);
+        }
+        Ok(Arc::new(store))
+    }
+
+    /// Serves a connection of the bulk channel until it closes. Lowers the priority of the calling
+    /// thread for good.
+    pub fn serve_connection(&self, connection: Connection, role: Role) {
+        server::serve_connection(&self.node, connection, role);
+    }
+
+    /// Reads and verifies pages of a local extent. A copy that fails is scheduled for repair (R4).
+    pub fn read_extent_pages(
+        &self,
+        extent: ExtentId,
+        first_block: BlockNumber,
+        block_count: u32,
+    ) -> Result<Vec<PageImage>, StoreError> {
+        (self.node.storage).read_pages(extent, first_block, block_count)
+    }
+
+    /// Proves that each extent of `manifest` has enough durable copies (R3), and removes the
+    /// holders that did not confirm theirs.
+    pub fn verify_manifest(
+        &self,
+        build: BuildId,
+        manifest: &mut Manifest,
+    ) -> Result<(), StoreError> {
+        prepare::verify_manifest(&self.node, build, manifest)
+    }
+
+    /// Records the service time of one foreground request (R6). It takes no lock.
+    pub fn record_foreground_latency(&self, kind: ForegroundKind, latency: Duration) {
+        self.node.admission.record_latency(kind, latency);
+    }
+
+    /// Returns whether the node refuses new bulk data for lack of space (R5).
+    pub fn is_full(&self) -> bool {
+        self.node.storage.is_full()
+    }
+
+    /// Returns the size of the node's extents. On a draining node it reaches zero once other nodes
+    /// hold all copies.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.node.storage.get_stored_bytes()
+    }
+
+    /// Returns how many extents of the databases that this node leads lack a good copy.
+    pub fn count_under_replicated_extents(&self) -> u64 {
+        self.node.metrics.under_replicated_extents.get() as u64
+    }
+
+    /// Adds the metrics of the bulk store to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.node.metrics.register(registry);
+    }
+
+    /// Stops the background threads and waits for them.
+    pub fn shutdown(&self) {
+        self.stop_sender.lock().take();
+        self.node.peers.close();
+        let threads = std::mem::take(&mut *self.threads.lock());
+        for handle in threads {
+            // A background thread can drop the last reference to the node inside `ClusterView`.
+            if handle.thread().id() != thread::current().id() && handle.join().is_err() {
+                tracing::error!("a background thread of the bulk store panicked");
+            }
+        }
+    }
+}
+
+impl Drop for BulkStore {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
+}

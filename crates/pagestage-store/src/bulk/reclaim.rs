@@ -1,0 +1,163 @@
+//! Reconciles the node's extents with logged outcomes, and frees space at a steady rate (R5).
+//!
+//! A copy is deleted only on positive evidence that no later event can reverse: its build is
+//! reclaimable, the committed manifest does not list it, or the node is draining and other nodes
+//! confirm a full set of copies. A surplus copy on any other node stays until its build goes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use pagestage_client::bulk::{Inventory, RESPONSE_TIMEOUT};
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition, EXTENT_COPY_COUNT};
+use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreMember};
+
+use super::{BulkNode, Stopped};
+use crate::database::BuildExtents;
+
+/// Bytes freed by one truncation. Freeing a whole file at once stalls other I/O behind discards.
+const RECLAIM_STEP_BYTES: u64 = 4 << 20;
+
+pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
+    match node.cluster.get_build_extents(build) {
+        BuildExtents::Undecided => Disposition::Undecided,
+        BuildExtents::Retained(_) => Disposition::Committed,
+        BuildExtents::Reclaimable => Disposition::Reclaimable,
+    }
+}
+
+pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
+    // The local extent count of each committed build when it was last compared with its manifest.
+    let mut reconciled_counts = HashMap::new();
+    loop {
+        let next_round = Instant::now() + node.config.maintenance_interval;
+        let map = node.cluster.get_cluster_map();
+        let dispositions = fetch_dispositions(node, &map);
+        reconciled_counts.retain(|build, _| dispositions.contains_key(build));
+        for (build, disposition) in dispositions {
+            // This also scans the build's files after a restart, before a read has to wait for it.
+            let extent_count = node.storage.count_extents(build);
+            let is_reconciled = reconciled_counts.get(&build) == Some(&extent_count);
+            match disposition {
+                Disposition::Reclaimable => node.storage.try_remove_build(build),
+                Disposition::Committed if !is_reconciled || node.is_draining(&map) => {
+                    if let Some(manifest) = fetch_manifest(node, &map, build) {
+                        remove_unneeded_extents(node, &map, build, &manifest)?;
+                        reconciled_counts.insert(build, extent_count);
+                    }
+                }
+                Disposition::Committed => node.storage.close_appenders(build),
+                Disposition::Undecided => {}
+            }
+        }
+        delete_obsolete_files(node, Instant::now() + node.config.maintenance_interval)?;
+        node.sleep(next_round - Instant::now())?;
+    }
+}
+
+fn is_remote_replica(
+    node: &BulkNode,
+    map: &ClusterMap,
+    member: &StoreMember,
+    build: BuildId,
+) -> bool {
+    let replicas = map.placements.get(&build.database);
+    member.id != node.id && replicas.is_some_and(|replicas| replicas.contains(&member.id))
+}
+
+/// Returns the newest disposition that any reachable replica reports for each local build.
+fn fetch_dispositions(node: &BulkNode, map: &ClusterMap) -> HashMap<BuildId, Disposition> {
+    let builds = node.storage.list_builds();
+    let mut dispositions: HashMap<_, _> = (builds.iter())
+        .map(|build| (*build, get_local_disposition(node, *build)))
+        .collect();
+    let list_builds_of = |member| {
+        let is_known = move |build: &BuildId| is_remote_replica(node, map, member, *build);
+        builds.iter().copied().filter(is_known)
+    };
+    let requests: Vec<_> = (map.members.iter())
+        .filter(|member| list_builds_of(member).next().is_some())
+        .map(|member| {
+            (
+                member,
+                BulkRequest::GetDispositions(list_builds_of(member).collect()),
+            )
+        })
+        .collect();
+    let borrowed_requests = requests.iter().map(|(member, request)| (*member, request));
+    let results = node.peers.call_all(borrowed_requests, RESPONSE_TIMEOUT);
+    for ((member, _), result) in requests.iter().zip(results) {
+        let Ok(BulkResponse::Dispositions(answers)) = result else {
+            continue;
+        };
+        for (build, answer) in list_builds_of(member).zip(answers) {
+            (dispositions.entry(build)).and_modify(|newest| *newest = answer.max(*newest));
+        }
+    }
+    dispositions
+}
+
+fn fetch_manifest(node: &BulkNode, map: &ClusterMap, build: BuildId) -> Option<Arc<Manifest>> {
+    // The replica of a draining node may have left its group, and would never show new holders.
+    if let BuildExtents::Retained(manifest) = node.cluster.get_build_extents(build)
+        && !node.is_draining(map)
+    {
+        return Some(manifest);
+    }
+    let request = BulkRequest::GetManifest(build);
+    (map.members.iter())
+        .filter(|member| is_remote_replica(node, map, member, build))
+        .find_map(
+            |replica| match node.peers.call(replica, &request, RESPONSE_TIMEOUT) {
+                Ok(BulkResponse::Manifest(manifest)) => Some(manifest),
+                _ => None,
+            },
+        )
+}
+
+/// Removes the extents that `manifest` does not list and, on a draining node, those that have moved.
+fn remove_unneeded_extents(
+    node: &BulkNode,
+    map: &ClusterMap,
+    build: BuildId,
+    manifest: &Manifest,
+) -> Result<(), Stopped> {
+    let successors = node.is_draining(map).then(|| {
+        // Two draining nodes must not each rely on the other's copy.
+        let mut members = map.members.clone();
+        members.retain(|member| !member.is_draining);
+        Inventory::fetch(&node.peers, &members, build, &manifest.extents)
+    });
+    let descriptors: HashMap<_, _> = (manifest.extents.iter())
+        .map(|descriptor| (descriptor.id, descriptor))
+        .collect();
+    for extent in node.storage.list_extents(build) {
+        let is_needed = match (descriptors.get(&extent.header().id), &successors) {
+            (None, _) => false,
+            (Some(_), None) => true,
+            (Some(descriptor), Some(inventory)) => {
+                inventory.get_confirmed_holders(descriptor).len() < EXTENT_COPY_COUNT
+            }
+        };
+        if !is_needed {
+            node.storage.remove_extent(extent.header().id);
+            node.sleep_for_bytes(extent.get_stored_bytes(), node.config.reclaim_rate)?;
+        }
+    }
+    Ok(())
+}
+
+fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopped> {
+    node.metrics.is_full.set(node.storage.is_full().into());
+    while Instant::now() < deadline {
+        match node.storage.shrink_obsolete_files(RECLAIM_STEP_BYTES) {
+            None => break,
+            Some(Ok(freed_bytes)) => node.sleep_for_bytes(freed_bytes, node.config.reclaim_rate)?,
+            Some(Err(error)) => {
+                tracing::warn!(%error, "cannot reclaim an extent file");
+                break;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! Periodic verification of every stored extent, so that damage is repaired before a read needs it.
+
+use std::io;
+
+use super::{BulkNode, Stopped};
+
+pub(super) fn run_scrubber(node: &BulkNode) -> Result<(), Stopped> {
+    loop {
+        node.sleep(node.config.scrub_interval)?;
+        for build in node.storage.list_builds() {
+            for extent in node.storage.list_extents(build) {
+                if node.storage.find_extent(extent.header().id).is_none() {
+                    continue;
+                }
+                let verify_copy = |copy: &mut [u8]| {
+                    (node.storage.verify_copy(&extent, copy)).map_err(io::Error::other)
+                };
+                let stored_bytes = extent.header().stored_bytes;
+                if let Err(error) = node.buffers.with_buffer(stored_bytes, verify_copy) {
+                    tracing::debug!(%build, %error, "an extent failed its scrub");
+                }
+                node.sleep_for_bytes(stored_bytes.into(), node.config.scrub_rate)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,358 @@
+//! The server side of the bulk channel.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use pagestage_client::bulk::{RESPONSE_TIMEOUT, lower_thread_priority};
+use pagestage_proto::bulk::{BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest};
+use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES, merge_copies};
+use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
+use pagestage_transport::{Connection, Role, TransportError};
+use rand::seq::SliceRandom;
+
+use super::BulkNode;
+use super::admission::{Claim, Claimant, Credit};
+use super::reclaim::get_local_disposition;
+use crate::database::BuildExtents;
+
+/// Nice value of the threads that serve bulk connections.
+const CONNECTION_NICE: i32 = 10;
+
+/// A connection without a request for this long is closed, which ends its thread.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Longest wait for credit. The answer that follows it shows the client that the node is alive.
+const CREDIT_WAIT: Duration = Duration::from_millis(200);
+
+/// Time that one holder has to send its copy for a repair.
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a request did not succeed.
+enum RequestError {
+    /// The client may ask again.
+    Throttled,
+    /// The client is told, and the connection stays open.
+    Refused(StoreError),
+    /// The connection is unusable.
+    Transport(TransportError),
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<TransportError> for RequestError {
+    fn from(error: TransportError) -> Self {
+        Self::Transport(error)
+    }
+}
+
+impl From<io::Error> for RequestError {
+    fn from(error: io::Error) -> Self {
+        tracing::warn!(%error, "a bulk request failed");
+        Self::Refused(match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::StoreFull,
+            _ => StoreError::Unavailable {
+                detail: error.to_string(),
+            },
+        })
+    }
+}
+
+/// The response, or `None` if the handler has sent it.
+type RequestResult = Result<Option<BulkResponse>, RequestError>;
+
+pub(super) fn serve_connection(node: &BulkNode, connection: Connection, role: Role) {
+    lower_thread_priority(CONNECTION_NICE);
+    let mut session = Session {
+        node,
+        connection,
+        role,
+    };
+    let error = loop {
+        if let Err(error) = session.serve_request() {
+            break error;
+        }
+    };
+    tracing::debug!(%role, %error, "a bulk connection ended");
+}
+
+struct Session<'a> {
+    node: &'a BulkNode,
+    connection: Connection,
+    role: Role,
+}
+
+impl Session<'_> {
+    fn serve_request(&mut self) -> Result<(), TransportError> {
+        let request = self.connection.receive(Instant::now() + IDLE_TIMEOUT)?;
+        match self.handle_request(request) {
+            Ok(None) => Ok(()),
+            Ok(Some(response)) => self.send_result(Ok(response)),
+            Err(RequestError::Throttled) => self.send_result(Ok(BulkResponse::Throttled)),
+            Err(RequestError::Refused(error)) => self.send_result(Err(error)),
+            Err(RequestError::Transport(error)) => Err(error),
+        }
+    }
+
+    fn send_result(&mut self, result: BulkResult) -> Result<(), TransportError> {
+        self.connection
+            .send(&result, Instant::now() + FETCH_TIMEOUT)
+    }
+
+    fn handle_request(&mut self, request: BulkRequest) -> RequestResult {
+        check_permission(self.role, &request)?;
+        let node = self.node;
+        Ok(Some(match request {
+            BulkRequest::AcquireLogCredit(request) => {
+                acquire_build_credit(node, request, false)?;
+                return self.send_grant().map(|()| None);
+            }
+            BulkRequest::AcquireExtentCredit(request) => {
+                self.receive_extent(request)?;
+                pagestage_fault::hit("bulk.extent.reply");
+                BulkResponse::Done
+            }
+            // Unframed bytes of unknown length follow, so the connection cannot continue.
+            BulkRequest::PutExtent { .. } => return Err(self.reject_sequence()),
+            BulkRequest::GetNodeState => BulkResponse::NodeState(BulkNodeState {
+                inventory_version: node.storage.get_inventory_version(),
+                is_full: node.storage.is_full(),
+            }),
+            BulkRequest::ListExtents(build) => {
+                let extents = node.storage.list_extents(build);
+                let intact_extents = extents.iter().filter(|extent| !extent.is_damaged());
+                BulkResponse::Extents(intact_extents.map(|extent| *extent.header()).collect())
+            }
+            BulkRequest::GetExtent(id) => return self.send_extent(id).map(|()| None),
+            BulkRequest::CopyExtent(descriptor) => {
+                copy_extent(node, &descriptor)?;
+                BulkResponse::Done
+            }
+            BulkRequest::GetDispositions(builds) => {
+                let get_disposition = |build| get_local_disposition(node, build);
+                BulkResponse::Dispositions(builds.into_iter().map(get_disposition).collect())
+            }
+            BulkRequest::GetManifest(build) => match node.cluster.get_build_extents(build) {
+                BuildExtents::Retained(manifest) => BulkResponse::Manifest(manifest),
+                _ => return Err(StoreError::BuildNotFound(build).into()),
+            },
+        }))
+    }
+
+    fn send_grant(&mut self) -> Result<(), RequestError> {
+        if !pagestage_fault::is_triggered("bulk.credit.drop_reply") {
+            self.send_result(Ok(BulkResponse::CreditGranted))?;
+        }
+        pagestage_fault::hit("bulk.credit.granted");
+        Ok(())
+    }
+
+    /// Tells the client that a grant and `PutExtent` did not pair up, and ends the connection.
+    fn reject_sequence(&mut self) -> RequestError {
+        let detail = "PutExtent must directly follow a granted AcquireExtentCredit".to_owned();
+        let result = self.send_result(Err(StoreError::InvalidRequest { detail }));
+        result.err().unwrap_or(TransportError::Closed).into()
+    }
+
+    /// Grants the credit, receives the extent and makes it durable.
+    fn receive_extent(&mut self, request: CreditRequest) -> Result<(), RequestError> {
+        let node = self.node;
+        check_not_draining(node)?;
+        if !matches!(
+            node.cluster.get_build_extents(request.build),
+            BuildExtents::Undecided
+        ) {
+            return Err(StoreError::BuildEnded(request.build).into());
+        }
+        let _credit = acquire_build_credit(node, request, true)?;
+        node.buffers.with_buffer(request.byte_count, |extent| {
+            self.send_grant()?;
+            let verify_pages = self.receive_put(extent).inspect_err(|_| {
+                node.metrics.expired_credits.inc();
+            })?;
+            let index = validate_upload(request.build, extent, verify_pages)?;
+            if !has_intact_copy(node, &index.header)? {
+                node.storage.append_extent(index, extent, &node.admission)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Fills `extent`, and returns the `verify_pages` of its `PutExtent`.
+    fn receive_put(&mut self, extent: &mut [u8]) -> Result<bool, RequestError> {
+        let deadline = Instant::now() + self.node.config.credit_timeout;
+        let BulkRequest::PutExtent { verify_pages } = self.connection.receive(deadline)? else {
+            return Err(self.reject_sequence());
+        };
+        self.connection.receive_raw(extent, deadline)?;
+        Ok(verify_pages)
+    }
+
+    fn send_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {
+        let node = self.node;
+        let extent = (node.storage.find_extent(id)).ok_or(StoreError::ExtentNotFound(id))?;
+        let stored_bytes = extent.header().stored_bytes;
+        // The requester holds a slot on its own node. Waiting for one here could deadlock two nodes
+        // that repair from each other. After the timeout the copy is sent anyway, so that repair
+        // also advances at the floor rate.
+        let claim = create_repair_claim(stored_bytes, false);
+        node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
+        node.buffers.with_buffer(stored_bytes, |copy| {
+            node.storage.read_copy(&extent, copy)?;
+            self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
+            Ok((self.connection).send_raw(copy, Instant::now() + FETCH_TIMEOUT)?)
+        })
+    }
+}
+
+fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError> {
+    let is_allowed = match request {
+        BulkRequest::AcquireLogCredit(credit) | BulkRequest::AcquireExtentCredit(credit) => {
+            role.can_write(credit.build.database)
+        }
+        // It is accepted only after a granted credit.
+        BulkRequest::PutExtent { .. } => true,
+        BulkRequest::ListExtents(build) => role.can_write(build.database) || role.can_replicate(),
+        _ => role.can_replicate(),
+    };
+    is_allowed
+        .then_some(())
+        .ok_or_else(|| StoreError::PermissionDenied {
+            detail: format!(
+                "role {role} may upload and list only the extents of a database that it writes"
+            ),
+        })
+}
+
+fn check_not_draining(node: &BulkNode) -> Result<(), StoreError> {
+    if node.is_draining(&node.cluster.get_cluster_map()) {
+        let detail = format!("store node {} is draining", node.id);
+        return Err(StoreError::Unavailable { detail });
+    }
+    Ok(())
+}
+
+fn create_repair_claim(byte_count: u32, needs_slot: bool) -> Claim {
+    Claim {
+        claimant: Claimant::Repair,
+        byte_count,
+        priority: 1,
+        needs_slot,
+    }
+}
+
+fn acquire_build_credit(
+    node: &BulkNode,
+    request: CreditRequest,
+    needs_slot: bool,
+) -> Result<Credit<'_>, RequestError> {
+    let claim = Claim {
+        claimant: Claimant::Build(request.build),
+        byte_count: request.byte_count,
+        priority: request.priority,
+        needs_slot,
+    };
+    acquire_write_credit(node, claim)
+}
+
+fn acquire_write_credit(node: &BulkNode, claim: Claim) -> Result<Credit<'_>, RequestError> {
+    let byte_count = claim.byte_count;
+    if byte_count as usize > MAX_EXTENT_BYTES {
+        let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
+        return Err(StoreError::InvalidRequest { detail }.into());
+    }
+    if node.storage.is_full() {
+        return Err(StoreError::StoreFull.into());
+    }
+    (node.admission.credits.acquire(claim, CREDIT_WAIT)).ok_or_else(|| {
+        node.metrics.throttled_requests.inc();
+        RequestError::Throttled
+    })
+}
+
+fn validate_upload(
+    build: BuildId,
+    extent: &[u8],
+    verify_pages: bool,
+) -> Result<ExtentIndex, StoreError> {
+    let index = ExtentIndex::validate(extent, verify_pages).map_err(|error| {
+        let detail = format!("an extent of build {build} arrived damaged: {error}");
+        StoreError::Corrupt { detail }
+    })?;
+    // The role was checked against the credit's build only.
+    let extent_build = index.header.id.build;
+    if extent_build != build {
+        let detail = format!("the credit is for build {build}, and the extent for {extent_build}");
+        return Err(StoreError::InvalidRequest { detail });
+    }
+    Ok(index)
+}
+
+/// Returns whether the request is a duplicate. Fails if it would change an extent's content.
+fn has_intact_copy(node: &BulkNode, header: &ExtentHeader) -> Result<bool, StoreError> {
+    match node.storage.find_extent(header.id) {
+        Some(extent) if extent.header() != header => {
+            let ExtentId { build, sequence } = header.id;
+            let detail = format!("extent {sequence} of build {build} exists with other content");
+            Err(StoreError::InvalidRequest { detail })
+        }
+        extent => Ok(extent.is_some_and(|extent| !extent.is_damaged())),
+    }
+}
+
+/// Stores a copy of an extent that other nodes hold (R7).
+fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), RequestError> {
+    check_not_draining(node)?;
+    if has_intact_copy(node, &descriptor.into())? {
+        return Ok(());
+    }
+    let _credit = acquire_write_credit(node, create_repair_claim(descriptor.stored_bytes, true))?;
+    node.buffers.with_buffer(descriptor.stored_bytes, |extent| {
+        let index = node
+            .buffers
+            .with_buffer(descriptor.stored_bytes, |peer_copy| {
+                assemble_copy(node, descriptor, extent, peer_copy).map_err(RequestError::from)
+            })?;
+        node.storage.append_extent(index, extent, &node.admission)?;
+        node.metrics.repaired_extents.inc();
+        Ok(())
+    })
+}
+
+/// Merges the local copy and the holders' copies into `extent` until it is intact.
+fn assemble_copy(
+    node: &BulkNode,
+    descriptor: &ExtentDescriptor,
+    extent: &mut [u8],
+    peer_copy: &mut [u8],
+) -> Result<ExtentIndex, StoreError> {
+    let id = descriptor.id;
+    let local_copy = node.storage.find_extent(id);
+    if local_copy.is_none_or(|copy| node.storage.read_copy(&copy, extent).is_err()) {
+        // The reused buffer may hold another valid extent.
+        extent.fill(0);
+    }
+    let mut sources = node.cluster.get_cluster_map().members;
+    sources.retain(|member| member.id != node.id && descriptor.holders.contains(&member.id));
+    sources.shuffle(&mut rand::rng());
+    for source in sources {
+        match node
+            .peers
+            .fetch_extent(&source, id, peer_copy, FETCH_TIMEOUT)
+        {
+            Ok(()) => merge_copies(extent, peer_copy),
+            Err(error) => tracing::debug!(source = %source.id, %error, "cannot fetch an extent"),
+        }
+        if let Ok(index) = ExtentIndex::validate(extent, false)
+            && index.header == descriptor.into()
+        {
+            return Ok(index);
+        }
+    }
+    let ExtentId { build, sequence } = id;
+    let detail = format!("no reachable holder has extent {sequence} of build {build} intact");
+    Err(StoreError::Corrupt { detail })
+}

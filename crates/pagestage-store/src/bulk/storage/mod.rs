@@ -1,0 +1,331 @@
+//! The extents on a node's disk, and their index in memory.
+//!
+//! Each build has its own files, so an extent is written once, served in place, and reclaimed by
+//! deleting files (R2, R5). The index takes two bytes per page.
+
+mod file;
+mod read;
+mod recovery;
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Once};
+
+use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex};
+use pagestage_proto::{BuildId, ExtentId};
+use parking_lot::{Mutex, RwLock};
+
+use super::BulkConfig;
+use super::admission::Admission;
+use super::buffer::ExtentBuffer;
+use super::metrics::BulkMetrics;
+use file::{FileAppender, FileId, describe_error};
+use recovery::BuildListing;
+
+/// The node's copy of an extent.
+pub(super) struct StoredExtent {
+    index: ExtentIndex,
+    file: FileId,
+    offset: u64,
+    is_damaged: AtomicBool,
+    is_removed: AtomicBool,
+}
+
+impl StoredExtent {
+    fn new(index: ExtentIndex, file: FileId, offset: u64) -> Self {
+        Self {
+            index,
+            file,
+            offset,
+            is_damaged: AtomicBool::new(false),
+            is_removed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn header(&self) -> &ExtentHeader {
+        &self.index.header
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.index.header.stored_bytes.into()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::SeqCst)
+    }
+}
+
+struct StoredBuild {
+    /// The files of earlier runs. They are scanned on first use, so that a node starts at once.
+    listing: BuildListing,
+    scan: Once,
+    /// Durable copies by sequence number. The lock is never held during I/O.
+    extents: RwLock<HashMap<u32, Arc<StoredExtent>>>,
+    files: Mutex<Vec<FileId>>,
+    idle_appenders: Mutex<Vec<FileAppender>>,
+    /// Held shared during an append, so that a removal cannot miss a file that is being created.
+    is_removed: RwLock<bool>,
+}
+
+impl StoredBuild {
+    fn new(listing: BuildListing) -> Arc<Self> {
+        Arc::new(Self {
+            files: Mutex::new(listing.files.clone()),
+            listing,
+            scan: Once::new(),
+            extents: RwLock::default(),
+            idle_appenders: Mutex::default(),
+            is_removed: RwLock::new(false),
+        })
+    }
+}
+
+pub(super) struct ExtentStorage {
+    directory: PathBuf,
+    min_free_bytes: u64,
+    quota_bytes: u64,
+    builds: RwLock<HashMap<BuildId, Arc<StoredBuild>>>,
+    open_files: quick_cache::sync::Cache<FileId, Arc<File>>,
+    /// The files of removed builds, with their remaining sizes.
+    obsolete_files: Mutex<Vec<(PathBuf, u64)>>,
+    next_file_number: AtomicU64,
+    inventory_version: AtomicU64,
+    metrics: BulkMetrics,
+}
+
+impl ExtentStorage {
+    pub fn open(directory: &Path, config: &BulkConfig, metrics: BulkMetrics) -> io::Result<Self> {
+        let listings =
+            recovery::list_files(directory).map_err(describe_error("open", directory))?;
+        let files = listings.values().flat_map(|listing| &listing.files);
+        let next_file_number = files.map(|file| file.number + 1).max().unwrap_or(0);
+        let total_bytes: u64 = listings.values().map(|listing| listing.total_bytes).sum();
+        metrics.stored_bytes.set(total_bytes as i64);
+        let builds = (listings.into_iter()).map(|(id, listing)| (id, StoredBuild::new(listing)));
+        Ok(Self {
+            directory: directory.to_owned(),
+            min_free_bytes: config.min_free_space.0,
+            quota_bytes: config.quota.map_or(u64::MAX, |quota| quota.0),
+            builds: RwLock::new(builds.collect()),
+            open_files: quick_cache::sync::Cache::new(config.max_open_files),
+            obsolete_files: Mutex::default(),
+            next_file_number: AtomicU64::new(next_file_number),
+            inventory_version: AtomicU64::new(rand::random()),
+            metrics,
+        })
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.metrics.stored_bytes.get() as u64
+    }
+
+    pub fn get_inventory_version(&self) -> u64 {
+        self.inventory_version.load(Ordering::SeqCst)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.get_stored_bytes() >= self.quota_bytes
+            || rustix::fs::statvfs(&self.directory)
+                .is_ok_and(|space| space.f_bavail * space.f_frsize < self.min_free_bytes)
+    }
+
+    pub fn list_builds(&self) -> Vec<BuildId> {
+        self.builds.read().keys().copied().collect()
+    }
+
+    pub fn count_extents(&self, build: BuildId) -> usize {
+        (self.find_build(build)).map_or(0, |build| build.extents.read().len())
+    }
+
+    /// Returns the copies of `build`, including damaged ones.
+    pub fn list_extents(&self, build: BuildId) -> Vec<Arc<StoredExtent>> {
+        self.find_build(build)
+            .map(|build| build.extents.read().values().cloned().collect())
+            .unwrap_or_default()
+    }
+
+    pub fn find_extent(&self, id: ExtentId) -> Option<Arc<StoredExtent>> {
+        let build = self.find_build(id.build)?;
+        build.extents.read().get(&id.sequence).cloned()
+    }
+
+    /// Makes the validated, aligned `extent` durable. It replaces any earlier copy.
+    pub fn append_extent(
+        &self,
+        index: ExtentIndex,
+        extent: &[u8],
+        admission: &Admission,
+    ) -> io::Result<()> {
+        let build_id = index.header.id.build;
+        let build = self.find_build(build_id).unwrap_or_else(|| {
+            let create_build = || StoredBuild::new(BuildListing::default());
+            (self
+                .builds
+                .write()
+                .entry(build_id)
+                .or_insert_with(create_build))
+            .clone()
+        });
+        let is_removed = build.is_removed.read();
+        if *is_removed {
+            return Err(io::Error::other(format!("build {build_id} was reclaimed")));
+        }
+        let appender = self.take_appender(build_id, &build)?;
+        let stored_extent = StoredExtent::new(index, appender.id, appender.length);
+        let path = appender.id.to_path(&self.directory);
+        let appender = (appender.append(extent, admission)).map_err(|error| {
+            if stored_extent.offset == 0 {
+                self.discard_file(&build, stored_extent.file);
+            }
+            describe_error("append an extent to", &path)(error)
+        })?;
+        if !appender.is_full() {
+            build.idle_appenders.lock().push(appender);
+        }
+        self.metrics.written_bytes.inc_by(extent.len() as u64);
+        self.insert_extent(&build, stored_extent);
+        Ok(())
+    }
+
+    /// Closes the files of a build that is not expected to receive more extents.
+    pub fn close_appenders(&self, build: BuildId) {
+        if let Some(build) = self.find_build(build) {
+            build.idle_appenders.lock().clear();
+        }
+    }
+
+    /// Removes one copy and frees its space.
+    pub fn remove_extent(&self, id: ExtentId) {
+        let build = self.find_build(id.build);
+        if let Some(extent) = build.and_then(|build| build.extents.write().remove(&id.sequence)) {
+            self.inventory_version.fetch_add(1, Ordering::SeqCst);
+            self.free_extent(&extent);
+        }
+    }
+
+    /// Removes all copies of a build, and queues its files for [`Self::shrink_obsolete_files`].
+    /// Does nothing while an append to the build is in progress.
+    pub fn try_remove_build(&self, id: BuildId) {
+        let Some(build) = self.find_build(id) else {
+            return;
+        };
+        let Some(mut is_removed) = build.is_removed.try_write() else {
+            return;
+        };
+        *is_removed = true;
+        self.builds.write().remove(&id);
+        let extents = std::mem::take(&mut *build.extents.write());
+        extents
+            .values()
+            .for_each(|extent| self.mark_removed(extent));
+        let files = build.files.lock().clone();
+        (files.into_iter()).for_each(|file| self.discard_file(&build, file));
+    }
+
+    /// Frees up to `max_bytes` of one obsolete file, and returns the freed bytes, or `None` if no
+    /// such file remains. After an error the file is retried after the others.
+    pub fn shrink_obsolete_files(&self, max_bytes: u64) -> Option<io::Result<u64>> {
+        let (path, file_bytes) = self.obsolete_files.lock().pop()?;
+        let result = file::shrink_file(&path, max_bytes).map_err(describe_error("delete", &path));
+        let remaining_bytes = match result {
+            Ok(0) => 0,
+            Ok(freed_bytes) => {
+                let remaining_bytes = file_bytes.saturating_sub(freed_bytes);
+                self.obsolete_files.lock().push((path, remaining_bytes));
+                remaining_bytes
+            }
+            Err(_) => {
+                self.obsolete_files.lock().insert(0, (path, file_bytes));
+                file_bytes
+            }
+        };
+        (self.metrics.reclaim_backlog_bytes).dec_by((file_bytes - remaining_bytes) as i64);
+        Some(result)
+    }
+
+    fn find_build(&self, id: BuildId) -> Option<Arc<StoredBuild>> {
+        let build = self.builds.read().get(&id)?.clone();
+        build.scan.call_once(|| {
+            for file in &build.listing.files {
+                // The extents of an unreadable file count as lost, and are repaired.
+                if let Err(error) = self.load_file(&build, *file) {
+                    let path = file.to_path(&self.directory);
+                    tracing::error!(path = %path.display(), %error, "cannot scan an extent file");
+                }
+            }
+            (self.metrics.stored_bytes).dec_by(build.listing.total_bytes as i64);
+        });
+        Some(build)
+    }
+
+    fn load_file(&self, build: &StoredBuild, file: FileId) -> io::Result<()> {
+        let mut buffer = ExtentBuffer::allocate()?;
+        let extents = recovery::scan_file(&self.directory, file)?;
+        for (index_from_end, extent) in extents.into_iter().rev().enumerate() {
+            // A crash can tear the last extent. It can also leave both a damaged copy and its
+            // replacement, and the damaged one must not win.
+            let is_duplicate = (build.extents.read()).contains_key(&extent.header().id.sequence);
+            let copy = &mut buffer[..extent.get_stored_bytes() as usize];
+            if (index_from_end == 0 || is_duplicate)
+                && let Err(error) = self.verify_copy(&extent, copy)
+            {
+                self.report_damage(&extent, error);
+            }
+            if !(is_duplicate && extent.is_damaged()) {
+                self.insert_extent(build, extent);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an idle appender or a new one. Credits bound how many a build has at once.
+    fn take_appender(&self, id: BuildId, build: &StoredBuild) -> io::Result<FileAppender> {
+        if let Some(appender) = build.idle_appenders.lock().pop() {
+            return Ok(appender);
+        }
+        let file = FileId {
+            build: id,
+            number: self.next_file_number.fetch_add(1, Ordering::Relaxed),
+        };
+        build.files.lock().push(file);
+        FileAppender::create(&self.directory, file)
+            .inspect_err(|_| self.discard_file(build, file))
+            .map_err(describe_error("create", &file.to_path(&self.directory)))
+    }
+
+    fn discard_file(&self, build: &StoredBuild, file: FileId) {
+        build.files.lock().retain(|other| *other != file);
+        self.open_files.remove(&file);
+        let path = file.to_path(&self.directory);
+        let file_bytes = path.metadata().map_or(0, |metadata| metadata.len());
+        self.metrics.reclaim_backlog_bytes.inc_by(file_bytes as i64);
+        self.obsolete_files.lock().push((path, file_bytes));
+    }
+
+    fn insert_extent(&self, build: &StoredBuild, extent: StoredExtent) {
+        (self.metrics.stored_bytes).inc_by(extent.get_stored_bytes() as i64);
+        let (sequence, extent) = (extent.header().id.sequence, Arc::new(extent));
+        let replaced = build.extents.write().insert(sequence, extent);
+        // The new copy is already durable, so a crash here cannot lose both.
+        if let Some(replaced) = replaced {
+            self.free_extent(&replaced);
+        }
+    }
+
+    fn mark_removed(&self, extent: &StoredExtent) {
+        extent.is_removed.store(true, Ordering::SeqCst);
+        (self.metrics.stored_bytes).dec_by(extent.get_stored_bytes() as i64);
+    }
+
+    fn free_extent(&self, extent: &StoredExtent) {
+        self.mark_removed(extent);
+        let path = extent.file.to_path(&self.directory);
+        // After a failure the space is freed with the rest of the build.
+        if let Err(error) = file::punch_hole(&path, extent.offset, extent.get_stored_bytes()) {
+            tracing::debug!(path = %path.display(), %error, "cannot punch a hole");
+        }
+    }
+}
