@@ -26,7 +26,7 @@ macro_rules! define_counters {
             $description,
         )),*];
 
-        /// Counters of all processes since the node started.
+        /// Counters since the node started.
         #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
         pub struct BufferStatistics {
             $(#[doc = $description] pub $field: u64),*
@@ -62,14 +62,23 @@ fn sum_counter(counters: &[Counters], counter: Counter) -> u64 {
 }
 
 impl<S> BufferPool<S> {
+    fn get_own_counters(&self) -> &Counters {
+        &self.counters[self.process.id().slot_index()]
+    }
+
     pub(crate) fn add_to_counter(&self, counter: Counter, increment: usize) {
-        self.counters[self.process.id().slot_index()][counter as usize]
-            .fetch_add(increment as u64, Relaxed);
+        self.get_own_counters()[counter as usize].fetch_add(increment as u64, Relaxed);
     }
 
     /// Returns the node-wide counters.
     pub fn get_statistics(&self) -> BufferStatistics {
         BufferStatistics::from_counters(&self.counters)
+    }
+
+    /// Returns the counters of this attachment's slot, which include its earlier users. The
+    /// difference between two calls is this attachment's alone.
+    pub fn get_process_statistics(&self) -> BufferStatistics {
+        BufferStatistics::from_counters(std::slice::from_ref(self.get_own_counters()))
     }
 
     /// Exposes each field of [`BufferStatistics`] as the counter `buffer_<field>`.

@@ -50,6 +50,10 @@ mod lock;
 mod process;
 mod region;
 mod state;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+#[cfg(test)]
+mod tests;
 mod writeback;
 
 pub use bytes::SharedBytes;
@@ -62,4 +66,4 @@ pub use lock::{LockGuard, LockTimeout, RobustLock};
 pub use process::{DeadProcess, ProcessHandle, ProcessId, ProcessTable, RegisterError};
 pub use region::{REGION_ALIGNMENT, Region};
 pub use state::{CacheAligned, Shared, SharedState};
-pub use writeback::{start_writeback, wait_for_writeback};
+pub use writeback::{count_dirty_bytes, start_writeback, wait_for_writeback};

@@ -1,5 +1,7 @@
 //! Reader-writer locks whose shared side writes only to the caller's own cache line.
 
+#[cfg(test)]
+mod loom_tests;
 mod protocol;
 
 use std::sync::atomic::{AtomicU32, Ordering};
