@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use pagestage_client::{ClientConfig, TlsConfig};
 use serde::de::DeserializeOwned;
-use toml::Spanned;
 use toml::de::{DeTable, Deserializer, ValueDeserializer};
+use toml::{Spanned, Table, Value};
 
 use crate::error::{ClusterError, PathContext, Result};
+use crate::files::write_private_file;
 
 pub(crate) const CLIENT_FILE_NAME: &str = "client.toml";
 
@@ -74,6 +75,24 @@ impl ConfigFile {
             .map_err(|error| self.convert_error(&error))
     }
 
+    /// Merges `overrides` into the file and saves it if `validate` accepts the result. A file that
+    /// already has those values is not rewritten.
+    pub(crate) fn apply_overrides(
+        mut self,
+        overrides: &Table,
+        validate: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let original: Table = self.deserialize()?;
+        let mut table = original.clone();
+        merge_tables(&mut table, overrides);
+        if table == original {
+            return Ok(());
+        }
+        self.text = table.to_string();
+        validate(&self)?;
+        write_private_file(&self.path, &self.text)
+    }
+
     /// Makes a `path` that is relative to the file's directory absolute.
     pub fn resolve_path(&self, path: &mut PathBuf) {
         *path = self.directory.join(&*path);
@@ -128,5 +147,17 @@ impl ConfigFile {
             message += &format!("\n  {} | {line}", line_index + 1);
         }
         ClusterError::Config { location, message }
+    }
+}
+
+/// Sets every key of `overrides` in `table`. Nested tables are merged, not replaced.
+pub fn merge_tables(table: &mut Table, overrides: &Table) {
+    for (key, value) in overrides {
+        match (table.get_mut(key), value) {
+            (Some(Value::Table(nested)), Value::Table(nested_overrides)) => {
+                merge_tables(nested, nested_overrides)
+            }
+            _ => drop(table.insert(key.clone(), value.clone())),
+        }
     }
 }

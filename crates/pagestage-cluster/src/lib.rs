@@ -26,7 +26,7 @@ mod setup;
 mod templates;
 
 pub use certificates::CertificateAuthority;
-pub use config_file::{ConfigFile, load_client_config};
+pub use config_file::{ConfigFile, load_client_config, merge_tables};
 pub use deployment::{DeployedNode, Deployment, Host};
 pub use error::ClusterError;
 pub use health::{Health, fetch_health, fetch_metrics};
@@ -34,6 +34,5 @@ pub use layout::{ClusterLayout, Membership};
 pub use local::{LocalCluster, remove_temporary_cluster};
 pub use node::Node;
 pub use options::ClusterOptions;
-pub use templates::merge_tables;
 /// The crate whose `toml!` macro writes the overrides of [`ClusterOptions`].
 pub use toml;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::ffi::OsString;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::ops::Deref;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
@@ -21,7 +21,7 @@ use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
 use crate::setup::initialize_directory;
-use crate::{ClusterOptions, Node, templates};
+use crate::{ClusterOptions, ConfigFile, Node};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a node may take to exit after SIGTERM before it receives SIGKILL.
@@ -325,7 +325,8 @@ impl LocalCluster {
 
     /// Merges `overrides` into the configuration file of `node`, which reads it at its next start.
     pub fn override_config(&self, node: Node, overrides: &toml::Table) -> Result<()> {
-        templates::override_config_file(&self.get_config_path(node), overrides)
+        ConfigFile::read(&self.get_config_path(node))?
+            .apply_overrides(overrides, |file| (self.options.validate_config)(node, file))
     }
 
     /// Returns the path and the last lines of the log of `node`, for an error message.

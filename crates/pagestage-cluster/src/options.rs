@@ -4,6 +4,8 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::{ClusterError, ConfigFile, Node};
+
 /// Settings of a [`LocalCluster`](crate::LocalCluster).
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -28,6 +30,9 @@ pub struct ClusterOptions {
     pub temporary_parent: Option<PathBuf>,
     /// How long [`up`](crate::LocalCluster::up) waits for the nodes to serve.
     pub startup_timeout: Duration,
+    /// Checks a node's file with the overrides applied, before it is saved. The default accepts
+    /// every file, so that an invalid one fails the node's start.
+    pub validate_config: fn(Node, &ConfigFile) -> Result<(), ClusterError>,
 }
 
 impl ClusterOptions {
@@ -44,6 +49,7 @@ impl ClusterOptions {
             environment: Vec::new(),
             temporary_parent: None,
             startup_timeout: Duration::from_secs(120),
+            validate_config: |_, _| Ok(()),
         }
     }
 }

@@ -8,8 +8,8 @@ use crate::config_file::CLIENT_FILE_NAME;
 use crate::error::{ClusterError, Result};
 use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{Membership, validate_node_counts};
-use crate::templates::{ConfigWriter, NodeSettings, override_config_file};
-use crate::{ClusterLayout, ClusterOptions, Node};
+use crate::templates::{ConfigWriter, NodeSettings};
+use crate::{ClusterLayout, ClusterOptions, ConfigFile, Node};
 
 /// Writes the missing files of the cluster that `options` describes to `directory`.
 pub(crate) fn initialize_directory(
@@ -111,7 +111,8 @@ fn write_config_files(layout: &ClusterLayout, options: &ClusterOptions) -> Resul
                 monitoring_address,
             },
         )?;
-        override_config_file(&config_path, overrides)?;
+        ConfigFile::read(&config_path)?
+            .apply_overrides(overrides, |file| (options.validate_config)(node, file))?;
         if options.fault_injection {
             create_private_directory(&layout.get_fault_directory(node))?;
         }

@@ -183,26 +183,3 @@ fn write_new_file(path: &Path, table: &Table) -> Result<()> {
     }
     write_private_file(path, &table.to_string())
 }
-
-/// Merges `overrides` into the file at `path`. A file that already has those values is not rewritten.
-pub(crate) fn override_config_file(path: &Path, overrides: &Table) -> Result<()> {
-    let original: Table = ConfigFile::read(path)?.deserialize()?;
-    let mut table = original.clone();
-    merge_tables(&mut table, overrides);
-    if table == original {
-        return Ok(());
-    }
-    write_private_file(path, &table.to_string())
-}
-
-/// Sets every key of `overrides` in `table`. Nested tables are merged, not replaced.
-pub fn merge_tables(table: &mut Table, overrides: &Table) {
-    for (key, value) in overrides {
-        match (table.get_mut(key), value) {
-            (Some(Value::Table(nested)), Value::Table(nested_overrides)) => {
-                merge_tables(nested, nested_overrides)
-            }
-            _ => drop(table.insert(key.clone(), value.clone())),
-        }
-    }
-}

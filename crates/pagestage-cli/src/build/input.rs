@@ -1,0 +1,189 @@
+//! The input files of an import.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pagestage_proto::{BlockNumber, PAGE_SIZE, Page};
+
+use crate::interrupt::InterruptFlag;
+
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const QUEUED_CHUNK_COUNT: usize = 4;
+/// Pages that are read and staged with one call.
+pub const CHUNK_PAGE_COUNT: u32 = 64;
+/// Each stripe is read sequentially by one thread, which keeps the kernel's read-ahead effective.
+const STRIPE_PAGE_COUNT: u32 = 2048;
+
+/// One input, whose pages follow those of the previous input.
+pub struct InputFile {
+    path: PathBuf,
+    /// `None` for a pipe or a device, which is read once, in order.
+    page_count: Option<u32>,
+}
+
+/// Consecutive pages of a regular file.
+pub struct Stripe<'a> {
+    path: &'a Path,
+    first_page_index: u32,
+    first_block: u32,
+    page_count: u32,
+}
+
+impl InputFile {
+    /// Checks that `path`, or standard input for `-`, is readable and holds whole pages.
+    pub fn inspect(path: &Path) -> Result<Self> {
+        let mut page_count = None;
+        if path != Path::new("-") {
+            let metadata = fs::metadata(path).with_context(|| describe_read(path))?;
+            ensure!(
+                !metadata.is_dir(),
+                "{} is a directory, not a file of pages",
+                path.display()
+            );
+            if metadata.is_file() {
+                open_file(path)?;
+                page_count = Some(count_pages(path, metadata.len())?);
+            }
+        }
+        Ok(Self {
+            path: path.to_owned(),
+            page_count,
+        })
+    }
+
+    /// Reads the input to its end, and passes each chunk to `consume`.
+    pub fn read_sequentially(
+        &self,
+        interrupt: &InterruptFlag,
+        mut consume: impl FnMut(&[Page]) -> Result<()>,
+    ) -> Result<()> {
+        // A pipe can block forever, so it is read by a thread that an interrupt can abandon.
+        let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
+        let path = self.path.clone();
+        let reader = std::thread::spawn(move || send_chunks(&path, &sender));
+        loop {
+            let message = receiver.recv_timeout(INTERRUPT_CHECK_INTERVAL);
+            // Ctrl-C also ends the producer of a pipe, whose partial output must not be committed.
+            interrupt.check_signal()?;
+            match message {
+                Ok(chunk) => consume(chunk.as_chunks().0)?,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => {
+                    return reader.join().unwrap_or_else(|panic| resume_unwind(panic));
+                }
+            }
+        }
+    }
+}
+
+fn send_chunks(path: &Path, sender: &SyncSender<Vec<u8>>) -> Result<()> {
+    let mut reader: Box<dyn Read> = if path == Path::new("-") {
+        Box::new(io::stdin())
+    } else {
+        Box::new(open_file(path)?)
+    };
+    let chunk_size = CHUNK_PAGE_COUNT as usize * PAGE_SIZE;
+    let mut byte_count = 0;
+    loop {
+        let mut chunk = Vec::with_capacity(chunk_size);
+        byte_count += reader
+            .by_ref()
+            .take(chunk_size as u64)
+            .read_to_end(&mut chunk)
+            .with_context(|| describe_read(path))? as u64;
+        count_pages(path, byte_count)?;
+        if chunk.is_empty() || sender.send(chunk).is_err() {
+            return Ok(());
+        }
+    }
+}
+
+impl Stripe<'_> {
+    /// Reads the stripe, and passes each chunk and its block number to `consume`.
+    pub fn read_chunks(
+        &self,
+        buffer: &mut [Page],
+        mut consume: impl FnMut(BlockNumber, &[Page]) -> Result<()>,
+    ) -> Result<()> {
+        let file = open_file(self.path)?;
+        for page_index in (0..self.page_count).step_by(CHUNK_PAGE_COUNT as usize) {
+            let pages = &mut buffer[..CHUNK_PAGE_COUNT.min(self.page_count - page_index) as usize];
+            let offset = u64::from(self.first_page_index + page_index) * PAGE_SIZE as u64;
+            file.read_exact_at(pages.as_flattened_mut(), offset)
+                .with_context(|| format!("{} at offset {offset}", describe_read(self.path)))?;
+            consume(BlockNumber(self.first_block + page_index), pages)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the total page count of the regular files among `inputs`.
+pub fn count_known_pages(inputs: &[InputFile]) -> Result<u32> {
+    let page_count: u64 = inputs
+        .iter()
+        .filter_map(|input| input.page_count)
+        .map(u64::from)
+        .sum();
+    u32::try_from(page_count).map_err(|_| {
+        pagestage::Error::ForkTooLarge {
+            block_count: page_count,
+        }
+        .into()
+    })
+}
+
+/// Splits `inputs` into stripes, unless one of them must be read in order.
+///
+/// Consecutive stripes belong to different segments of `segment_page_count` pages, because the
+/// kernel serializes buffered writes to one file.
+pub fn split_into_stripes(
+    inputs: &[InputFile],
+    segment_page_count: u64,
+) -> Option<Vec<Stripe<'_>>> {
+    let mut stripes = Vec::new();
+    let mut first_block = 0;
+    for input in inputs {
+        let file_page_count = input.page_count?;
+        for first_page_index in (0..file_page_count).step_by(STRIPE_PAGE_COUNT as usize) {
+            let page_count = STRIPE_PAGE_COUNT.min(file_page_count - first_page_index);
+            stripes.push(Stripe {
+                path: &input.path,
+                first_page_index,
+                first_block,
+                page_count,
+            });
+            first_block += page_count;
+        }
+    }
+    stripes.sort_by_key(|stripe| u64::from(stripe.first_block) % segment_page_count);
+    Some(stripes)
+}
+
+fn count_pages(path: &Path, byte_count: u64) -> Result<u32> {
+    let (page_count, remainder) = (byte_count / PAGE_SIZE as u64, byte_count % PAGE_SIZE as u64);
+    ensure!(
+        remainder == 0,
+        "{} has {byte_count} bytes, which is not a multiple of the page size ({PAGE_SIZE} bytes)",
+        path.display()
+    );
+    u32::try_from(page_count).map_err(|_| {
+        pagestage::Error::ForkTooLarge {
+            block_count: page_count,
+        }
+        .into()
+    })
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    File::open(path).with_context(|| describe_read(path))
+}
+
+fn describe_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}

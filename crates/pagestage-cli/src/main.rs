@@ -1,0 +1,144 @@
+//! The `pagestage` command. `docs/cli.md` describes its stable interface.
+
+#![allow(unused)]
+mod build;
+mod cluster;
+mod cluster_directory;
+mod interrupt;
+mod node;
+mod output;
+mod parallel;
+mod relation;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use serde_json::json;
+
+use crate::interrupt::Interrupted;
+use crate::output::{Report, print_line, print_message};
+use crate::relation::RelationNotFound;
+
+const EXIT_FAILURE: u8 = 1;
+const EXIT_USAGE: u8 = 2;
+const EXIT_RELATION_NOT_FOUND: u8 = 3;
+const EXIT_INTERRUPTED: u8 = 130;
+
+/// Builds database indexes on local disk and publishes them atomically to a replicated page store
+#[derive(Parser)]
+#[command(name = "pagestage", version, max_term_width = 100)]
+#[command(after_help = "To see it work, run `pagestage demo`.")]
+struct Arguments {
+    /// Print the result as one JSON object
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Rebuild two indexes under query load on a temporary cluster, and verify them
+    Demo(pagestage_demo::DemoArguments),
+    /// Start, stop, inspect and administer a cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Import, watch and control builds
+    #[command(subcommand)]
+    Build(build::BuildCommand),
+    /// List, export, verify and drop relations
+    #[command(subcommand)]
+    Relation(relation::RelationCommand),
+    /// Run one store node in the foreground
+    Store {
+        /// The node's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run one compute node in the foreground
+    Compute {
+        /// The node's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run benchmarks
+    #[command(subcommand)]
+    Bench(pagestage_bench::BenchCommand),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => {
+            if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+                print_json_error(
+                    error.to_string().trim_start_matches("error: ").trim_end(),
+                    EXIT_USAGE,
+                );
+            }
+            error.exit()
+        }
+    };
+    run_command(arguments.command, arguments.json).unwrap_or_else(|error| {
+        let exit_code = get_exit_code(&error);
+        print_message(&format!("error: {error:#}"));
+        if arguments.json {
+            print_json_error(&format!("{error:#}"), exit_code);
+        }
+        exit_code.into()
+    })
+}
+
+fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
+    let report = match command {
+        Command::Demo(arguments) => return pagestage_demo::run_command(arguments, json_output),
+        Command::Bench(command) => return pagestage_bench::run_command(command, json_output),
+        Command::Cluster(command) => cluster::run_command(command)?,
+        Command::Build(command) => build::run_command(command, json_output)?,
+        Command::Relation(command) => relation::run_command(command, json_output)?,
+        Command::Store { config } => node::run_store_node(&config)?,
+        Command::Compute { config } => node::run_compute_node(&config)?,
+        Command::Completions { shell } => generate_completions(shell)?,
+    };
+    report.print(json_output)?;
+    Ok(if report.is_success {
+        ExitCode::SUCCESS
+    } else {
+        EXIT_FAILURE.into()
+    })
+}
+
+fn generate_completions(shell: clap_complete::Shell) -> Result<Report> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "pagestage", &mut script);
+    let script = String::from_utf8(script)?;
+    Ok(Report::new(script.trim_end(), json!({"script": script})))
+}
+
+fn get_exit_code(error: &anyhow::Error) -> u8 {
+    if error.is::<RelationNotFound>() {
+        EXIT_RELATION_NOT_FOUND
+    } else if error.is::<Interrupted>() {
+        EXIT_INTERRUPTED
+    } else {
+        EXIT_FAILURE
+    }
+}
+
+fn print_json_error(message: &str, exit_code: u8) {
+    let _ = print_line(&json!({"error": message, "exit_code": exit_code}).to_string());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,161 @@
+//! `pagestage store` and `pagestage compute`: the process around a node.
+
+mod config;
+mod monitoring;
+
+use std::io::IsTerminal;
+use std::path::Path;
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use pagestage_cluster::ConfigFile;
+use pagestage_compute::ComputeNode;
+
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use self::config::{LogFormat, MonitoringConfig, };
+pub use self::config::{parse_compute_config, validate_node_config};
+use self::monitoring::Monitor;
+use crate::output::Report;
+
+const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What the process needs from either kind of node.
+trait RunningNode: Send + Sync + 'static {
+    fn register_metrics(&self, registry: &mut Registry);
+    fn check_readiness(&self) -> Result<(), String>;
+    /// Fails once the node cannot continue without a restart.
+    fn check_failure(&self) -> Result<()>;
+    fn shutdown(self) -> Result<()>;
+}
+
+impl RunningNode for ComputeNode {
+    fn register_metrics(&self, registry: &mut Registry) {
+        ComputeNode::register_metrics(self, registry);
+    }
+
+    fn check_readiness(&self) -> Result<(), String> {
+        self.check_health().map_err(|error| error.to_string())
+    }
+
+    fn check_failure(&self) -> Result<()> {
+        Ok(self.check_health()?)
+    }
+
+    fn shutdown(self) -> Result<()> {
+        Ok(ComputeNode::shutdown(self)?)
+    }
+}
+
+pub fn run_store_node(_config_path: &Path) -> Result<Report> {
+    todo!()
+}
+
+pub fn run_compute_node(config_path: &Path) -> Result<Report> {
+    let (config, monitoring) = parse_compute_config(&ConfigFile::read(config_path)?)?;
+    initialize_process(&monitoring)?;
+    tracing::info!(database = %config.database, "compute node is starting");
+    let monitor = Monitor::start(
+        monitoring.listen_address,
+        config.store.tls.as_ref(),
+        "attaching to the store",
+    )?;
+    supervise_node(ComputeNode::start(config)?, &monitor)
+}
+
+fn initialize_process(config: &MonitoringConfig) -> Result<()> {
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // Reporting a failed log write would panic, so a full log disk would stop the node.
+        .log_internal_errors(false);
+    let layer = match config.log_format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry()
+        .with(layer)
+        .with(config.log_filter.parse::<Targets>()?)
+        .init();
+
+    // A node that has lost a thread would look healthy and make no progress. A crash is recoverable.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+
+    // Each query process of each compute node connects to each store node, which exceeds the usual
+    // soft limit of 1024 descriptors.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise the descriptor limit");
+    }
+    Ok(())
+}
+
+/// Runs `node` until it fails, or until SIGTERM or SIGINT arrives.
+///
+/// Before this call those signals end the process at once, as a node is safe to kill at any time.
+fn supervise_node<N: RunningNode>(node: N, monitor: &Monitor) -> Result<Report> {
+    let signals = forward_signals()?;
+    let mut registry = Registry::with_prefix("pagestage");
+    node.register_metrics(&mut registry);
+    let node = Arc::new(RwLock::new(Some(node)));
+    let monitored_node = Arc::clone(&node);
+    monitor.set_node(registry, move || {
+        match &*monitored_node.read().expect("a panic aborts") {
+            Some(node) => node.check_readiness(),
+            None => Err("shutting down".to_owned()),
+        }
+    });
+    tracing::info!(
+        pid = std::process::id(),
+        version = env!("CARGO_PKG_VERSION"),
+        "node has started"
+    );
+
+    let signal = loop {
+        if let Ok(signal) = signals.recv_timeout(FAILURE_CHECK_INTERVAL) {
+            break signal;
+        }
+        node.read()
+            .expect("a panic aborts")
+            .iter()
+            .try_for_each(N::check_failure)?;
+    };
+    tracing::info!(signal, "node is shutting down");
+    let node = node.write().expect("a panic aborts").take();
+    node.map_or(Ok(()), N::shutdown)?;
+    tracing::info!("node has stopped");
+    Ok(Report::new("", json!({"signal": signal})))
+}
+
+/// Returns a channel for the first SIGTERM or SIGINT. A second one ends the process at once.
+fn forward_signals() -> Result<mpsc::Receiver<i32>> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let (sender, receiver) = mpsc::sync_channel(1);
+    std::thread::Builder::new()
+        .name("signals".into())
+        .spawn(move || {
+            let mut signals = signals.forever();
+            let _ = signals.next().map(|signal| sender.send(signal));
+            let _ = signals
+                .next()
+                .map(signal_hook::low_level::emulate_default_handler);
+        })?;
+    Ok(receiver)
+}

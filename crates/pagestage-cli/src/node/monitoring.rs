@@ -1,0 +1,218 @@
+//! The `/metrics`, `/health` and `/ready` endpoints of a node.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use pagestage_client::TlsConfig;
+use pagestage_cluster::Health;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
+
+/// Each thread serves one connection at a time, which bounds memory under a flood (R9).
+const THREAD_COUNT: usize = 4;
+const MAX_REQUEST_BYTES: usize = 8192;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Prevents a busy loop while `accept` fails, for example for lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type ReadinessCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
+
+/// What the endpoints report. They answer from the start of the process.
+pub struct Monitor {
+    /// Why the node is not ready until it has started.
+    startup_reason: &'static str,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    started_node: OnceLock<(Registry, ReadinessCheck)>,
+}
+
+impl Monitor {
+    /// Serves the endpoints on `address`, if there is one, until the process exits.
+    /// A loopback address serves plain HTTP, and any other one uses mutual TLS (R9).
+    pub fn start(
+        address: Option<SocketAddr>,
+        tls: Option<&TlsConfig>,
+        startup_reason: &'static str,
+    ) -> Result<Arc<Self>> {
+        let tls = match address {
+            Some(address) if !address.ip().is_loopback() => Some(
+                tls.with_context(|| format!("monitoring address {address} requires TLS"))?
+                    .load_server_config()?,
+            ),
+            _ => None,
+        };
+        let monitor = Arc::new(Self {
+            startup_reason,
+            tls,
+            started_node: OnceLock::new(),
+        });
+        let Some(address) = address else {
+            return Ok(monitor);
+        };
+        let listener = TcpListener::bind(address)
+            .with_context(|| format!("cannot listen on monitoring address {address}"))?;
+        let listener = Arc::new(listener);
+        for _ in 0..THREAD_COUNT {
+            let (monitor, listener) = (monitor.clone(), listener.clone());
+            std::thread::Builder::new()
+                .name("monitoring".into())
+                .spawn(move || monitor.accept_connections(&listener))?;
+        }
+        Ok(monitor)
+    }
+
+    /// Connects the endpoints to the started node.
+    pub fn set_node(
+        &self,
+        registry: Registry,
+        check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) {
+        self.started_node
+            .get_or_init(|| (registry, Box::new(check_readiness)));
+    }
+
+    fn accept_connections(&self, listener: &TcpListener) {
+        for stream in listener.incoming() {
+            match stream.map(|stream| self.serve_connection(stream)) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::debug!(%error, "monitoring request failed"),
+                Err(_) => std::thread::sleep(ACCEPT_RETRY_DELAY),
+            }
+        }
+    }
+
+    fn serve_connection(&self, stream: TcpStream) -> io::Result<()> {
+        let mut stream = DeadlineStream {
+            stream,
+            deadline: Instant::now() + REQUEST_TIMEOUT,
+        };
+        let Some(tls) = &self.tls else {
+            return self.serve_request(&mut stream);
+        };
+        let connection = rustls::ServerConnection::new(tls.clone()).map_err(io::Error::other)?;
+        let mut stream = rustls::StreamOwned::new(connection, stream);
+        self.serve_request(&mut stream)?;
+        stream.conn.send_close_notify();
+        stream.flush()
+    }
+
+    fn serve_request(&self, stream: &mut (impl Read + Write)) -> io::Result<()> {
+        let (method, path) = read_request(stream)?;
+        let (status, content_type, body) = match (method.as_str(), path.as_str()) {
+            ("GET" | "HEAD", "/metrics") => ("200 OK", METRICS_TYPE, self.encode_metrics()?),
+            ("GET" | "HEAD", "/health" | "/ready") => {
+                let health = self.get_health();
+                let status = if health.ready || path == "/health" {
+                    "200 OK"
+                } else {
+                    "503 Service Unavailable"
+                };
+                (
+                    status,
+                    "application/json",
+                    serde_json::to_string(&health)? + "\n",
+                )
+            }
+            _ => (
+                "404 Not Found",
+                "text/plain",
+                "expected GET /metrics, /health or /ready\n".to_owned(),
+            ),
+        };
+        let response = format!(
+            "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
+            body.len(),
+            if method == "HEAD" { "" } else { &body }
+        );
+        stream.write_all(response.as_bytes())
+    }
+
+    fn encode_metrics(&self) -> io::Result<String> {
+        let mut text = String::new();
+        let empty_registry = Registry::default();
+        let registry = self
+            .started_node
+            .get()
+            .map_or(&empty_registry, |(registry, _)| registry);
+        encode(&mut text, registry).map_err(io::Error::other)?;
+        Ok(text)
+    }
+
+    fn get_health(&self) -> Health {
+        let reason = match self.started_node.get() {
+            Some((_, check_readiness)) => check_readiness().err(),
+            None => Some(self.startup_reason.to_owned()),
+        };
+        Health {
+            pid: std::process::id(),
+            ready: reason.is_none(),
+            reason,
+        }
+    }
+}
+
+/// Reads the head of a request, and returns the method and the path without its query string.
+fn read_request(stream: &mut impl Read) -> io::Result<(String, String)> {
+    let mut buffer = [0; MAX_REQUEST_BYTES];
+    let mut byte_count = 0;
+    loop {
+        match stream.read(&mut buffer[byte_count..])? {
+            0 => {
+                return Err(io::Error::other(format!(
+                    "the request is incomplete after {byte_count} bytes"
+                )));
+            }
+            read_count => byte_count += read_count,
+        }
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut request = httparse::Request::new(&mut headers);
+        if request
+            .parse(&buffer[..byte_count])
+            .map_err(io::Error::other)?
+            .is_complete()
+        {
+            let path = request.path.and_then(|target| target.split('?').next());
+            return Ok((
+                request.method.unwrap_or_default().to_owned(),
+                path.unwrap_or_default().to_owned(),
+            ));
+        }
+    }
+}
+
+/// A stream whose reads and writes fail after `deadline`, however slowly the peer sends.
+struct DeadlineStream {
+    stream: TcpStream,
+    deadline: Instant,
+}
+
+impl DeadlineStream {
+    fn get_remaining_time(&self) -> io::Result<Duration> {
+        self.deadline
+            .checked_duration_since(Instant::now())
+            .ok_or_else(|| io::ErrorKind::TimedOut.into())
+    }
+}
+
+impl Read for DeadlineStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream
+            .set_read_timeout(Some(self.get_remaining_time()?))?;
+        self.stream.read(buffer)
+    }
+}
+
+impl Write for DeadlineStream {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.stream
+            .set_write_timeout(Some(self.get_remaining_time()?))?;
+        self.stream.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stream.flush()
+    }
+}

@@ -1,0 +1,82 @@
+//! The destination of an export.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use rustix::io::Errno;
+use tempfile::NamedTempFile;
+
+pub enum OutputFile {
+    /// A pipe or a device, which must be written in order.
+    Stream(File),
+    /// A temporary file that becomes `path` when it is complete, so a failed export loses nothing.
+    Regular { file: NamedTempFile, path: PathBuf },
+}
+
+pub fn is_standard_output(path: &Path) -> bool {
+    ["-", "/dev/stdout", "/dev/fd/1"]
+        .iter()
+        .any(|name| path == Path::new(name))
+}
+
+impl OutputFile {
+    pub fn create(path: &Path, byte_count: u64) -> io::Result<Self> {
+        if is_standard_output(path) {
+            return Ok(Self::Stream(
+                io::stdout().as_fd().try_clone_to_owned()?.into(),
+            ));
+        }
+        let (path, permissions) = match fs::metadata(path) {
+            // Replaces the target of a symbolic link, not the link.
+            Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, metadata.permissions()),
+            Ok(_) => return Ok(Self::Stream(File::options().write(true).open(path)?)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                (std::path::absolute(path)?, Permissions::from_mode(0o600))
+            }
+            Err(error) => return Err(error),
+        };
+        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        // The error for a missing directory would otherwise name the temporary file.
+        fs::metadata(directory)?;
+        let file = tempfile::Builder::new()
+            .prefix(".pagestage-export-")
+            .permissions(permissions)
+            .tempfile_in(directory)?;
+        // Preallocation reports a full disk at once, and lets direct writes run concurrently.
+        if let Err(errno @ (Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) =
+            fallocate(&file, FallocateFlags::empty(), 0, byte_count)
+        {
+            return Err(errno.into());
+        }
+        // Direct writes keep a large export from evicting the page cache of running queries.
+        // A file system that does not support them gets buffered writes.
+        let _ = fcntl_setfl(&file, OFlags::DIRECT);
+        Ok(Self::Regular { file, path })
+    }
+
+    pub fn is_stream(&self) -> bool {
+        matches!(self, Self::Stream(_))
+    }
+
+    /// Writes the page-aligned buffer `pages` at `offset`.
+    pub fn write_pages(&self, pages: &[u8], offset: u64) -> io::Result<()> {
+        match self {
+            Self::Stream(file) => (&*file).write_all(pages),
+            Self::Regular { file, .. } => file.as_file().write_all_at(pages, offset),
+        }
+    }
+
+    pub fn commit(self) -> io::Result<()> {
+        if let Self::Regular { file, path } = self {
+            // Without the sync, a power loss after the rename could leave neither the old nor the
+            // new contents.
+            file.as_file().sync_data()?;
+            file.persist(path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! Parallel reads of a whole relation from the store.
+
+use anyhow::Result;
+use pagestage_client::StoreClient;
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageRange, RelationInfo,
+};
+
+use crate::output::{convert_pages_to_bytes, create_progress_bar};
+use crate::parallel::run_tasks;
+
+/// Concurrent range reads, each on its own connection.
+pub const READER_COUNT: usize = 12;
+
+/// A relation at one LSN.
+pub struct RelationSnapshot {
+    pub database: DatabaseId,
+    pub lsn: Lsn,
+    pub info: RelationInfo,
+}
+
+impl RelationSnapshot {
+    /// Splits `fork` into ranges that one request can read.
+    pub fn list_ranges(&self, fork: Fork) -> Vec<PageRange> {
+        let fork_block_count = self.info.fork_sizes[usize::from(fork.0)].unwrap_or(0);
+        (0..fork_block_count)
+            .step_by(MAX_READ_BLOCKS as usize)
+            .map(|first_block| PageRange {
+                database: self.database,
+                relation: self.info.relation,
+                fork,
+                first_block: BlockNumber(first_block),
+                block_count: MAX_READ_BLOCKS.min(fork_block_count - first_block),
+            })
+            .collect()
+    }
+}
+
+/// Returns the number of pages in all forks.
+pub fn count_pages(info: &RelationInfo) -> u64 {
+    info.fork_sizes.into_iter().flatten().map(u64::from).sum()
+}
+
+/// Calls `process_range` for each of `ranges` on up to `thread_count` threads, and shows progress
+/// under `label`. Each call gets its thread's client, and a page-aligned buffer of the range's size.
+pub fn scan_ranges(
+    client: &StoreClient,
+    ranges: &[PageRange],
+    thread_count: usize,
+    label: &'static str,
+    process_range: impl Fn(&mut StoreClient, PageRange, &mut [u8]) -> Result<()> + Sync,
+) -> Result<()> {
+    let page_count = ranges
+        .iter()
+        .map(|range| u64::from(range.block_count))
+        .sum();
+    let progress_bar = create_progress_bar(label, convert_pages_to_bytes(page_count));
+    let mut readers: Vec<_> = (0..thread_count.min(ranges.len()))
+        .map(|_| {
+            (
+                client.clone(),
+                vec![0u8; (MAX_READ_BLOCKS as usize + 1) * PAGE_SIZE],
+            )
+        })
+        .collect();
+    run_tasks(&mut readers, ranges, |(client, buffer), range| {
+        let (aligned_offset, byte_count) = (
+            buffer.as_ptr().align_offset(PAGE_SIZE),
+            range.block_count as usize * PAGE_SIZE,
+        );
+        process_range(client, *range, &mut buffer[aligned_offset..][..byte_count])?;
+        progress_bar.inc(byte_count as u64);
+        Ok(())
+    })
+}
