@@ -1,0 +1,6 @@
+//! Tests of bulk stores with real sockets and files, and a scripted log.
+
+mod cluster;
+mod maintenance;
+mod protocol;
+mod upload;

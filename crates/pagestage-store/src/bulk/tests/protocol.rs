@@ -1,0 +1,123 @@
+//! Duplicate, invalid and abandoned requests.
+
+use std::time::{Duration, Instant};
+
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, CreditRequest};
+use pagestage_proto::extent_format::{Codec, ExtentEncoder};
+use pagestage_proto::*;
+use pagestage_transport::{Connection, Role};
+
+use super::cluster::*;
+use crate::database::BuildExtents;
+
+fn encode_extent(build: BuildId, seed: u64) -> Vec<u8> {
+    let mut encoder = ExtentEncoder::new(Codec::Zstd);
+    let mut writer = encoder.begin_extent(ExtentId { build, sequence: 0 }, Fork::MAIN, 1..2);
+    let page = GeneratedPages(seed).generate_page(1);
+    writer.push_page(&page, hash_page(&page));
+    writer.finish().1.to_vec()
+}
+
+fn send_request(connection: &mut Connection, request: &BulkRequest, payload: &[u8]) -> BulkResult {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    connection.send(request, deadline).unwrap();
+    connection.send_raw(payload, deadline).unwrap();
+    connection.receive(deadline).unwrap()
+}
+
+fn request_credit(connection: &mut Connection, byte_count: u32) -> BulkResult {
+    let request = CreditRequest {
+        build: BUILD,
+        byte_count,
+        priority: 1,
+    };
+    send_request(connection, &BulkRequest::AcquireExtentCredit(request), &[])
+}
+
+fn put_extent(connection: &mut Connection, extent: &[u8]) -> BulkResult {
+    assert_eq!(
+        request_credit(connection, extent.len() as u32)?,
+        BulkResponse::CreditGranted
+    );
+    send_request(
+        connection,
+        &BulkRequest::PutExtent {
+            verify_pages: false,
+        },
+        extent,
+    )
+}
+
+#[test]
+fn duplicate_is_stored_once_and_invalid_extents_are_refused() {
+    let cluster = TestCluster::start(1);
+    let connection = &mut cluster.connect(0);
+    let extent = encode_extent(BUILD, 0);
+    assert_eq!(put_extent(connection, &extent), Ok(BulkResponse::Done));
+    assert_eq!(put_extent(connection, &extent), Ok(BulkResponse::Done));
+
+    let mut damaged_extent = extent.clone();
+    damaged_extent[200] ^= 1;
+    for corrupt_extent in [&damaged_extent[..], &extent[..4096], &[]] {
+        let result = put_extent(connection, corrupt_extent);
+        assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+    }
+    let results = [
+        put_extent(connection, &encode_extent(BUILD, 1)),
+        put_extent(connection, &encode_extent("1-0-1".parse().unwrap(), 0)),
+        request_credit(connection, u32::MAX),
+        send_request(
+            connection,
+            &BulkRequest::PutExtent { verify_pages: true },
+            &[],
+        ),
+    ];
+    for result in results {
+        assert!(matches!(result, Err(StoreError::InvalidRequest { .. })));
+    }
+    let written_bytes = cluster.get_store(0).node.metrics.written_bytes.get();
+    assert_eq!(written_bytes, extent.len() as u64);
+}
+
+#[test]
+fn late_extent_of_an_ended_build_is_refused() {
+    let cluster = TestCluster::start(1);
+    cluster
+        .log
+        .lock()
+        .builds
+        .insert(BUILD, BuildExtents::Reclaimable);
+    let result = put_extent(&mut cluster.connect(0), &encode_extent(BUILD, 0));
+    assert_eq!(result, Err(StoreError::BuildEnded(BUILD)));
+}
+
+#[test]
+fn writer_is_limited_to_uploads_of_its_database() {
+    let cluster = TestCluster::start(1);
+    let extent = encode_extent(BUILD, 0);
+    *cluster.role.lock() = Role::Writer(DatabaseId(1));
+    let result = put_extent(&mut cluster.connect(0), &extent);
+    assert!(matches!(result, Err(StoreError::PermissionDenied { .. })));
+
+    *cluster.role.lock() = Role::Writer(BUILD.database);
+    let uploader = cluster.upload_pages(8);
+    assert_eq!(uploader.find_lost_ranges(), []);
+    let request = BulkRequest::CopyExtent(uploader.get_extents().remove(0));
+    let result = send_request(&mut cluster.connect(0), &request, &[]);
+    assert!(matches!(result, Err(StoreError::PermissionDenied { .. })));
+}
+
+#[test]
+fn unused_credit_expires_and_frees_its_slot() {
+    let cluster = TestCluster::start_with_config(1, |config| {
+        config.max_extents_in_flight = 1;
+        config.credit_timeout = Duration::from_millis(500);
+    });
+    let mut idle_connection = cluster.connect(0);
+    assert_eq!(
+        request_credit(&mut idle_connection, 4096),
+        Ok(BulkResponse::CreditGranted)
+    );
+    assert!(cluster.has_copies(&cluster.upload_pages(64).get_extents(), 1));
+    assert_ne!(cluster.get_store(0).node.metrics.expired_credits.get(), 0);
+}

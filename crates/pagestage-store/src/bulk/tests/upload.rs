@@ -1,0 +1,230 @@
+//! Uploads, with failed, full and throttling nodes.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage_client::bulk::{
+    CreditPacer, PageSource, PublishControl, SourceError, UploadConfig, UploadError,
+};
+use pagestage_proto::*;
+
+use super::cluster::*;
+
+#[test]
+fn extents_are_spread_over_all_nodes_and_survive_restarts() {
+    let mut cluster = TestCluster::start(5);
+    let (mut uploader, control) = cluster.create_uploader();
+    let ranges = [(Fork::MAIN, 0..403), (Fork(2), 0..3), (Fork(3), 0..0)];
+    uploader.upload_pass(&ranges, &GeneratedPages(0)).unwrap();
+    let extents = uploader.get_extents();
+    assert_eq!(extents.len(), 52);
+    assert!(extents.is_sorted_by_key(|extent| (extent.fork, extent.first_block)));
+    assert_eq!(control.get_published_bytes(), 406 * PAGE_SIZE as u64);
+
+    (0..5).for_each(|index| cluster.restart_node(index));
+    assert!(cluster.has_copies(&extents, 3));
+    let node_bytes =
+        Vec::from_iter((0..5).map(|index| cluster.get_store(index).get_stored_bytes()));
+    let extent_bytes: u32 = extents.iter().map(|extent| extent.stored_bytes).sum();
+    assert_eq!(node_bytes.iter().sum::<u64>(), 3 * u64::from(extent_bytes));
+    assert!(!node_bytes.contains(&0));
+}
+
+#[test]
+fn read_outside_an_extent_is_refused() {
+    let cluster = TestCluster::start(1);
+    let extent = cluster.upload_pages(16).get_extents().remove(1);
+    let read_pages = |first_block, block_count| {
+        (cluster.get_store(0)).read_extent_pages(extent.id, BlockNumber(first_block), block_count)
+    };
+    assert_eq!(
+        read_pages(13, 1).unwrap()[0].data[..],
+        GeneratedPages(0).generate_page(13)
+    );
+    for (first_block, block_count) in [(7, 2), (15, 2), (8, u32::MAX), (u32::MAX, 1)] {
+        let result = read_pages(first_block, block_count);
+        assert!(matches!(result, Err(StoreError::InvalidRequest { .. })));
+    }
+}
+
+#[test]
+fn upload_waits_for_a_second_node() {
+    let mut cluster = TestCluster::start(3);
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    let (mut uploader, control) = cluster.create_uploader();
+    thread::scope(|scope| {
+        let upload =
+            scope.spawn(|| uploader.upload_pass(&[(Fork::MAIN, 0..64)], &GeneratedPages(0)));
+        wait_until(|| control.get_wait_reason() == Some(WaitReason::Store));
+        assert_eq!(control.get_published_bytes(), 0);
+        cluster.start_node(1).unwrap();
+        upload.join().unwrap().unwrap();
+    });
+    assert!(cluster.has_copies(&uploader.get_extents(), 2));
+}
+
+#[test]
+fn prepare_refuses_lost_extents_until_they_are_uploaded_again() {
+    let mut cluster = TestCluster::start(5);
+    let mut uploader = cluster.upload_pages(400);
+    let first_extents = uploader.get_extents();
+    let erased_nodes = &first_extents[0].holders[..2];
+    for index in erased_nodes.iter().map(|node| node.0 as usize) {
+        cluster.stop_node(index);
+        std::fs::remove_dir_all(cluster.get_node_directory(index)).unwrap();
+        cluster.start_node(index).unwrap();
+    }
+    let result = cluster.prepare_build(first_extents.clone());
+    assert!(matches!(result, Err(StoreError::BuildIncomplete { .. })));
+
+    let expected_ranges: Vec<_> = (first_extents.iter())
+        .filter(|extent| {
+            erased_nodes
+                .iter()
+                .all(|node| extent.holders.contains(node))
+        })
+        .map(|extent| {
+            (
+                Fork::MAIN,
+                extent.first_block.0..extent.first_block.0 + EXTENT_PAGES,
+            )
+        })
+        .collect();
+    assert_eq!(uploader.find_lost_ranges(), expected_ranges);
+    uploader
+        .upload_pass(&expected_ranges, &GeneratedPages(0))
+        .unwrap();
+    let manifest = cluster.prepare_build(uploader.get_extents()).unwrap();
+    for extent in manifest.extents.chunks(1) {
+        assert!(cluster.has_copies(extent, 2) || cluster.has_copies(extent, 3));
+    }
+}
+
+#[test]
+fn prepare_does_not_trust_the_manifest() {
+    let mut cluster = TestCluster::start(3);
+    let extent = cluster.upload_pages(8).get_extents().remove(0);
+    let modifications: [fn(&mut ExtentDescriptor); 4] = [
+        |extent| extent.holders = vec![StoreNodeId(0); 3],
+        |extent| extent.digest.0 ^= 1,
+        |extent| extent.first_block.0 += 8,
+        |extent| extent.id.sequence += 1,
+    ];
+    for modify_extent in modifications {
+        let mut modified = extent.clone();
+        modify_extent(&mut modified);
+        let result = cluster.prepare_build(vec![modified]);
+        assert!(matches!(result, Err(StoreError::BuildIncomplete { .. })));
+    }
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    assert!(
+        cluster
+            .prepare_build(vec![extent])
+            .unwrap_err()
+            .is_retryable()
+    );
+}
+
+#[test]
+fn full_store_fails_the_upload_and_serves_reads() {
+    let cluster = TestCluster::start_with_config(3, |config| config.quota = Some(ByteSize(1)));
+    let mut uploader = cluster.upload_pages(8);
+    let result = uploader.upload_pass(&[(Fork::MAIN, 8..64)], &GeneratedPages(0));
+    assert!(matches!(result, Err(UploadError::StoreFull(_))));
+    assert!(cluster.has_copies(&uploader.get_extents()[..1], 3));
+
+    let config = UploadConfig {
+        store_full_timeout: Duration::ZERO,
+        ..UploadConfig::default()
+    };
+    let pacer = CreditPacer::new(
+        &cluster.create_client_config(),
+        &config,
+        BUILD,
+        Arc::default(),
+    );
+    assert!(matches!(
+        pacer.unwrap().acquire(64 << 20),
+        Err(UploadError::StoreFull(_))
+    ));
+}
+
+#[test]
+fn cancel_ends_a_paused_capped_or_throttled_upload() {
+    let cluster = TestCluster::start_with_config(3, |config| config.max_rate = Some(ByteSize(1)));
+    let cases = [
+        (BuildControl::SetPaused(true), WaitReason::Paused),
+        (BuildControl::SetRateCap(Some(1)), WaitReason::RateCap),
+        (BuildControl::SetPriority(9), WaitReason::Credits),
+    ];
+    for (operator_control, expected_reason) in cases {
+        let (mut uploader, control) = cluster.create_uploader();
+        control.apply_control(operator_control);
+        let upload =
+            thread::spawn(move || uploader.upload_pass(&[(Fork::MAIN, 0..64)], &GeneratedPages(0)));
+        wait_until(|| control.get_wait_reason() == Some(expected_reason));
+        control.cancel();
+        assert!(matches!(
+            upload.join().unwrap(),
+            Err(UploadError::Cancelled)
+        ));
+    }
+}
+
+#[test]
+fn log_credits_wait_for_a_throttling_replica_and_not_for_a_dead_one() {
+    let mut cluster =
+        TestCluster::start_with_config(2, |config| config.max_rate = Some(ByteSize(1)));
+    let control = Arc::<PublishControl>::default();
+    let client_config = cluster.create_client_config();
+    let pacer = CreditPacer::new(
+        &client_config,
+        &UploadConfig::default(),
+        BUILD,
+        control.clone(),
+    );
+    let publish = thread::spawn(move || pacer.unwrap().acquire(64 << 20));
+    wait_until(|| control.get_wait_reason() == Some(WaitReason::Credits));
+    assert_eq!(control.get_published_bytes(), 0);
+    cluster.stop_node(0);
+    publish.join().unwrap().unwrap();
+    assert_eq!(control.get_published_bytes(), 64 << 20);
+}
+
+/// Fails, or returns a wrong hash, at block 24.
+struct FaultySource {
+    returns_error: bool,
+}
+
+impl PageSource for FaultySource {
+    fn read_pages(
+        &self,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &mut [u8],
+        hashes: &mut [PageHash],
+    ) -> Result<(), SourceError> {
+        GeneratedPages(0).read_pages(fork, first_block, pages, hashes)?;
+        match first_block {
+            BlockNumber(24) if self.returns_error => return Err("injected read error".into()),
+            BlockNumber(24) => pages[0] ^= 1,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn source_error_and_page_corrupted_after_verification_end_the_pass() {
+    let cluster = TestCluster::start(3);
+    let (mut uploader, _) = cluster.create_uploader();
+    let mut upload_pages = |returns_error| {
+        uploader.upload_pass(&[(Fork::MAIN, 0..64)], &FaultySource { returns_error })
+    };
+    assert!(matches!(upload_pages(true), Err(UploadError::Source(_))));
+    assert!(matches!(upload_pages(false), Err(UploadError::Corrupt(_))));
+}
