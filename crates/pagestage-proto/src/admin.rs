@@ -100,6 +100,7 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// Index of the oldest entry that compaction has not removed.
     pub first_index: u64,
+    pub last_index: u64,
     pub commit_index: u64,
     pub applied_index: u64,
     pub voters: Vec<StoreNodeId>,

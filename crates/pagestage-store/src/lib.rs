@@ -1,4 +1,56 @@
 //! A node of the pagestage page store.
+//!
+//! [`StoreNode::start`] runs one node in the calling process. `docs/store.md` describes its
+//! behaviour.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `service` | Serves connections: requests, appends, peers and administration |
+//! | `consensus` | Raft groups, their shared log, restart quarantine and snapshots (R1, R7) |
+//! | [`database`] | The state machine of one database |
+//! | `metadata`, `placement` | The state machine of membership and placement, and its policy (R8) |
+//! | [`bulk`] | Extents and admission control (R2, R6) |
+//! | `node`, `groups`, `maintenance` | Startup, shutdown, the set of local replicas and periodic work |
 
 pub mod bulk;
+mod config;
+mod consensus;
+mod data_directory;
 pub mod database;
+mod database_replica;
+mod error;
+mod groups;
+mod lifecycle;
+mod liveness;
+mod maintenance;
+mod metadata;
+mod metrics;
+mod node;
+mod placement;
+mod service;
+pub mod testing;
+mod writer_lease;
+
+pub use config::{ReplicationConfig, StoreConfig};
+pub use error::NodeError;
+pub use node::StoreNode;
+
+/// The fault points of this crate, except those that [`database`] and [`bulk`] list.
+///
+/// `store.log.write`, `store.log.fsync` and `store.snapshot.send` accept an errno. A triggered
+/// `reply` point closes the connection instead of answering.
+pub const FAULT_POINTS: &[&str] = &[
+    "store.log.write",
+    "store.log.fsync",
+    "store.log.after_fsync",
+    "store.apply.before",
+    "store.apply.after",
+    "store.append.reply",
+    "store.commit.reply",
+    "store.request.reply",
+    "store.prepare.verified",
+    "store.recovery.replay",
+    "store.snapshot.send",
+    "store.snapshot.installed",
+    "store.replica.unlink",
+];

@@ -1,0 +1,233 @@
+//! Configuration of a store node.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId};
+use pagestage_transport::TlsConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::bulk::BulkConfig;
+use crate::database::DatabaseConfig;
+
+const DEFAULT_PORT: u16 = 7400;
+
+/// Everything that a store node needs. The same value serves the first start, a restart and a
+/// start with an empty disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    pub cluster_id: ClusterId,
+    pub node_id: StoreNodeId,
+    pub data_directory: PathBuf,
+    /// Any address but a loopback one requires `tls` (R9).
+    #[serde(default = "get_default_listen_address")]
+    pub listen_address: SocketAddr,
+    #[serde(default = "get_default_max_connections")]
+    pub max_connections: usize,
+    /// The members that found the cluster; all of them must have the same list at the first start.
+    /// A node that is added later lists the existing members. An address here overrides the one in
+    /// the metadata group.
+    pub members: Vec<StoreAddress>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub replication: ReplicationConfig,
+    #[serde(default)]
+    pub database: DatabaseConfig,
+    #[serde(default)]
+    pub bulk: BulkConfig,
+}
+
+/// Timeouts and limits of the Raft groups.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicationConfig {
+    /// A follower starts an election after 1 to 1.5 times this long without a leader's message.
+    /// Heartbeats are sent at a sixth of it.
+    #[serde(with = "humantime_serde")]
+    pub election_timeout: Duration,
+    /// Another writer is refused until the current one has been silent for this long.
+    #[serde(with = "humantime_serde")]
+    pub writer_lease: Duration,
+    /// The epoch of a writer that has been silent for this long ends, and its builds abort (R1).
+    #[serde(with = "humantime_serde")]
+    pub writer_timeout: Duration,
+    /// The log replicas of a node that has been unreachable for this long move to other members.
+    #[serde(with = "humantime_serde")]
+    pub node_timeout: Duration,
+    /// Size of one Raft log file.
+    pub log_file_size: ByteSize,
+    /// Size of the node's Raft log above which compacted files are reused or deleted.
+    pub log_purge_threshold: ByteSize,
+    /// Log that a group keeps for a lagging replica. One that lags further receives a snapshot.
+    pub max_retained_log: ByteSize,
+    /// Memory per replica for entries that are not yet applied. Appends wait at this limit.
+    pub max_unapplied_log: ByteSize,
+    /// Bytes per second at which a node sends snapshots of databases.
+    pub snapshot_rate: ByteSize,
+    /// Preallocated disk space that is released when a log write finds the disk full, so that
+    /// aborts and drops can still be logged (R5).
+    pub disk_reserve: ByteSize,
+    /// Appends with page images are refused while the leader has less free disk space than this.
+    pub min_free_space: ByteSize,
+}
+
+impl Default for ReplicationConfig {
+    fn default() -> Self {
+        Self {
+            election_timeout: Duration::from_millis(600),
+            writer_lease: Duration::from_secs(10),
+            writer_timeout: Duration::from_mins(10),
+            node_timeout: Duration::from_mins(2),
+            log_file_size: ByteSize::mib(32),
+            log_purge_threshold: ByteSize::mib(128),
+            max_retained_log: ByteSize::mib(512),
+            max_unapplied_log: ByteSize::mib(32),
+            snapshot_rate: ByteSize::mib(128),
+            disk_reserve: ByteSize::mib(32),
+            min_free_space: ByteSize::mib(128),
+        }
+    }
+}
+
+fn get_default_listen_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into()
+}
+
+fn get_default_max_connections() -> usize {
+    8192
+}
+
+fn require(condition: bool, message: impl FnOnce() -> String) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(message()) }
+}
+
+/// Checks that `address` has the form `host:port`.
+pub(crate) fn validate_address(address: &str) -> Result<(), String> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && port.parse().is_ok_and(|port: u16| port > 0)
+    });
+    require(is_valid, || {
+        format!("address {address:?} is not of the form host:port")
+    })
+}
+
+impl StoreConfig {
+    /// Returns a configuration with every optional key at its default.
+    pub fn new(
+        cluster_id: ClusterId,
+        node_id: StoreNodeId,
+        data_directory: PathBuf,
+        members: Vec<StoreAddress>,
+    ) -> Self {
+        Self {
+            cluster_id,
+            node_id,
+            data_directory,
+            listen_address: get_default_listen_address(),
+            max_connections: get_default_max_connections(),
+            members,
+            tls: None,
+            replication: ReplicationConfig::default(),
+            database: DatabaseConfig::default(),
+            bulk: BulkConfig::default(),
+        }
+    }
+
+    /// Returns whether other nodes hold copies of this node's data.
+    pub(crate) fn has_peers(&self) -> bool {
+        self.members.iter().any(|member| member.id != self.node_id)
+    }
+
+    /// Checks every value. The error message starts with the key.
+    pub fn validate(&self) -> Result<(), String> {
+        require(
+            self.data_directory
+                .to_str()
+                .is_some_and(|path| !path.is_empty()),
+            || {
+                format!(
+                    "data_directory {:?} must be a non-empty UTF-8 path",
+                    self.data_directory
+                )
+            },
+        )?;
+        require(
+            self.tls.is_some() || self.listen_address.ip().is_loopback(),
+            || {
+                format!(
+                    "listen_address {} is not a loopback address, so it requires a [tls] section",
+                    self.listen_address
+                )
+            },
+        )?;
+        require(self.max_connections >= 16, || {
+            format!(
+                "max_connections is {}, and must be at least 16",
+                self.max_connections
+            )
+        })?;
+        require(!self.members.is_empty(), || {
+            "members must list at least one store node".into()
+        })?;
+        let mut node_ids = BTreeSet::new();
+        for member in &self.members {
+            require(node_ids.insert(member.id), || {
+                format!("members lists id {} twice", member.id)
+            })?;
+            validate_address(&member.address).map_err(|message| format!("members: {message}"))?;
+        }
+        self.replication.validate()?;
+        self.database
+            .validate()
+            .map_err(|message| format!("database.{message}"))?;
+        self.bulk.validate()
+    }
+}
+
+impl ReplicationConfig {
+    /// Checks every value. The error message starts with the key.
+    pub fn validate(&self) -> Result<(), String> {
+        for (key, value, minimum) in [
+            (
+                "election_timeout",
+                self.election_timeout,
+                Duration::from_millis(60),
+            ),
+            (
+                "writer_lease",
+                self.writer_lease,
+                Duration::from_millis(100),
+            ),
+            ("writer_timeout", self.writer_timeout, self.writer_lease),
+            ("node_timeout", self.node_timeout, self.election_timeout),
+        ] {
+            require(value >= minimum, || {
+                format!("replication.{key} is {value:?}, and must be at least {minimum:?}")
+            })?;
+        }
+        for (key, value, minimum) in [
+            ("log_file_size", self.log_file_size, ByteSize::kib(4)),
+            (
+                "log_purge_threshold",
+                self.log_purge_threshold,
+                self.log_file_size,
+            ),
+            ("snapshot_rate", self.snapshot_rate, ByteSize::mib(1)),
+            (
+                "max_unapplied_log",
+                self.max_unapplied_log,
+                ByteSize::kib(8),
+            ),
+        ] {
+            require(value >= minimum, || {
+                format!("replication.{key} is {value}, and must be at least {minimum}")
+            })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,340 @@
+//! The thread-safe handle of one replica, and its apply thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use pagestage_proto::admin::{GroupId, ReplicaStatus};
+use pagestage_proto::{StoreError, StoreNodeId, encode};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::Serialize;
+
+use super::log_store::{LogWrite, Removal, StoredReplica};
+use super::recovery::{Origin, apply_entry, recover_log};
+use super::replica::{ApplyBatch, Replica};
+use super::{Context, GroupMessage, LeaderReport, StateMachine, Target};
+use crate::NodeError;
+use crate::database::CommandResult;
+use crate::error::build_unavailable_error;
+
+/// Raft drops a read index request silently, for example before a leader's first commit.
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// This node's replica of a Raft group.
+pub(crate) struct Group {
+    pub(crate) id: GroupId,
+    pub(super) context: Arc<Context>,
+    pub(super) machine: Arc<dyn StateMachine>,
+    /// Orders applies, snapshot installation and removal. The value is true after removal.
+    pub(super) apply_lock: Mutex<bool>,
+    pub(super) replica: Mutex<Replica>,
+    /// Signals a change of the applied index, the confirmed read or the leader.
+    progress: Condvar,
+    /// Lets reads check the quarantine without the mutex.
+    is_serving: AtomicBool,
+}
+
+impl Group {
+    /// Recovers or creates the replica. It stays quarantined until it has heard from its peers.
+    pub(crate) fn open(
+        context: &Arc<Context>,
+        id: GroupId,
+        machine: Arc<dyn StateMachine>,
+        origin: Origin,
+    ) -> Result<Arc<Self>, NodeError> {
+        let log = recover_log(context, id, &*machine, origin)?;
+        // The queue is bounded by `max_unapplied_log`.
+        let (apply_queue, batches) = crossbeam_channel::unbounded();
+        let group = Arc::new(Self {
+            id,
+            context: context.clone(),
+            machine,
+            apply_lock: Mutex::new(false),
+            replica: Mutex::new(Replica::new(
+                id,
+                context.clone(),
+                log.storage,
+                log.quarantine,
+                apply_queue,
+            )?),
+            progress: Condvar::new(),
+            is_serving: AtomicBool::new(false),
+        });
+        let applier = group.clone();
+        context
+            .lifecycle
+            .spawn_thread("raft-apply", move || applier.apply_batches(&batches))?;
+
+        let mut replica = group.replica.lock();
+        replica.group = Arc::downgrade(&group);
+        replica.submit_write(log.removal, Vec::new());
+        for entry in &log.configuration_changes {
+            replica.apply_configuration_change(entry)?;
+        }
+        group.run_event(&mut replica, |_| ());
+        drop(replica);
+        Ok(group)
+    }
+
+    /// Runs `event` and what Raft asks for as a result. Returns `None` if the replica is closed.
+    pub(super) fn update_replica<T>(&self, event: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        self.run_event(&mut self.replica.lock(), event)
+    }
+
+    fn run_event<T>(
+        &self,
+        replica: &mut Replica,
+        event: impl FnOnce(&mut Replica) -> T,
+    ) -> Option<T> {
+        if replica.is_closed() {
+            return None;
+        }
+        let get_progress = |replica: &Replica| {
+            (
+                replica.get_applied_index(),
+                replica.reads.confirmed_sequence,
+                replica.get_leader(),
+            )
+        };
+        let old_progress = get_progress(replica);
+        let result = self.context.lifecycle.stop_on_panic(|| {
+            let result = event(replica);
+            replica.process_ready();
+            result
+        });
+        if replica.is_released() && !self.is_serving() {
+            self.is_serving.store(true, Ordering::Release);
+        }
+        if get_progress(replica) != old_progress {
+            self.progress.notify_all();
+        }
+        Some(result)
+    }
+
+    fn apply_batches(&self, batches: &Receiver<ApplyBatch>) {
+        while let Some(batch) = self.context.lifecycle.receive_item(batches) {
+            if let Err(error) = self.apply_batch(batch) {
+                self.context
+                    .lifecycle
+                    .report_failure(format!("cannot apply an entry of {}: {error}", self.id));
+            }
+        }
+    }
+
+    fn apply_batch(&self, batch: ApplyBatch) -> Result<(), NodeError> {
+        let is_removed = self.apply_lock.lock();
+        if *is_removed {
+            return Ok(());
+        }
+        let mut applied_index = 0;
+        for (entry, callback) in batch {
+            pagestage_fault::hit("store.apply.before");
+            let result = apply_entry(&self.context, &*self.machine, &entry)?;
+            pagestage_fault::hit("store.apply.after");
+            if let Some(callback) = callback {
+                callback(result.unwrap_or_else(|| {
+                    Err(build_unavailable_error("a snapshot replaced the entry"))
+                }));
+            }
+            applied_index = entry.index;
+        }
+        self.update_replica(|replica| replica.record_applied_index(applied_index));
+        Ok(())
+    }
+
+    /// Returns whether the replica is out of quarantine (R7).
+    pub(crate) fn is_serving(&self) -> bool {
+        self.is_serving.load(Ordering::Acquire)
+    }
+
+    /// Returns the term if this replica considers itself the leader, and a redirect otherwise.
+    pub(crate) fn check_leadership(&self) -> Result<u64, StoreError> {
+        let replica = self.replica.lock();
+        if replica.is_leader() {
+            Ok(replica.node.raft.term)
+        } else {
+            Err(replica.build_redirect())
+        }
+    }
+
+    /// Waits for progress. Only the metadata group serves requests on followers, by forwarding.
+    fn wait_until(
+        &self,
+        deadline: Instant,
+        condition_name: &str,
+        mut condition: impl FnMut(&mut Replica) -> bool,
+    ) -> Result<MutexGuard<'_, Replica>, StoreError> {
+        let mut replica = self.replica.lock();
+        loop {
+            if replica.is_closed() || !(replica.is_leader() || self.id == GroupId::Metadata) {
+                return Err(replica.build_redirect());
+            }
+            if condition(&mut replica) {
+                return Ok(replica);
+            }
+            let now = Instant::now();
+            if now >= deadline {
+                return Err(build_unavailable_error(format!(
+                    "{} timed out waiting for {condition_name}",
+                    self.id
+                )));
+            }
+            self.progress
+                .wait_until(&mut replica, deadline.min(now + READ_RETRY_INTERVAL));
+        }
+    }
+
+    /// Proposes an encoded command once there is memory for it. Unless this fails, `callback` gets
+    /// the result or is dropped at shutdown. It must not block or call the group.
+    pub(crate) fn submit_proposal(
+        &self,
+        data: Vec<u8>,
+        deadline: Instant,
+        callback: impl FnOnce(CommandResult) + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let max_unapplied_bytes = self.context.config.max_unapplied_log.as_u64();
+        let mut replica = self.wait_until(deadline, "a leader with log capacity", |replica| {
+            // During a transfer the successor would only redirect the client back here.
+            replica.get_leader().is_some()
+                && replica.node.raft.lead_transferee.is_none()
+                && replica.count_unapplied_bytes() < max_unapplied_bytes
+        })?;
+        self.run_event(&mut replica, |replica| {
+            replica.propose_entry(data, Box::new(callback))
+        })
+        .unwrap_or_else(|| Err(replica.build_redirect()))
+    }
+
+    /// Proposes `command` and waits until this replica has applied it.
+    pub(crate) fn execute_command(
+        &self,
+        command: &impl Serialize,
+        deadline: Instant,
+    ) -> CommandResult {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        // The receiver is gone after a timeout.
+        self.submit_proposal(encode(command), deadline, move |result| {
+            drop(sender.send(result))
+        })?;
+        let timeout_error =
+            |_| build_unavailable_error(format!("{} did not commit the command in time", self.id));
+        receiver.recv_deadline(deadline).map_err(timeout_error)?
+    }
+
+    /// Waits until the state machine includes every command that was committed before this call
+    /// (R4). A quorum confirms the leader, so the result does not depend on clocks.
+    pub(crate) fn wait_for_read_barrier(&self, deadline: Instant) -> Result<(), StoreError> {
+        let mut first_sequence = None;
+        let mut read_index = None;
+        let replica = self.wait_until(deadline, "a quorum", |replica| {
+            let first_sequence = *first_sequence.get_or_insert(replica.last_sequence + 1);
+            let is_idle = replica
+                .reads
+                .in_flight
+                .is_none_or(|(_, start)| start.elapsed() >= READ_RETRY_INTERVAL);
+            if replica.reads.confirmed_sequence < first_sequence && is_idle && replica.is_released()
+            {
+                self.run_event(replica, Replica::request_read_index);
+            }
+            replica.reads.confirmed_sequence >= first_sequence
+                && replica.get_applied_index()
+                    >= *read_index.get_or_insert(replica.reads.confirmed_index)
+        });
+        replica.map(drop)
+    }
+
+    pub(crate) fn handle_message(&self, sender: StoreNodeId, message: GroupMessage) {
+        self.update_replica(|replica| replica.handle_message(sender, message));
+    }
+
+    pub(crate) fn tick(&self) {
+        self.update_replica(Replica::tick);
+    }
+
+    /// Shortens the election timeout if `node`, which closed its connection, is the leader.
+    pub(crate) fn suspect_node(&self, node: StoreNodeId) {
+        self.update_replica(|replica| replica.suspect_node(node));
+    }
+
+    /// Records the placement; a leader also takes one step towards it.
+    pub(crate) fn set_target(&self, target: Target) {
+        self.update_replica(|replica| replica.set_target(target));
+    }
+
+    /// Starts a transfer of leadership to any suitable voter.
+    pub(crate) fn resign_leadership(&self) {
+        self.update_replica(|replica| {
+            replica.is_resigning = true;
+            replica.transfer_leadership(usize::MAX);
+        });
+    }
+
+    /// Waits until a transfer of leadership has produced another leader or has failed.
+    pub(crate) fn wait_for_successor(&self, deadline: Instant) {
+        let is_transferring = |replica: &mut Replica| {
+            !replica.is_closed() && replica.node.raft.lead_transferee.is_some()
+        };
+        self.progress
+            .wait_while_until(&mut self.replica.lock(), is_transferring, deadline);
+    }
+
+    /// Removes checkpointed entries. `replicated_index` is the leader's last report.
+    pub(crate) fn compact_log(&self, replicated_index: u64) {
+        let max_retained_bytes = match self.id {
+            // Its snapshot is small, and also corrects a node whose `members` differ from the
+            // founders.
+            GroupId::Metadata => 0,
+            GroupId::Database(_) => self.context.config.max_retained_log.as_u64(),
+        };
+        let durable_index = self.machine.get_durable_index();
+        self.update_replica(|replica| {
+            replica.compact_log(durable_index, replicated_index, max_retained_bytes)
+        });
+    }
+
+    /// Ends the wait for missing peers, and returns whether there were any.
+    pub(crate) fn override_quarantine(&self) -> bool {
+        self.update_replica(Replica::override_quarantine)
+            .unwrap_or(false)
+    }
+
+    pub(crate) fn get_status(&self) -> ReplicaStatus {
+        self.replica.lock().get_status()
+    }
+
+    pub(crate) fn build_leader_report(&self) -> Option<LeaderReport> {
+        self.replica.lock().build_leader_report()
+    }
+
+    /// Returns whether the newest known configuration of the group excludes this node.
+    pub(crate) fn is_excluded(&self) -> bool {
+        let replica = self.replica.lock();
+        let configuration = replica.find_newest_configuration();
+        !configuration.voters.is_empty() && !configuration.contains(self.context.node_id)
+    }
+
+    /// Closes the replica and replaces its log with a tombstone. Returns whether that is durable,
+    /// after which the state machine's files may be deleted.
+    pub(crate) fn remove_replica(&self) -> bool {
+        self.is_serving.store(false, Ordering::Release);
+        let summary = {
+            let mut replica = self.replica.lock();
+            replica.apply_queue = None;
+            replica.fail_proposals(u64::MAX);
+            let mut summary = replica.summarize_log();
+            summary.configuration = replica.find_newest_configuration().clone();
+            summary
+        };
+        *self.apply_lock.lock() = true;
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        self.context.log.submit_write(LogWrite {
+            group: self.id,
+            removal: Some(Removal::All),
+            entries: Vec::new(),
+            state: StoredReplica::Removed(summary),
+            on_durable: Box::new(move || sender.send(()).unwrap_or_default()),
+        });
+        self.context.lifecycle.receive_item(&receiver).is_some()
+    }
+}

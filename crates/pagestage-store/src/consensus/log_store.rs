@@ -1,0 +1,313 @@
+//! The node's Raft log: one `raft-engine` instance, so that one fsync serves all groups.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use pagestage_fault::{Mutation, is_mutated};
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{DatabaseId, decode, encode};
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
+use serde::{Deserialize, Serialize};
+
+use super::file_system::{LogFileSystem, sync_and_evict_files};
+use super::message::LogSummary;
+use super::storage::DurableState;
+use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
+use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
+use crate::{NodeError, StoreConfig};
+
+const STATE_KEY: &[u8] = b"state";
+
+/// A batch closes at this size, so that a backlog is acknowledged in steps.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// An idle log's last latency says nothing about the disk after this long.
+const LATENCY_LIFETIME: Duration = Duration::from_secs(1);
+
+type Engine = raft_engine::Engine<LogFileSystem>;
+type Job = Box<dyn FnOnce() + Send>;
+
+struct EntryCodec;
+
+impl MessageExt for EntryCodec {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+/// The record that the log store keeps beside a group's entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum StoredReplica {
+    Live(DurableState),
+    /// The last state of a replica that left its group. It keeps a peer with an old disk from
+    /// mistaking this node for an empty member (R7).
+    Removed(LogSummary),
+}
+
+/// Entries that a write removes before it appends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Removal {
+    Before(u64),
+    All,
+}
+
+/// One atomic change to a group's log.
+pub(super) struct LogWrite {
+    pub(super) group: GroupId,
+    pub(super) removal: Option<Removal>,
+    pub(super) entries: Vec<Entry>,
+    pub(super) state: StoredReplica,
+    /// Runs on the log writer's thread, in submission order, once the write is durable.
+    pub(super) on_durable: Job,
+}
+
+#[derive(Default)]
+struct WriteLatency {
+    average: Duration,
+    write_start: Option<Instant>,
+    last_completion: Option<Instant>,
+}
+
+/// Entries and Raft state of all groups. The replicas bound both queues: writes by
+/// `max_unapplied_log`, and reads by one per follower.
+pub(crate) struct LogStore {
+    engine: Arc<Engine>,
+    writes: Sender<LogWrite>,
+    reads: Sender<Job>,
+    latency: Arc<Mutex<WriteLatency>>,
+}
+
+const METADATA_REGION: u64 = 1;
+const FIRST_DATABASE_REGION: u64 = 2;
+
+fn to_region_id(group: GroupId) -> u64 {
+    match group {
+        GroupId::Metadata => METADATA_REGION,
+        GroupId::Database(database) => FIRST_DATABASE_REGION + u64::from(database.0),
+    }
+}
+
+fn open_engine(config: &StoreConfig, file_system: &LogFileSystem) -> Result<Engine, NodeError> {
+    let path = file_system.directory.get_log_path();
+    create_directory(&path)?;
+    sync_and_evict_files(&path).map_err(NodeError::for_file("sync", &path))?;
+    let engine_config = raft_engine::Config {
+        dir: path.to_string_lossy().into_owned(),
+        target_file_size: ReadableSize(config.replication.log_file_size.as_u64()),
+        purge_threshold: ReadableSize(config.replication.log_purge_threshold.as_u64()),
+        // Compression would run on the one writer thread, ahead of every group's fsync.
+        batch_compression_threshold: ReadableSize(0),
+        ..Default::default()
+    };
+    let engine = Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))?;
+    // The engine creates its lock file without the file system trait.
+    let lock_path = path.join("LOCK");
+    fs::set_permissions(&lock_path, Permissions::from_mode(0o600))
+        .map_err(NodeError::for_file("chmod", &lock_path))?;
+    Ok(engine)
+}
+
+impl LogStore {
+    pub(super) fn open(
+        config: &StoreConfig,
+        directory: &Arc<DataDirectory>,
+        lifecycle: &Arc<Lifecycle>,
+        metrics: &Metrics,
+    ) -> Result<Self, NodeError> {
+        let file_system = LogFileSystem {
+            directory: directory.clone(),
+            lifecycle: lifecycle.clone(),
+        };
+        let open = || open_engine(config, &file_system);
+        let engine = Arc::new(open_or_replace(
+            &directory.get_log_path(),
+            config.has_peers(),
+            open,
+        )?);
+
+        let (writes, write_receiver) = crossbeam_channel::unbounded();
+        let writer = LogWriter {
+            engine: engine.clone(),
+            lifecycle: lifecycle.clone(),
+            latency: Arc::default(),
+            metrics: metrics.clone(),
+            writes: write_receiver,
+            batch: LogBatch::default(),
+        };
+        let latency = writer.latency.clone();
+        lifecycle.spawn_thread("raft-log-write", || writer.run())?;
+
+        let (reads, read_receiver) = crossbeam_channel::unbounded::<Job>();
+        let reader_lifecycle = lifecycle.clone();
+        lifecycle.spawn_thread("raft-log-read", move || {
+            while let Some(job) = reader_lifecycle.receive_item(&read_receiver) {
+                job();
+            }
+        })?;
+        Ok(Self {
+            engine,
+            writes,
+            reads,
+            latency,
+        })
+    }
+
+    /// Queues `write`. It is dropped if the node is stopping.
+    pub(super) fn submit_write(&self, write: LogWrite) {
+        let _ = self.writes.send(write);
+    }
+
+    /// Runs `job` on the reader thread. It is dropped if the node is stopping.
+    pub(super) fn submit_read(&self, job: impl FnOnce() + Send + 'static) {
+        let _ = self.reads.send(Box::new(job));
+    }
+
+    /// Lists the databases that have a live or removed replica.
+    pub(crate) fn list_databases(&self) -> Vec<DatabaseId> {
+        let to_database = |region: u64| region.checked_sub(FIRST_DATABASE_REGION)?.try_into().ok();
+        self.engine
+            .raft_groups()
+            .into_iter()
+            .filter_map(to_database)
+            .map(DatabaseId)
+            .collect()
+    }
+
+    pub(crate) fn read_state(&self, group: GroupId) -> Result<Option<StoredReplica>, NodeError> {
+        let encoded = self.engine.get(to_region_id(group), STATE_KEY);
+        Ok(encoded.map(|encoded| decode(&encoded)).transpose()?)
+    }
+
+    pub(super) fn get_last_index(&self, group: GroupId) -> Option<u64> {
+        self.engine.last_index(to_region_id(group))
+    }
+
+    /// Reads a non-empty prefix of `indexes`, of about `max_bytes`.
+    pub(super) fn read_entries(
+        &self,
+        group: GroupId,
+        indexes: std::ops::Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, NodeError> {
+        let mut entries = Vec::new();
+        let region = to_region_id(group);
+        match self.engine.fetch_entries_to::<EntryCodec>(
+            region,
+            indexes.start,
+            indexes.end,
+            Some(max_bytes),
+            &mut entries,
+        )? {
+            0 => Err(raft_engine::Error::EntryNotFound.into()),
+            _ => Ok(entries),
+        }
+    }
+
+    /// Frees the files without live entries, and returns the groups that pin the oldest files.
+    pub(crate) fn purge_files(&self) -> Result<Vec<DatabaseId>, NodeError> {
+        let regions = self.engine.purge_expired_files()?;
+        let mut databases = self.list_databases();
+        databases.retain(|database| regions.contains(&to_region_id(GroupId::Database(*database))));
+        Ok(databases)
+    }
+
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.engine.get_used_size() as u64
+    }
+
+    /// Returns the recent average duration of a durable write, or the current one's if longer.
+    pub(crate) fn get_write_latency(&self) -> Duration {
+        let latency = self.latency.lock();
+        let is_recent = latency
+            .last_completion
+            .is_some_and(|time| time.elapsed() < LATENCY_LIFETIME);
+        let average = if is_recent {
+            latency.average
+        } else {
+            Duration::ZERO
+        };
+        average.max(
+            latency
+                .write_start
+                .map(|start| start.elapsed())
+                .unwrap_or_default(),
+        )
+    }
+}
+
+/// Group commit: each batch holds the writes that arrived during the previous fsync.
+struct LogWriter {
+    engine: Arc<Engine>,
+    lifecycle: Arc<Lifecycle>,
+    latency: Arc<Mutex<WriteLatency>>,
+    metrics: Metrics,
+    writes: Receiver<LogWrite>,
+    batch: LogBatch,
+}
+
+impl LogWriter {
+    fn run(mut self) {
+        while let Some(first_write) = self.lifecycle.receive_item(&self.writes) {
+            if let Err(error) = self.write_batch(first_write) {
+                self.lifecycle.report_failure(error);
+            }
+        }
+    }
+
+    fn write_batch(&mut self, first_write: LogWrite) -> Result<(), NodeError> {
+        let mut callbacks = vec![self.add_write(first_write)?];
+        while self.batch.approximate_size() < MAX_BATCH_BYTES
+            && let Ok(write) = self.writes.try_recv()
+        {
+            callbacks.push(self.add_write(write)?);
+        }
+
+        let start = Instant::now();
+        self.latency.lock().write_start = Some(start);
+        // This fsync precedes every acknowledgement and vote, so that they survive power loss (P5).
+        let must_sync = !is_mutated(Mutation::AcknowledgeBeforeFsync);
+        let written_bytes = self.engine.write(&mut self.batch, must_sync)?;
+        self.record_write(written_bytes, start.elapsed());
+
+        pagestage_fault::hit("store.log.after_fsync");
+        callbacks.into_iter().for_each(|on_durable| on_durable());
+        Ok(())
+    }
+
+    fn add_write(&mut self, write: LogWrite) -> Result<Job, NodeError> {
+        let region = to_region_id(write.group);
+        match write.removal {
+            Some(Removal::Before(index)) => {
+                self.batch.add_command(region, Command::Compact { index })
+            }
+            Some(Removal::All) => self.batch.add_command(region, Command::Clean),
+            None => {}
+        }
+        self.batch
+            .add_entries::<EntryCodec>(region, &write.entries)?;
+        self.batch
+            .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
+        Ok(write.on_durable)
+    }
+
+    fn record_write(&self, written_bytes: usize, duration: Duration) {
+        self.metrics.log_written_bytes.inc_by(written_bytes as u64);
+        self.metrics
+            .log_write_seconds
+            .observe(duration.as_secs_f64());
+        let mut latency = self.latency.lock();
+        *latency = WriteLatency {
+            average: (latency.average * 7 + duration) / 8,
+            write_start: None,
+            last_completion: Some(Instant::now()),
+        };
+    }
+}

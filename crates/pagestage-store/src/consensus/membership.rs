@@ -1,0 +1,174 @@
+//! A leader's steps towards the members and the leader that the placement names (R7, R8).
+//!
+//! Members change one at a time. A new one starts as a learner and votes only once it has caught
+//! up, and an old one leaves only after that, so the number of complete copies never drops.
+
+use pagestage_proto::StoreNodeId;
+use raft::ProgressState;
+use raft::eraftpb::{ConfChange, ConfChangeType};
+
+use super::replica::Replica;
+use super::storage::Configuration;
+use super::{ELECTION_TICKS, to_raft_id};
+
+/// Committed entries that a follower may lack and still count as caught up.
+const MAX_CAUGHT_UP_LAG: u64 = 64;
+
+/// Ticks between leadership transfers. Appends are refused while one runs.
+const TRANSFER_INTERVAL_TICKS: u64 = 8 * ELECTION_TICKS as u64;
+
+/// The state that a group should reach.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub(crate) struct Target {
+    /// The preferred leader is first.
+    pub(crate) voters: Vec<StoreNodeId>,
+    pub(crate) learners: Vec<StoreNodeId>,
+    /// A voter whose log writes are far slower than the others'. It should not lead.
+    pub(crate) slow_node: Option<StoreNodeId>,
+}
+
+fn plan_change(
+    current: &Configuration,
+    target: &Target,
+    is_caught_up: impl Fn(StoreNodeId) -> bool,
+) -> Option<(ConfChangeType, StoreNodeId)> {
+    let find_node = |nodes: &[StoreNodeId], predicate: &dyn Fn(StoreNodeId) -> bool| {
+        nodes.iter().copied().find(|node| predicate(*node))
+    };
+    let is_absent = |node| !current.contains(node);
+    let is_target_voter = |node| target.voters.contains(&node);
+    if let Some(node) =
+        find_node(&target.voters, &is_absent).or(find_node(&target.learners, &is_absent))
+    {
+        return Some((ConfChangeType::AddLearnerNode, node));
+    }
+    if let Some(node) = find_node(&current.learners, &|node| {
+        is_target_voter(node) && is_caught_up(node)
+    }) {
+        return Some((ConfChangeType::AddNode, node));
+    }
+    let excess_voters = current
+        .voters
+        .iter()
+        .copied()
+        .filter(|node| !is_target_voter(*node));
+    let excess_voter = excess_voters.min_by_key(|node| is_caught_up(*node));
+    find_node(&current.learners, &|node| {
+        !is_target_voter(node) && !target.learners.contains(&node)
+    })
+    .or(excess_voter.filter(|_| current.voters.len() > target.voters.len()))
+    .map(|node| (ConfChangeType::RemoveNode, node))
+}
+
+impl Replica {
+    /// Records `target`; a leader also takes the next step towards it.
+    pub(super) fn set_target(&mut self, target: Target) {
+        let is_first_target = self.target.voters.is_empty();
+        self.target = target;
+        if is_first_target && self.get_leader().is_none() {
+            self.search_for_leader();
+        }
+        if !self.is_leader() || self.target.voters.is_empty() || self.node.raft.has_pending_conf() {
+            return;
+        }
+        let node_id = self.context.node_id;
+        match plan_change(self.get_configuration(), &self.target, |node| {
+            self.is_caught_up(node)
+        }) {
+            Some((ConfChangeType::RemoveNode, node)) if node == node_id => {
+                self.balance_leadership(true)
+            }
+            Some((change_type, node)) => {
+                let change = ConfChange {
+                    change_type,
+                    node_id: to_raft_id(node),
+                    ..ConfChange::default()
+                };
+                // A dropped proposal is planned again in the next round.
+                let _ = self.node.propose_conf_change(Vec::new(), change);
+            }
+            None => self.balance_leadership(self.target.slow_node == Some(node_id)),
+        }
+    }
+
+    /// Transfers leadership to the preferred leader, or to any suitable voter if `must_resign`.
+    fn balance_leadership(&mut self, must_resign: bool) {
+        if self.tick_count >= self.next_transfer_tick {
+            self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
+        }
+    }
+
+    /// Starts a transfer to one of the target's first `candidate_count` voters, if one is suitable.
+    pub(super) fn transfer_leadership(&mut self, candidate_count: usize) {
+        let successor = self
+            .target
+            .voters
+            .iter()
+            .copied()
+            .take(candidate_count)
+            .find(|node| {
+                *node != self.context.node_id
+                    && self.get_configuration().voters.contains(node)
+                    && self.target.slow_node != Some(*node)
+                    && self.is_caught_up(*node)
+            });
+        if let Some(successor) = successor.filter(|_| self.is_leader()) {
+            self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+            self.node.transfer_leader(to_raft_id(successor));
+        }
+    }
+
+    /// Returns whether `node` sent a message within the election timeout.
+    pub(super) fn is_responsive(&self, node: StoreNodeId) -> bool {
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| self.tick_count - peer.last_message_tick <= ELECTION_TICKS as u64)
+    }
+
+    /// Returns, on a leader, whether `node` is out of quarantine and follows the log closely.
+    pub(super) fn is_caught_up(&self, node: StoreNodeId) -> bool {
+        let raft = &self.node.raft;
+        let is_replicating = raft.prs().get(to_raft_id(node)).is_some_and(|progress| {
+            progress.state == ProgressState::Replicate
+                && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
+        });
+        let is_eligible = self.peers.get(&node).is_some_and(|peer| peer.is_eligible);
+        node == self.context.node_id || (is_replicating && is_eligible && self.is_responsive(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_leaves_only_after_its_replacement_votes() {
+        let to_nodes = |ids: &[u32]| ids.iter().copied().map(StoreNodeId).collect();
+        let target = Target {
+            voters: to_nodes(&[0, 1, 3]),
+            ..Target::default()
+        };
+        let plan_step = |voters: &[u32], learners: &[u32], is_caught_up: bool| {
+            let current = Configuration {
+                index: 1,
+                voters: to_nodes(voters),
+                learners: to_nodes(learners),
+            };
+            plan_change(&current, &target, |_| is_caught_up).map(|(change, node)| (change, node.0))
+        };
+        assert_eq!(
+            plan_step(&[0, 1, 2], &[], false),
+            Some((ConfChangeType::AddLearnerNode, 3))
+        );
+        assert_eq!(plan_step(&[0, 1, 2], &[3], false), None);
+        assert_eq!(
+            plan_step(&[0, 1, 2], &[3], true),
+            Some((ConfChangeType::AddNode, 3))
+        );
+        assert_eq!(
+            plan_step(&[0, 1, 2, 3], &[], true),
+            Some((ConfChangeType::RemoveNode, 2))
+        );
+        assert_eq!(plan_step(&[0, 1, 3], &[], true), None);
+    }
+}

@@ -1,0 +1,157 @@
+//! Messages of the peer channel.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{DatabaseId, StoreNodeId};
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::storage::Configuration;
+use crate::database::ImageKey;
+
+/// The first message of a peer connection.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// [`PeerMessage`]s follow, and nothing is answered on this connection.
+    SendMessages { sender: StoreNodeId },
+    /// Chunks follow, and then an empty one. `message` is delivered once they are installed.
+    InstallSnapshot {
+        sender: StoreNodeId,
+        index: u64,
+        message: GroupMessage,
+    },
+    /// Answered with an optional page image per key.
+    ReadImages {
+        database: DatabaseId,
+        keys: Vec<ImageKey>,
+    },
+}
+
+/// A one-way message. It may be lost, delayed or reordered.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    Group(GroupMessage),
+    Report(NodeReport),
+}
+
+/// A message between two replicas of a group.
+///
+/// A replica draws a random incarnation whenever it is opened. Its peers use the incarnations to
+/// tell what it said before a restart, which its disk may have lost, from what it says now (R7).
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct GroupMessage {
+    pub(crate) group: GroupId,
+    /// Zero if the sender has no replica.
+    pub(super) sender_incarnation: u64,
+    /// The last one that the sender had seen when it produced the message, or zero.
+    pub(super) receiver_incarnation: u64,
+    /// The sender may be promoted or made leader: it is neither quarantined nor shutting down.
+    pub(super) is_sender_eligible: bool,
+    pub(super) body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Raft(RaftMessage),
+    /// Asks for a `Summary`, and a leader also for an `Admission` if the flag is set.
+    Probe {
+        needs_admission: bool,
+    },
+    Summary(LogSummary),
+    /// The sender's commit position, after a quorum without the receiver confirmed it as leader.
+    Admission(LogPosition),
+}
+
+/// The term and index of an entry. A greater position means a more up-to-date log.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub(super) term: u64,
+    pub(super) index: u64,
+}
+
+/// What a replica knows. The default value describes an empty disk.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub(super) term: u64,
+    pub(super) last_position: LogPosition,
+    pub(super) configuration: Configuration,
+}
+
+/// What each node periodically tells all members.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// Random number that the process drew at its start.
+    pub(crate) process_incarnation: u64,
+    /// Lets a node with an empty disk answer members that its configuration does not list.
+    pub(crate) address: Option<String>,
+    pub(crate) log_write_latency: Duration,
+    pub(crate) is_drained: bool,
+    pub(crate) led_groups: Vec<LeaderReport>,
+}
+
+/// A leader's view of its group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct LeaderReport {
+    pub(crate) group: GroupId,
+    pub(crate) term: u64,
+    /// Sorted.
+    pub(crate) voters: Vec<StoreNodeId>,
+    /// Every member has the log up to this index.
+    pub(crate) replicated_index: u64,
+}
+
+impl GroupMessage {
+    /// Returns the answer to a probe on a node that has no replica of the group.
+    pub(crate) fn answer_without_replica(&self, summary: LogSummary) -> Option<PeerMessage> {
+        matches!(self.body, Body::Probe { .. }).then(|| {
+            PeerMessage::Group(Self {
+                group: self.group,
+                sender_incarnation: 0,
+                receiver_incarnation: self.sender_incarnation,
+                is_sender_eligible: false,
+                body: Body::Summary(summary),
+            })
+        })
+    }
+}
+
+impl PeerMessage {
+    /// Returns the size of the entries if this is a Raft append.
+    pub(super) fn count_append_bytes(&self) -> Option<usize> {
+        let Self::Group(GroupMessage {
+            body: Body::Raft(RaftMessage(message)),
+            ..
+        }) = self
+        else {
+            return None;
+        };
+        (message.msg_type == MessageType::MsgAppend)
+            .then(|| message.entries.iter().map(|entry| entry.data.len()).sum())
+    }
+}
+
+/// A Raft message, which is encoded as protobuf by the sending thread.
+#[derive(Debug)]
+pub(super) struct RaftMessage(pub(super) Box<Message>);
+
+impl From<Message> for Body {
+    fn from(message: Message) -> Self {
+        Self::Raft(RaftMessage(Box::new(message)))
+    }
+}
+
+impl Serialize for RaftMessage {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0.write_to_bytes().map_err(serde::ser::Error::custom)?)
+    }
+}
+
+impl<'de> Deserialize<'de> for RaftMessage {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let message = Message::parse_from_carllerche_bytes(&Bytes::deserialize(deserializer)?);
+        Ok(Self(Box::new(message.map_err(serde::de::Error::custom)?)))
+    }
+}

@@ -1,0 +1,116 @@
+//! Many Raft groups on one log store and one set of peer connections.
+//!
+//! There is no Raft thread. Each [`Group`] keeps its Raft state behind a mutex, and the thread
+//! that has an event (a proposal, a peer's message, a completed fsync, a tick) advances the group
+//! itself. Nothing under that mutex blocks: writes go to the log writer, messages to the senders,
+//! committed entries to the group's apply thread and reads of old entries to the log reader.
+
+mod file_system;
+mod group;
+mod log_store;
+mod membership;
+mod message;
+mod network;
+mod quarantine;
+mod ready;
+mod recovery;
+mod replica;
+mod snapshot;
+mod storage;
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use pagestage_proto::StoreNodeId;
+
+pub(crate) use group::Group;
+pub(crate) use log_store::StoredReplica;
+pub(crate) use membership::Target;
+pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, PeerRequest};
+pub(crate) use recovery::Origin;
+pub(crate) use snapshot::receive_snapshot;
+
+use crate::data_directory::DataDirectory;
+use crate::database::CommandResult;
+use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
+use crate::{NodeError, ReplicationConfig, StoreConfig};
+use log_store::LogStore;
+use network::Network;
+
+const HEARTBEAT_TICKS: usize = 2;
+const ELECTION_TICKS: usize = 12;
+
+/// Writes the state that a state machine had when its snapshot was taken.
+pub(crate) type SnapshotWriter = Box<dyn FnOnce(&mut dyn Write) -> Result<(), NodeError>>;
+
+/// The deterministic state that a group replicates.
+pub(crate) trait StateMachine: Send + Sync {
+    fn get_applied_index(&self) -> u64;
+
+    /// Returns the index up to which the state survives a crash without the log.
+    fn get_durable_index(&self) -> u64;
+
+    /// Applies one entry; empty `data` only advances the index. Changes nothing if it fails with a
+    /// full disk.
+    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError>;
+
+    /// Makes the applied state durable.
+    fn write_checkpoint(&self) -> Result<(), NodeError>;
+
+    /// Returns the applied index and the state at that index.
+    fn take_snapshot(&self) -> (u64, SnapshotWriter);
+
+    /// Atomically and durably replaces the state.
+    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError>;
+}
+
+/// What all groups of a node share.
+pub(crate) struct Context {
+    pub(crate) node_id: StoreNodeId,
+    pub(crate) config: ReplicationConfig,
+    pub(crate) lifecycle: Arc<Lifecycle>,
+    pub(crate) metrics: Metrics,
+    pub(crate) log: LogStore,
+    pub(crate) network: Network,
+    pub(crate) directory: Arc<DataDirectory>,
+    is_sending_snapshot: AtomicBool,
+}
+
+impl Context {
+    /// Opens the data directory and the log store, and starts the log's threads.
+    pub(crate) fn open(
+        config: &StoreConfig,
+        lifecycle: Arc<Lifecycle>,
+    ) -> Result<Arc<Self>, NodeError> {
+        let network = Network::new(config, lifecycle.clone())?;
+        let directory = Arc::new(DataDirectory::open(config, lifecycle.clone())?);
+        let metrics = Metrics::default();
+        Ok(Arc::new(Self {
+            node_id: config.node_id,
+            config: config.replication.clone(),
+            log: LogStore::open(config, &directory, &lifecycle, &metrics)?,
+            lifecycle,
+            metrics,
+            network,
+            directory,
+            is_sending_snapshot: AtomicBool::new(false),
+        }))
+    }
+
+    /// Returns the interval at which [`Group::tick`] must be called.
+    pub(crate) fn get_tick_interval(&self) -> Duration {
+        self.config.election_timeout / ELECTION_TICKS as u32
+    }
+}
+
+/// Raft reserves identifier 0, and node identifiers start at 0.
+fn to_raft_id(node: StoreNodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+fn to_node_id(raft_id: u64) -> Option<StoreNodeId> {
+    Some(StoreNodeId(raft_id.checked_sub(1)?.try_into().ok()?))
+}

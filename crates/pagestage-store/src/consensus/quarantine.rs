@@ -1,0 +1,240 @@
+//! Restart quarantine (R7).
+//!
+//! Raft assumes that a replica remembers its term, its vote and what it acknowledged. A replica
+//! cannot tell whether its disk still does, so after every start it passes through three states:
+//!
+//! 1. `Isolated`: it ignores all Raft messages and probes its peers. It learns a term and a log
+//!    position that cover whatever it may have forgotten, either from a leader that a quorum
+//!    confirmed without it, or as the maximum over all other voters.
+//! 2. `CatchingUp`: it follows leaders of that term or later, and behaves in elections as if its
+//!    log ended at that position. It neither campaigns nor serves reads.
+//! 3. `Released`: its log has reached the position.
+
+use pagestage_proto::{StoreNodeId, encode};
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, Progress};
+
+use super::message::{Body, GroupMessage, LogPosition, LogSummary};
+use super::ready::ReadPurpose;
+use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
+use super::storage::Configuration;
+use super::{ELECTION_TICKS, to_raft_id};
+
+/// Ticks after which a peer that stopped answering probes counts as missing again.
+const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Quarantine {
+    Isolated,
+    CatchingUp(LogPosition),
+    Released,
+}
+
+impl Quarantine {
+    pub(super) fn accepts_message(self, message: &Message) -> bool {
+        match (self, message.msg_type) {
+            (Self::Released, _) => true,
+            (Self::Isolated, _) => false,
+            (
+                Self::CatchingUp(required),
+                MessageType::MsgRequestVote | MessageType::MsgRequestPreVote,
+            ) => {
+                LogPosition {
+                    term: message.log_term,
+                    index: message.index,
+                } >= required
+            }
+            (Self::CatchingUp(_), _) => true,
+        }
+    }
+}
+
+/// What a replica knows about the current incarnation of a peer.
+#[derive(Debug, Default)]
+pub(super) struct PeerState {
+    pub(super) incarnation: u64,
+    pub(super) is_eligible: bool,
+    pub(super) last_message_tick: u64,
+    /// Its last answer to a probe of this incarnation, and the tick of its arrival.
+    summary: Option<(LogSummary, u64)>,
+}
+
+impl Replica {
+    pub(super) fn is_released(&self) -> bool {
+        self.quarantine == Quarantine::Released
+    }
+
+    pub(super) fn summarize_log(&self) -> LogSummary {
+        LogSummary {
+            term: self.node.raft.term,
+            last_position: self.get_last_position(),
+            configuration: self.get_configuration().clone(),
+        }
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        let log = &self.node.raft.raft_log;
+        LogPosition {
+            term: log.last_term(),
+            index: log.last_index(),
+        }
+    }
+
+    /// Records the incarnation of the sender of `message`.
+    pub(super) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
+        let peer = self.peers.entry(sender).or_default();
+        peer.is_eligible = message.is_sender_eligible;
+        peer.last_message_tick = self.tick_count;
+        if peer.incarnation == message.sender_incarnation {
+            return;
+        }
+        peer.incarnation = message.sender_incarnation;
+        // The peer may have lost entries that it acknowledged. A heartbeat based on the old match
+        // index would make it commit entries that it does not have.
+        let next_index = self.node.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(to_raft_id(sender)) {
+            let is_recently_active = progress.recent_active;
+            *progress = Progress::new(next_index, MAX_INFLIGHT_MESSAGES);
+            progress.recent_active = is_recently_active;
+        }
+    }
+
+    pub(super) fn send_probes(&self) {
+        let mut receivers = [
+            &self.find_newest_configuration().voters[..],
+            &self.target.voters,
+        ]
+        .concat();
+        // An empty replica of the metadata group knows only the nodes that have contacted it.
+        receivers.extend(self.peers.keys().filter(|peer| self.is_responsive(**peer)));
+        receivers.sort();
+        receivers.dedup();
+        receivers.retain(|receiver| *receiver != self.context.node_id);
+        let needs_admission = self.quarantine == Quarantine::Isolated;
+        for receiver in receivers {
+            self.send_body(receiver, Body::Probe { needs_admission });
+        }
+    }
+
+    pub(super) fn handle_probe(
+        &mut self,
+        sender: StoreNodeId,
+        incarnation: u64,
+        needs_admission: bool,
+    ) {
+        self.send_body(sender, Body::Summary(self.summarize_log()));
+        if needs_admission && self.is_leader() {
+            // The sender answers no heartbeat while it is isolated, so the quorum that confirms
+            // this read excludes it.
+            let sequence = self.allocate_sequence();
+            self.node.read_index(encode(&ReadPurpose::Admission {
+                peer: sender,
+                incarnation,
+                sequence,
+            }));
+        }
+    }
+
+    pub(super) fn handle_admission(&mut self, commit_position: LogPosition) {
+        // In any other state this replica may have been part of the confirming quorum.
+        if self.quarantine == Quarantine::Isolated {
+            self.require_position(commit_position.term, commit_position);
+        }
+    }
+
+    pub(super) fn handle_summary(&mut self, sender: StoreNodeId, summary: LogSummary) {
+        self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
+        self.evaluate_summaries();
+    }
+
+    /// Leaves isolation if every other voter has answered a probe.
+    pub(super) fn evaluate_summaries(&mut self) {
+        let has_voters = !self.find_newest_configuration().voters.is_empty();
+        if !self.is_released() && has_voters && self.list_missing_peers().is_empty() {
+            self.require_reported_position();
+        }
+    }
+
+    /// Proceeds without the missing peers, and returns whether there were any.
+    pub(super) fn override_quarantine(&mut self) -> bool {
+        let missing_peers = self.list_missing_peers();
+        if !missing_peers.is_empty() {
+            tracing::warn!(group = %self.id, ?missing_peers, "an operator overrode the quarantine");
+            self.require_reported_position();
+        }
+        !missing_peers.is_empty()
+    }
+
+    fn require_reported_position(&mut self) {
+        let term = self.iterate_summaries().map(|summary| summary.term).max();
+        let position = self
+            .iterate_summaries()
+            .map(|summary| summary.last_position)
+            .max();
+        self.require_position(term.unwrap_or(0), position.unwrap_or_default());
+    }
+
+    fn require_position(&mut self, term: u64, position: LogPosition) {
+        let raft = &mut self.node.raft;
+        match &mut self.quarantine {
+            Quarantine::Isolated => {
+                if term > raft.term {
+                    raft.become_follower(term, INVALID_ID);
+                }
+                // It may have voted in this term and forgotten, so it votes only in later ones.
+                if raft.vote == INVALID_ID {
+                    raft.vote = raft.id;
+                }
+                self.quarantine = Quarantine::CatchingUp(position);
+            }
+            // Each position is sufficient by itself. The earlier one may be the end of an
+            // uncommitted suffix that no replica has any more.
+            Quarantine::CatchingUp(required) => *required = position.min(*required),
+            Quarantine::Released => {}
+        }
+    }
+
+    pub(super) fn release_if_caught_up(&mut self) {
+        if matches!(self.quarantine, Quarantine::CatchingUp(required) if self.get_last_position() >= required)
+        {
+            tracing::info!(group = %self.id, "the replica left quarantine");
+            self.quarantine = Quarantine::Released;
+        }
+    }
+
+    /// Lists the voters that a quarantined replica without a leader has not heard from.
+    pub(super) fn list_missing_peers(&self) -> Vec<StoreNodeId> {
+        if self.is_released() || self.get_leader().is_some() {
+            return Vec::new();
+        }
+        let voters = &self.find_newest_configuration().voters;
+        let mut peers = if voters.is_empty() {
+            &self.target.voters
+        } else {
+            voters
+        }
+        .clone();
+        peers.retain(|peer| *peer != self.context.node_id && self.get_summary(*peer).is_none());
+        peers
+    }
+
+    /// Returns the newest configuration among this replica's and its peers'. An old disk's own
+    /// configuration may name nodes that left the group long ago.
+    pub(super) fn find_newest_configuration(&self) -> &Configuration {
+        let configurations = self
+            .iterate_summaries()
+            .map(|summary| &summary.configuration);
+        configurations.fold(self.get_configuration(), |newest, configuration| {
+            std::cmp::max_by_key(configuration, newest, |candidate| candidate.index)
+        })
+    }
+
+    fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {
+        let (summary, arrival_tick) = self.peers.get(&peer)?.summary.as_ref()?;
+        (self.tick_count - arrival_tick <= SUMMARY_LIFETIME_TICKS).then_some(summary)
+    }
+
+    fn iterate_summaries(&self) -> impl Iterator<Item = &LogSummary> {
+        self.peers.keys().filter_map(|peer| self.get_summary(*peer))
+    }
+}

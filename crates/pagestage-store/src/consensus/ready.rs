@@ -1,0 +1,290 @@
+//! Carries out what Raft asks for after an event: writes, messages, applies and reads.
+
+use std::ops::Range;
+
+use pagestage_proto::{StoreNodeId, decode};
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
+use raft::{GetEntriesContext, ReadState, Ready};
+use serde::{Deserialize, Serialize};
+
+use super::log_store::{LogWrite, Removal, StoredReplica};
+use super::message::{Body, GroupMessage, LogPosition, PeerMessage};
+use super::replica::{Callback, MAX_MESSAGE_BYTES, Replica};
+use super::snapshot::start_snapshot_transfer;
+use super::storage::Configuration;
+use super::{Group, to_node_id};
+
+/// Messages that can wait for one write. More accumulate only while the disk is stalled.
+const MAX_DEFERRED_MESSAGES: usize = 1024;
+
+/// The context of a read index request. Raft needs each to be unique in the group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum ReadPurpose {
+    Barrier {
+        incarnation: u64,
+        sequence: u64,
+    },
+    Admission {
+        peer: StoreNodeId,
+        incarnation: u64,
+        sequence: u64,
+    },
+}
+
+/// A write that the log store has not yet synced, and what waits for it.
+#[derive(Default)]
+pub(super) struct PendingWrite {
+    /// The last `Ready` that is complete with this write.
+    ready_number: u64,
+    term: u64,
+    /// The state machine has applied at least this index, by a snapshot if not by entries.
+    compacted_index: u64,
+    messages: Vec<(StoreNodeId, GroupMessage)>,
+}
+
+impl Replica {
+    /// Must follow every event, so that messages are addressed to the incarnations for which Raft
+    /// produced them.
+    pub(super) fn process_ready(&mut self) {
+        self.release_if_caught_up();
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            let ready_number = ready.number();
+            let committed_entries = ready.take_committed_entries();
+            let has_leader_changed = ready.ss().is_some();
+            self.persist_ready(&mut ready);
+            self.dispatch_messages(ready.take_messages(), false);
+            self.dispatch_messages(ready.take_persisted_messages(), true);
+            ready
+                .take_read_states()
+                .into_iter()
+                .for_each(|state| self.complete_read(&state));
+            self.node.advance_append_async(ready);
+            match self.pending_writes.back_mut() {
+                Some(write) => write.ready_number = ready_number,
+                None => self.node.on_persist_ready(ready_number),
+            }
+            self.queue_committed_entries(committed_entries);
+            if has_leader_changed {
+                self.handle_leader_change();
+            }
+        }
+        for (indexes, context) in
+            std::mem::take(&mut self.node.mut_store().fetches.get_mut().requests)
+        {
+            let group = self.group.clone();
+            self.context.log.submit_read(move || {
+                if let Some(group) = group.upgrade() {
+                    group.fetch_entries(indexes, context);
+                }
+            });
+        }
+    }
+
+    fn handle_leader_change(&mut self) {
+        self.fail_proposals(u64::MAX);
+        self.reads.in_flight = None;
+        if let Some(leader) = self.get_leader() {
+            tracing::info!(group = %self.id, %leader, term = self.node.raft.term, "the group has a leader");
+            self.context.metrics.leader_changes.inc();
+            self.has_seen_leader = true;
+        }
+    }
+
+    fn persist_ready(&mut self, ready: &mut Ready) {
+        if !ready.must_sync() {
+            return;
+        }
+        let storage = self.node.mut_store();
+        let removal = (!ready.snapshot().is_empty()).then(|| {
+            // The state machine installed the snapshot before Raft saw its message.
+            let metadata = ready.snapshot().get_metadata();
+            let configuration =
+                Configuration::from_conf_state(metadata.index, metadata.get_conf_state());
+            storage.reset_log(
+                LogPosition {
+                    term: metadata.term,
+                    index: metadata.index,
+                },
+                configuration,
+            );
+            Removal::All
+        });
+        storage.append_entries(ready.entries());
+        self.submit_write(removal, ready.take_entries());
+    }
+
+    /// Queues a write of `entries` and of the current Raft state.
+    pub(super) fn submit_write(&mut self, removal: Option<Removal>, entries: Vec<Entry>) {
+        let hard_state = self.node.raft.hard_state();
+        let applied_index = self.get_applied_index();
+        let state = &mut self.node.mut_store().state;
+        state.applied_index = applied_index;
+        (state.term, state.vote, state.commit_index) =
+            (hard_state.term, hard_state.vote, hard_state.commit);
+        self.pending_writes.push_back(PendingWrite {
+            term: state.term,
+            compacted_index: state.compacted.index,
+            ..PendingWrite::default()
+        });
+        let group = self.group.clone();
+        self.context.log.submit_write(LogWrite {
+            group: self.id,
+            removal,
+            entries,
+            state: StoredReplica::Live(state.clone()),
+            on_durable: Box::new(move || {
+                if let Some(group) = group.upgrade() {
+                    group.update_replica(Self::complete_write);
+                }
+            }),
+        });
+    }
+
+    fn complete_write(&mut self) {
+        let write = self
+            .pending_writes
+            .pop_front()
+            .expect("each submitted write completes once");
+        self.durable_term = write.term;
+        self.node.on_persist_ready(write.ready_number);
+        self.record_applied_index(write.compacted_index);
+        for (receiver, message) in write.messages {
+            self.context
+                .network
+                .send_message(receiver, PeerMessage::Group(message));
+        }
+    }
+
+    fn dispatch_messages(&mut self, messages: Vec<Message>, awaits_sync: bool) {
+        // A sole voter leads before its term is durable, and a crash would let it reuse the term.
+        let awaits_sync = awaits_sync || self.durable_term < self.node.raft.term;
+        for message in messages {
+            let Some(receiver) = to_node_id(message.to) else {
+                continue;
+            };
+            match message.msg_type {
+                MessageType::MsgSnapshot => start_snapshot_transfer(self, receiver),
+                // These claim nothing about the log, so a slow disk causes no election and delays
+                // no linearizable read.
+                MessageType::MsgHeartbeatResponse
+                | MessageType::MsgReadIndex
+                | MessageType::MsgPropose => {
+                    self.send_body(receiver, message.into());
+                }
+                _ => {
+                    let message = self.build_message(receiver, message.into());
+                    match self.pending_writes.back_mut().filter(|_| awaits_sync) {
+                        Some(write) if write.messages.len() >= MAX_DEFERRED_MESSAGES => {}
+                        Some(write) => write.messages.push((receiver, message)),
+                        None => self
+                            .context
+                            .network
+                            .send_message(receiver, PeerMessage::Group(message)),
+                    }
+                }
+            }
+        }
+    }
+
+    fn complete_read(&mut self, state: &ReadState) {
+        match decode(&state.request_ctx) {
+            Ok(ReadPurpose::Barrier {
+                incarnation,
+                sequence,
+            }) if incarnation == self.incarnation && sequence > self.reads.confirmed_sequence => {
+                self.reads
+                    .in_flight
+                    .take_if(|(pending_sequence, _)| *pending_sequence <= sequence);
+                (self.reads.confirmed_sequence, self.reads.confirmed_index) =
+                    (sequence, state.index);
+            }
+            Ok(ReadPurpose::Admission {
+                peer, incarnation, ..
+            }) if self
+                .peers
+                .get(&peer)
+                .is_some_and(|peer| peer.incarnation == incarnation) =>
+            {
+                // A leader serves reads only once its commit index is an entry of its own term.
+                self.send_body(
+                    peer,
+                    Body::Admission(LogPosition {
+                        term: self.node.raft.term,
+                        index: state.index,
+                    }),
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn take_callback(&mut self, entry: &Entry) -> Option<Callback> {
+        let (incarnation, sequence): (u64, u64) = decode(&entry.context).ok()?;
+        let (callback, _) =
+            (incarnation == self.incarnation).then(|| self.proposals.remove(&sequence))??;
+        Some(callback)
+    }
+
+    fn queue_committed_entries(&mut self, entries: Vec<Entry>) {
+        let mut batch = Vec::with_capacity(entries.len());
+        for entry in entries {
+            if entry.entry_type == EntryType::EntryConfChange
+                && let Err(error) = self.apply_configuration_change(&entry)
+            {
+                return self
+                    .context
+                    .lifecycle
+                    .report_failure(format!("entry {} of {}: {error}", entry.index, self.id));
+            }
+            let callback = self.take_callback(&entry);
+            batch.push((entry, callback));
+        }
+        if let Some(queue) = self.apply_queue.as_ref().filter(|_| !batch.is_empty()) {
+            // The apply thread exits first only when the node is stopping.
+            let _ = queue.send(batch);
+        }
+    }
+
+    pub(super) fn apply_configuration_change(&mut self, entry: &Entry) -> raft::Result<()> {
+        if entry.index > self.get_configuration().index {
+            let state = self
+                .node
+                .apply_conf_change(&ConfChange::parse_from_bytes(&entry.data)?)?;
+            let configuration = Configuration::from_conf_state(entry.index, &state);
+            tracing::info!(group = %self.id, ?configuration, "the group's members changed");
+            self.node.mut_store().state.configuration = configuration;
+            self.submit_write(None, Vec::new());
+        }
+        Ok(())
+    }
+}
+
+impl Group {
+    /// Reads entries for a lagging follower, outside the group's mutex.
+    fn fetch_entries(&self, indexes: Range<u64>, context: GetEntriesContext) {
+        let result = self
+            .context
+            .log
+            .read_entries(self.id, indexes.clone(), MAX_MESSAGE_BYTES);
+        let durable_index = self.machine.get_durable_index();
+        self.update_replica(|replica| {
+            let fetches = replica.node.mut_store().fetches.get_mut();
+            fetches.pending_indexes.retain(|index| *index != indexes.start);
+            match result {
+                Ok(entries) => {
+                    fetches.result = entries;
+                    replica.node.on_entries_fetched(context);
+                    replica.node.mut_store().fetches.get_mut().result.clear();
+                }
+                Err(error) if error.is_corrupt() => {
+                    tracing::warn!(group = %self.id, %error, "the log is corrupt; the follower will receive a snapshot");
+                    replica.compact_log(durable_index, 0, 0);
+                }
+                // Raft asks again after the next heartbeat, unless the entries were compacted.
+                Err(error) => tracing::debug!(group = %self.id, %error, "cannot read entries"),
+            }
+        });
+    }
+}

@@ -1,0 +1,403 @@
+//! The Raft state of one replica, and the events that change it.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use crossbeam_channel::Sender;
+use pagestage_proto::admin::{GroupId, ReplicaRole, ReplicaStatus};
+use pagestage_proto::{StoreError, StoreNodeId, encode};
+use raft::eraftpb::{Entry, Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+
+use super::log_store::Removal;
+use super::membership::Target;
+use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
+use super::quarantine::{PeerState, Quarantine};
+use super::ready::{PendingWrite, ReadPurpose};
+use super::storage::{Configuration, ReplicaStorage};
+use super::{Context, ELECTION_TICKS, Group, HEARTBEAT_TICKS, to_node_id, to_raft_id};
+use crate::NodeError;
+use crate::database::CommandResult;
+
+/// Unacknowledged appends per follower. Further entries wait and then share a message.
+pub(super) const MAX_INFLIGHT_MESSAGES: usize = 32;
+pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Ticks after which a follower forgets a proposal that it forwarded without result.
+const FORWARDED_PROPOSAL_TICKS: u64 = 4 * ELECTION_TICKS as u64;
+
+/// Raises the retention limit while a follower is catching up. It would otherwise need one
+/// snapshot after another under load.
+const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+
+/// Receives the result of a proposal. A retryable error means that the outcome is unknown.
+pub(super) type Callback = Box<dyn FnOnce(CommandResult) + Send>;
+
+/// Committed entries, each with the callback of its local proposer.
+pub(super) type ApplyBatch = Vec<(Entry, Option<Callback>)>;
+
+/// Progress of read index requests. A confirmed request serves all readers that arrived before it.
+#[derive(Default)]
+pub(super) struct ReadProgress {
+    /// The unconfirmed request and when it was issued.
+    pub(super) in_flight: Option<(u64, Instant)>,
+    pub(super) confirmed_sequence: u64,
+    pub(super) confirmed_index: u64,
+}
+
+/// Everything behind a group's mutex. No method blocks.
+pub(super) struct Replica {
+    pub(super) id: GroupId,
+    pub(super) context: Arc<Context>,
+    pub(super) group: Weak<Group>,
+    pub(super) node: RawNode<ReplicaStorage>,
+    pub(super) incarnation: u64,
+    pub(super) quarantine: Quarantine,
+    pub(super) peers: HashMap<StoreNodeId, PeerState>,
+    pub(super) target: Target,
+    pub(super) tick_count: u64,
+    /// Numbers this incarnation's proposals and read index requests.
+    pub(super) last_sequence: u64,
+    /// Callback and submission tick of each uncommitted proposal, by sequence number.
+    pub(super) proposals: HashMap<u64, (Callback, u64)>,
+    pub(super) reads: ReadProgress,
+    pub(super) pending_writes: VecDeque<PendingWrite>,
+    pub(super) durable_term: u64,
+    /// `None` once the replica is closed.
+    pub(super) apply_queue: Option<Sender<ApplyBatch>>,
+    pub(super) has_seen_leader: bool,
+    pub(super) next_transfer_tick: u64,
+    /// The node is shutting down.
+    pub(super) is_resigning: bool,
+}
+
+impl Replica {
+    pub(super) fn new(
+        id: GroupId,
+        context: Arc<Context>,
+        storage: ReplicaStorage,
+        quarantine: Quarantine,
+        apply_queue: Sender<ApplyBatch>,
+    ) -> Result<Self, NodeError> {
+        let config = raft::Config {
+            id: to_raft_id(context.node_id),
+            applied: storage.state.commit_index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS,
+            max_election_tick: ELECTION_TICKS * 3 / 2,
+            max_size_per_msg: MAX_MESSAGE_BYTES as u64,
+            max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
+            check_quorum: true,
+            pre_vote: true,
+            ..raft::Config::default()
+        };
+        Ok(Self {
+            id,
+            context,
+            group: Weak::new(),
+            durable_term: storage.state.term,
+            node: RawNode::new(
+                &config,
+                storage,
+                &slog::Logger::root(slog::Discard, slog::o!()),
+            )?,
+            incarnation: rand::random::<u64>().max(1),
+            quarantine,
+            peers: HashMap::new(),
+            target: Target::default(),
+            tick_count: 0,
+            last_sequence: 0,
+            proposals: HashMap::new(),
+            reads: ReadProgress::default(),
+            pending_writes: VecDeque::new(),
+            apply_queue: Some(apply_queue),
+            has_seen_leader: false,
+            next_transfer_tick: 0,
+            is_resigning: false,
+        })
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.apply_queue.is_none() || self.context.lifecycle.is_stopping()
+    }
+
+    pub(super) fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub(super) fn get_leader(&self) -> Option<StoreNodeId> {
+        to_node_id(self.node.raft.leader_id)
+    }
+
+    pub(super) fn get_applied_index(&self) -> u64 {
+        self.node.raft.raft_log.applied
+    }
+
+    pub(super) fn get_configuration(&self) -> &Configuration {
+        &self.node.store().state.configuration
+    }
+
+    pub(super) fn count_unapplied_bytes(&self) -> u64 {
+        self.node
+            .store()
+            .count_bytes_after(self.get_applied_index())
+    }
+
+    pub(super) fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    /// Returns the refusal that points a client to the current or the next leader.
+    pub(super) fn build_redirect(&self) -> StoreError {
+        let leader = self
+            .node
+            .raft
+            .lead_transferee
+            .map_or(self.get_leader(), to_node_id);
+        StoreError::NotLeader {
+            leader: leader.filter(|leader| *leader != self.context.node_id),
+        }
+    }
+
+    /// `raft` reads the entries after the applied index when it campaigns, and they do not exist
+    /// while the write that records a snapshot is pending.
+    fn can_campaign(&self) -> bool {
+        self.is_released()
+            && self.node.raft.promotable()
+            && self.get_applied_index() >= self.node.store().state.compacted.index
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.tick_count += 1;
+        if self.can_campaign() {
+            self.node.tick();
+        } else {
+            // A silent leader must be forgotten, or its lease would block other candidates.
+            let raft = &mut self.node.raft;
+            raft.election_elapsed += 1;
+            if raft.election_elapsed > ELECTION_TICKS {
+                raft.become_follower(raft.term, INVALID_ID);
+            }
+        }
+        if self.get_leader().is_none() {
+            self.search_for_leader();
+        }
+        if !self.is_leader() {
+            self.fail_proposals(self.tick_count.saturating_sub(FORWARDED_PROPOSAL_TICKS));
+        }
+    }
+
+    /// Probes the peers, which ends a quarantine or reveals a removal. The preferred leader of a
+    /// starting group also campaigns without waiting for a timeout; pre-vote makes that harmless.
+    pub(super) fn search_for_leader(&mut self) {
+        self.send_probes();
+        self.evaluate_summaries();
+        let is_preferred = self.target.voters.first() == Some(&self.context.node_id);
+        if is_preferred
+            && !self.has_seen_leader
+            && self.can_campaign()
+            && self.node.raft.state != StateRole::Candidate
+        {
+            // A campaign that cannot start is repeated at the next tick.
+            let _ = self.node.campaign();
+        }
+    }
+
+    /// Skips the fixed part of the election timeout if `node`, which closed its connection, leads.
+    pub(super) fn suspect_node(&mut self, node: StoreNodeId) {
+        if self.get_leader() == Some(node) {
+            let raft = &mut self.node.raft;
+            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS);
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, sender: StoreNodeId, message: GroupMessage) {
+        self.observe_sender(sender, &message);
+        let is_current = message.receiver_incarnation == self.incarnation;
+        match message.body {
+            Body::Probe { needs_admission } => {
+                self.handle_probe(sender, message.sender_incarnation, needs_admission)
+            }
+            // A vote request assumes nothing about its receiver.
+            Body::Raft(message) if is_current || is_vote_request(&message.0) => {
+                self.step_message(*message.0)
+            }
+            Body::Summary(summary) if is_current => self.handle_summary(sender, summary),
+            Body::Admission(position) if is_current => self.handle_admission(position),
+            // Any message tells the sender this replica's incarnation.
+            Body::Raft(_) => self.send_body(sender, Body::Summary(self.summarize_log())),
+            Body::Summary(_) | Body::Admission(_) => {}
+        }
+    }
+
+    fn step_message(&mut self, message: Message) {
+        let is_accepted = self.quarantine.accepts_message(&message)
+            && match message.msg_type {
+                MessageType::MsgTimeoutNow => self.can_campaign(),
+                MessageType::MsgAppend => !self.is_overloaded(),
+                _ => true,
+            };
+        if is_accepted && let Err(error) = self.node.step(message) {
+            tracing::debug!(group = %self.id, %error, "dropped a Raft message");
+        }
+    }
+
+    /// Returns whether a follower must drop appends to bound its memory. A backlog that only waits
+    /// for its commit does not count, because a new leader needs one more entry to commit it.
+    fn is_overloaded(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.count_unapplied_bytes() / 2 > self.context.config.max_unapplied_log.as_u64()
+            && (log.applied < log.committed || log.persisted < log.last_index())
+    }
+
+    /// Appends `data` to the log; a follower forwards it to the leader.
+    pub(super) fn propose_entry(
+        &mut self,
+        data: Vec<u8>,
+        callback: Callback,
+    ) -> Result<(), StoreError> {
+        let sequence = self.allocate_sequence();
+        self.node
+            .propose(encode(&(self.incarnation, sequence)), data)
+            .map_err(|_| self.build_redirect())?;
+        self.proposals.insert(sequence, (callback, self.tick_count));
+        Ok(())
+    }
+
+    /// Reports an unknown outcome for the proposals from before `end_tick`.
+    pub(super) fn fail_proposals(&mut self, end_tick: u64) {
+        let redirect = self.build_redirect();
+        for (_, (callback, _)) in self.proposals.extract_if(|_, (_, tick)| *tick < end_tick) {
+            callback(Err(redirect.clone()));
+        }
+    }
+
+    pub(super) fn request_read_index(&mut self) {
+        let sequence = self.allocate_sequence();
+        self.reads.in_flight = Some((sequence, Instant::now()));
+        self.node.read_index(encode(&ReadPurpose::Barrier {
+            incarnation: self.incarnation,
+            sequence,
+        }));
+    }
+
+    /// Returns the index up to which every member has the log, if this replica leads.
+    fn get_replicated_index(&self) -> Option<u64> {
+        let match_indexes = self
+            .node
+            .raft
+            .prs()
+            .iter()
+            .map(|(_, progress)| progress.matched);
+        match_indexes.min().filter(|_| self.is_leader())
+    }
+
+    pub(super) fn record_applied_index(&mut self, index: u64) {
+        // A snapshot can overtake the apply thread.
+        if index <= self.get_applied_index() {
+            return;
+        }
+        self.node.advance_apply_to(index);
+        // A leader keeps some applied entries, so that a slightly slower follower costs no read.
+        let replicated_index = self.get_replicated_index().unwrap_or(index);
+        let storage = self.node.mut_store();
+        storage.evict_entries(index.min(replicated_index), 0);
+        storage.evict_entries(index, self.context.config.max_unapplied_log.as_u64());
+    }
+
+    /// Removes the entries up to `durable_index`, but keeps those after `replicated_index` while
+    /// the log is within `max_retained_bytes`.
+    pub(super) fn compact_log(
+        &mut self,
+        durable_index: u64,
+        replicated_index: u64,
+        max_retained_bytes: u64,
+    ) {
+        let mut index = durable_index.min(self.get_applied_index());
+        let factor = if self.has_active_lagging_follower(index) {
+            CATCH_UP_RETENTION_FACTOR
+        } else {
+            1
+        };
+        if self.node.store().get_retained_bytes() / factor < max_retained_bytes {
+            index = index.min(replicated_index);
+        }
+        if index > self.node.store().state.compacted.index {
+            self.node.mut_store().compact_log(index);
+            self.submit_write(Some(Removal::Before(index + 1)), Vec::new());
+        }
+    }
+
+    fn has_active_lagging_follower(&self, index: u64) -> bool {
+        self.is_leader()
+            && self.node.raft.prs().iter().any(|(raft_id, progress)| {
+                progress.matched < index
+                    && to_node_id(*raft_id).is_some_and(|node| self.is_responsive(node))
+            })
+    }
+
+    /// Addresses `body` to the incarnation of `receiver` that this replica currently knows.
+    pub(super) fn build_message(&self, receiver: StoreNodeId, body: Body) -> GroupMessage {
+        GroupMessage {
+            group: self.id,
+            sender_incarnation: self.incarnation,
+            receiver_incarnation: self.peers.get(&receiver).map_or(0, |peer| peer.incarnation),
+            is_sender_eligible: self.is_released() && !self.is_resigning,
+            body,
+        }
+    }
+
+    pub(super) fn send_body(&self, receiver: StoreNodeId, body: Body) {
+        self.context.network.send_message(
+            receiver,
+            PeerMessage::Group(self.build_message(receiver, body)),
+        );
+    }
+
+    pub(super) fn build_leader_report(&self) -> Option<LeaderReport> {
+        Some(LeaderReport {
+            replicated_index: self.get_replicated_index()?,
+            group: self.id,
+            term: self.node.raft.term,
+            voters: self.get_configuration().voters.clone(),
+        })
+    }
+
+    pub(super) fn get_status(&self) -> ReplicaStatus {
+        let raft = &self.node.raft;
+        let role = match raft.state {
+            _ if !self.is_released() => ReplicaRole::Quarantined,
+            StateRole::Leader => ReplicaRole::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
+            StateRole::Follower if raft.promotable() => ReplicaRole::Follower,
+            StateRole::Follower => ReplicaRole::Learner,
+        };
+        let voters = self.get_configuration().voters.clone();
+        let mut lagging_peers = self.target.voters.clone();
+        lagging_peers.retain(|node| {
+            self.is_leader() && !(voters.contains(node) && self.is_caught_up(*node))
+        });
+        ReplicaStatus {
+            group: self.id,
+            role,
+            leader: self.get_leader(),
+            term: raft.term,
+            first_index: raft.raft_log.first_index(),
+            last_index: raft.raft_log.last_index(),
+            commit_index: raft.raft_log.committed,
+            applied_index: raft.raft_log.applied,
+            voters,
+            missing_peers: self.list_missing_peers(),
+            lagging_peers,
+        }
+    }
+}
+
+fn is_vote_request(message: &Message) -> bool {
+    matches!(
+        message.msg_type,
+        MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+    )
+}

@@ -1,0 +1,110 @@
+//! A database's state machine together with its Raft group.
+
+use std::io::Read;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{DatabaseId, ReadPoint, StoreError, decode};
+use parking_lot::Mutex;
+
+use crate::consensus::{Context, Group, Origin, SnapshotWriter, StateMachine};
+use crate::data_directory::open_or_replace;
+use crate::database::{Command, CommandResult, Database, View};
+use crate::error::build_unavailable_error;
+use crate::writer_lease::WriterLease;
+use crate::{NodeError, StoreConfig};
+
+/// This node's replica of one database.
+pub(crate) struct DatabaseReplica {
+    pub(crate) id: DatabaseId,
+    pub(crate) database: Arc<Database>,
+    pub(crate) group: Arc<Group>,
+    pub(crate) lease: Mutex<Option<WriterLease>>,
+    pub(crate) lease_duration: Duration,
+}
+
+impl DatabaseReplica {
+    pub(crate) fn open(
+        context: &Arc<Context>,
+        config: &StoreConfig,
+        id: DatabaseId,
+        origin: Origin,
+    ) -> Result<Arc<Self>, NodeError> {
+        let path = context.directory.get_database_path(id);
+        let open_database = || Ok(Database::open(&path, id, &config.database)?);
+        let database = Arc::new(open_or_replace(&path, config.has_peers(), open_database)?);
+        Ok(Arc::new(Self {
+            id,
+            group: Group::open(context, GroupId::Database(id), database.clone(), origin)?,
+            database,
+            lease: Mutex::new(None),
+            lease_duration: config.replication.writer_lease,
+        }))
+    }
+
+    /// Returns the state that a read at `at` observes (R4).
+    pub(crate) fn open_view(
+        &self,
+        at: ReadPoint,
+        deadline: Instant,
+    ) -> Result<View<'_>, StoreError> {
+        if at == ReadPoint::Latest {
+            self.group.wait_for_read_barrier(deadline)?;
+        } else if !self.group.is_serving() {
+            return Err(build_unavailable_error(format!(
+                "the replica of database {} is quarantined",
+                self.id
+            )));
+        }
+        match self.database.get_view(at, Duration::ZERO) {
+            Err(StoreError::Lagging { .. }) => {}
+            result => return result,
+        }
+        if let ReadPoint::At(lsn) = at
+            && self.group.wait_for_read_barrier(deadline).is_ok()
+        {
+            let last_lsn = self.database.get_last_lsn();
+            if lsn > last_lsn {
+                return Err(StoreError::LsnInFuture { lsn, last_lsn });
+            }
+        }
+        self.database
+            .get_view(at, deadline.saturating_duration_since(Instant::now()))
+    }
+}
+
+impl StateMachine for Database {
+    fn get_applied_index(&self) -> u64 {
+        Database::get_applied_index(self)
+    }
+
+    fn get_durable_index(&self) -> u64 {
+        Database::get_durable_index(self)
+    }
+
+    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError> {
+        let command = if data.is_empty() {
+            Command::Noop
+        } else {
+            decode(data)?
+        };
+        Ok(self.apply(index, command)?)
+    }
+
+    fn write_checkpoint(&self) -> Result<(), NodeError> {
+        Ok(self.checkpoint().map(drop)?)
+    }
+
+    fn take_snapshot(&self) -> (u64, SnapshotWriter) {
+        let snapshot = self.export_snapshot();
+        (
+            snapshot.get_index(),
+            Box::new(move |output| Ok(snapshot.write_to(output)?)),
+        )
+    }
+
+    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError> {
+        Ok(self.install_snapshot(input).map(drop)?)
+    }
+}

@@ -1,0 +1,94 @@
+//! Errors of the node itself, as opposed to refusals of a request.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use pagestage_proto::{ClusterId, DecodeError, StoreError, StoreNodeId};
+use pagestage_transport::TransportError;
+
+use crate::database::StorageError;
+
+/// Why a store node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("invalid configuration: {0}")]
+    Config(String),
+    #[error("cannot {operation} {}: {cause}", path.display())]
+    File {
+        operation: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("data directory {} is in use by another process", .0.display())]
+    DirectoryLocked(PathBuf),
+    #[error("data directory {} belongs to store node {node} of cluster {cluster}", path.display())]
+    WrongIdentity {
+        path: PathBuf,
+        cluster: ClusterId,
+        node: StoreNodeId,
+    },
+    #[error("{} has format version {found}, and this release reads version {supported}", path.display())]
+    UnsupportedVersion {
+        path: PathBuf,
+        found: u32,
+        supported: u32,
+    },
+    #[error("{} does not match its checksum", .0.display())]
+    CorruptFile(PathBuf),
+    #[error("the Raft log failed: {0}")]
+    Log(#[from] raft_engine::Error),
+    #[error("Raft failed: {0}")]
+    Raft(#[from] raft::Error),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Database(#[from] StorageError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl NodeError {
+    /// Returns a `map_err` argument that adds the operation and path to an I/O error.
+    pub(crate) fn for_file(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File {
+            operation,
+            path: path.to_owned(),
+            cause,
+        }
+    }
+
+    /// Returns whether the operation changed nothing and can succeed once space is freed.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        match self {
+            Self::File { cause, .. } | Self::Io(cause) => is_disk_full(cause),
+            Self::Database(error) => error.is_disk_full(),
+            _ => false,
+        }
+    }
+
+    /// Returns whether stored bytes are damaged.
+    pub(crate) fn is_corrupt(&self) -> bool {
+        matches!(
+            self,
+            Self::CorruptFile(_)
+                | Self::Log(raft_engine::Error::Corruption(_))
+                | Self::Database(StorageError::Corrupt { .. })
+        )
+    }
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
+}
+
+/// Builds the retryable refusal of a request.
+pub(crate) fn build_unavailable_error(detail: impl ToString) -> StoreError {
+    StoreError::Unavailable {
+        detail: detail.to_string(),
+    }
+}

@@ -1,0 +1,378 @@
+//! The replicas that this node hosts, and their creation and removal as placements change.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use crossbeam_channel::Sender;
+use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
+use parking_lot::Mutex;
+
+use crate::consensus::{Context, Group, Origin, StoredReplica, Target};
+use crate::data_directory::{open_or_replace, remove_directory};
+use crate::database::Database;
+use crate::database_replica::DatabaseReplica;
+use crate::error::build_unavailable_error;
+use crate::liveness::Liveness;
+use crate::metadata::{Metadata, MetadataCommand, Placement};
+use crate::placement::REPLICA_COUNT;
+use crate::{NodeError, StoreConfig};
+
+/// Replicas that replay their logs at the same time during startup.
+const RECOVERY_THREAD_COUNT: usize = 8;
+
+const METADATA_READ_TIMEOUT: Duration = Duration::from_millis(200);
+
+type DatabaseMap = BTreeMap<DatabaseId, Arc<DatabaseReplica>>;
+
+/// All Raft groups of a node. Every member has a replica of the metadata group.
+pub(crate) struct Groups {
+    pub(crate) config: StoreConfig,
+    pub(crate) context: Arc<Context>,
+    pub(crate) metadata: Arc<Metadata>,
+    pub(crate) metadata_group: Arc<Group>,
+    pub(crate) liveness: Liveness,
+    pub(crate) process_incarnation: u64,
+    /// Only [`Self::reconcile_replicas`] writes it, from one thread.
+    databases: ArcSwap<DatabaseMap>,
+    /// Replicas whose files are not deleted yet.
+    removed_replicas: Mutex<BTreeMap<DatabaseId, Arc<Database>>>,
+}
+
+/// Returns the first voters of the metadata group: the configured members with the lowest ids.
+pub(crate) fn list_founders(config: &StoreConfig) -> Vec<StoreNodeId> {
+    let mut nodes: Vec<_> = config.members.iter().map(|member| member.id).collect();
+    nodes.sort();
+    nodes.truncate(REPLICA_COUNT);
+    nodes
+}
+
+/// A client would take the metadata group's leader for the leader of its database.
+fn remove_redirect(error: StoreError) -> StoreError {
+    match error {
+        StoreError::NotLeader { .. } => {
+            build_unavailable_error("the metadata group is changing its leader")
+        }
+        error => error,
+    }
+}
+
+fn recover_databases(
+    context: &Arc<Context>,
+    config: &StoreConfig,
+) -> Result<DatabaseMap, NodeError> {
+    let recover_database = |id| match context.log.read_state(GroupId::Database(id))? {
+        Some(StoredReplica::Live(_)) => {
+            DatabaseReplica::open(context, config, id, Origin::Joiner).map(Some)
+        }
+        // A crash interrupted the removal.
+        _ => remove_directory(&context.directory.get_database_path(id)).map(|()| None),
+    };
+    let mut databases = DatabaseMap::new();
+    for ids in context.log.list_databases().chunks(RECOVERY_THREAD_COUNT) {
+        thread::scope(|scope| {
+            let threads: Vec<_> = ids
+                .iter()
+                .map(|id| scope.spawn(|| recover_database(*id)))
+                .collect();
+            for thread in threads {
+                let replica = thread
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+                databases.extend(replica.map(|replica| (replica.id, replica)));
+            }
+            Ok::<_, NodeError>(())
+        })?;
+    }
+    Ok(databases)
+}
+
+impl Groups {
+    /// Recovers every replica on the disk. `metadata_changes` is signalled when placements change.
+    pub(crate) fn open(
+        config: StoreConfig,
+        context: Arc<Context>,
+        metadata_changes: Sender<()>,
+    ) -> Result<Self, NodeError> {
+        let path = context.directory.get_metadata_path();
+        let open_metadata = || Metadata::open(path.clone(), metadata_changes.clone());
+        let metadata = Arc::new(open_or_replace(&path, config.has_peers(), open_metadata)?);
+        let origin = match list_founders(&config) {
+            voters if voters.contains(&config.node_id) => Origin::Founder {
+                voters,
+                is_new_group: false,
+            },
+            _ => Origin::Joiner,
+        };
+        Ok(Self {
+            metadata_group: Group::open(&context, GroupId::Metadata, metadata.clone(), origin)?,
+            databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
+            removed_replicas: Mutex::default(),
+            liveness: Liveness::new(&config.replication),
+            process_incarnation: rand::random(),
+            config,
+            context,
+            metadata,
+        })
+    }
+
+    pub(crate) fn get_database(&self, database: DatabaseId) -> Option<Arc<DatabaseReplica>> {
+        self.databases.load().get(&database).cloned()
+    }
+
+    pub(crate) fn list_databases(&self) -> Vec<Arc<DatabaseReplica>> {
+        self.databases.load().values().cloned().collect()
+    }
+
+    pub(crate) fn get_group(&self, group: GroupId) -> Option<Arc<Group>> {
+        match group {
+            GroupId::Metadata => Some(self.metadata_group.clone()),
+            GroupId::Database(database) => self
+                .databases
+                .load()
+                .get(&database)
+                .map(|replica| replica.group.clone()),
+        }
+    }
+
+    pub(crate) fn list_groups(&self) -> Vec<Arc<Group>> {
+        let databases = self.databases.load();
+        let database_groups = databases.values().map(|replica| &replica.group);
+        std::iter::once(&self.metadata_group)
+            .chain(database_groups)
+            .cloned()
+            .collect()
+    }
+
+    /// Returns the local replica of `database`, or the error that tells a client where to go.
+    pub(crate) fn route_request(
+        &self,
+        database: DatabaseId,
+        deadline: Instant,
+    ) -> Result<Arc<DatabaseReplica>, StoreError> {
+        if let Some(replica) = self.get_database(database) {
+            return Ok(replica);
+        }
+        let find_preferred_leader = || {
+            self.metadata
+                .get_state()
+                .get_replicas(GroupId::Database(database))
+                .first()
+                .copied()
+        };
+        if find_preferred_leader().is_none() {
+            self.wait_for_current_metadata(deadline)?;
+        }
+        let leader = find_preferred_leader().ok_or(StoreError::DatabaseNotFound(database))?;
+        Err(StoreError::NotLeader {
+            leader: Some(leader).filter(|leader| *leader != self.config.node_id),
+        })
+    }
+
+    /// Waits until the local metadata includes every change that was committed before this call.
+    pub(crate) fn wait_for_current_metadata(&self, deadline: Instant) -> Result<(), StoreError> {
+        self.metadata_group
+            .wait_for_read_barrier(deadline)
+            .map_err(remove_redirect)
+    }
+
+    /// Has the metadata group apply `command`, through its leader.
+    pub(crate) fn change_metadata(
+        &self,
+        command: &MetadataCommand,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        self.metadata_group
+            .execute_command(command, deadline)
+            .map(drop)
+            .map_err(remove_redirect)
+    }
+
+    /// Places `database` unless this node knows its placement.
+    pub(crate) fn place_database(
+        &self,
+        database: DatabaseId,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        let is_placed = self
+            .metadata
+            .get_state()
+            .placements
+            .contains_key(&GroupId::Database(database));
+        if is_placed || self.get_database(database).is_some() {
+            return Ok(());
+        }
+        let live_nodes = self
+            .liveness
+            .collect_values(|report| report.process_incarnation);
+        self.change_metadata(
+            &MetadataCommand::CreateDatabase {
+                database,
+                live_nodes,
+            },
+            deadline,
+        )
+    }
+
+    /// Creates and removes local replicas to match the placements, and tells each its target.
+    pub(crate) fn reconcile_replicas(&self) {
+        let state = self.metadata.get_state();
+        let mut metadata_target = self.build_target(state.get_replicas(GroupId::Metadata));
+        metadata_target.learners = state
+            .members
+            .keys()
+            .copied()
+            .filter(|node| !metadata_target.voters.contains(node))
+            .collect();
+        self.metadata_group.set_target(metadata_target);
+
+        // A quarantined copy may come from an old disk, and name placements that ended long ago.
+        let is_current = self.metadata_group.is_serving();
+        for (database, placement) in state.iterate_databases() {
+            match (
+                self.get_database(database),
+                placement.replicas.contains(&self.config.node_id),
+            ) {
+                (None, true) if is_current => self.create_replica(database, placement),
+                (Some(replica), false) if is_current && replica.group.is_excluded() => {
+                    self.remove_replica(&replica)
+                }
+                _ => {}
+            }
+            if let Some(replica) = self.get_database(database) {
+                replica
+                    .group
+                    .set_target(self.build_target(&placement.replicas));
+            }
+        }
+        self.delete_removed_replicas();
+    }
+
+    fn build_target(&self, replicas: &[StoreNodeId]) -> Target {
+        Target {
+            voters: replicas.to_vec(),
+            learners: Vec::new(),
+            slow_node: self.liveness.find_slow_node(replicas),
+        }
+    }
+
+    /// Returns how a new replica starts, or `None` if that cannot be decided now.
+    fn choose_origin(&self, database: DatabaseId, placement: &Placement) -> Option<Origin> {
+        let Some(founders) = &placement.founders else {
+            return Some(Origin::Joiner);
+        };
+        let is_new_group = founders.get(&self.config.node_id) == Some(&self.process_incarnation);
+        if !is_new_group {
+            // Nodes that the group has since left would otherwise found a second, empty group.
+            self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)
+                .ok()?;
+            self.metadata
+                .get_state()
+                .placements
+                .get(&GroupId::Database(database))?
+                .founders
+                .as_ref()?;
+        }
+        Some(Origin::Founder {
+            voters: placement.replicas.clone(),
+            is_new_group,
+        })
+    }
+
+    fn create_replica(&self, database: DatabaseId, placement: &Placement) {
+        if !self.removed_replicas.lock().contains_key(&database)
+            && let Some(origin) = self.choose_origin(database, placement)
+        {
+            tracing::info!(%database, ?origin, "creating a replica");
+            match DatabaseReplica::open(&self.context, &self.config, database, origin) {
+                Ok(replica) => {
+                    self.update_databases(|databases| databases.insert(database, replica))
+                }
+                Err(error) => tracing::warn!(%database, %error, "cannot create the replica"),
+            }
+        }
+    }
+
+    fn remove_replica(&self, replica: &DatabaseReplica) {
+        tracing::info!(database = %replica.id, "removing the replica");
+        // The tombstone precedes the unlink, so that a crash leaves no log without its checkpoint.
+        if replica.group.remove_replica() {
+            self.update_databases(|databases| databases.remove(&replica.id));
+            self.removed_replicas
+                .lock()
+                .insert(replica.id, replica.database.clone());
+        }
+    }
+
+    /// Deletes the files of each removed replica once its last reader has finished.
+    fn delete_removed_replicas(&self) {
+        let mut removed_replicas = self.removed_replicas.lock();
+        for (id, database) in
+            removed_replicas.extract_if(.., |_, database| Arc::strong_count(database) == 1)
+        {
+            // This stops its maintenance thread, which could otherwise write a new checkpoint.
+            drop(database);
+            pagestage_fault::hit("store.replica.unlink");
+            if let Err(error) = remove_directory(&self.context.directory.get_database_path(id)) {
+                tracing::warn!(%error, "the replica's files remain until the next start");
+            }
+        }
+    }
+
+    fn update_databases<T>(&self, change: impl FnOnce(&mut DatabaseMap) -> T) {
+        let mut databases = DatabaseMap::clone(&self.databases.load());
+        change(&mut databases);
+        self.databases.store(Arc::new(databases));
+    }
+
+    /// Succeeds if the node is a member, and all its replicas have caught up and have a leader.
+    pub(crate) fn check_readiness(&self) -> Result<(), String> {
+        if let Some(failure) = self.context.lifecycle.get_failure() {
+            return Err(failure);
+        }
+        let state = self.metadata.get_state();
+        let node_id = self.config.node_id;
+        let local_databases = state
+            .iterate_databases()
+            .filter(|(_, placement)| placement.replicas.contains(&node_id));
+        for id in std::iter::once(GroupId::Metadata)
+            .chain(local_databases.map(|(database, _)| GroupId::Database(database)))
+        {
+            let status = self
+                .get_group(id)
+                .ok_or_else(|| format!("the replica of {id} is not created yet"))?
+                .get_status();
+            if !status.missing_peers.is_empty() {
+                let peers: Vec<_> = status
+                    .missing_peers
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect();
+                return Err(format!(
+                    "the replica of {id} is quarantined until it hears from store node {}",
+                    peers.join(" and ")
+                ));
+            }
+            if status.voters.is_empty() && id == GroupId::Metadata {
+                break;
+            }
+            // Placements that are committed but not in `state` could name further replicas.
+            if status.role == ReplicaRole::Quarantined
+                || (id == GroupId::Metadata && state.applied_index < status.last_index)
+            {
+                return Err(format!("the replica of {id} is catching up"));
+            }
+            if status.leader.is_none() {
+                return Err(format!("{id} has no leader"));
+            }
+        }
+        state
+            .members
+            .get(&node_id)
+            .map(drop)
+            .ok_or_else(|| format!("store node {node_id} has not been added to the cluster"))
+    }
+}

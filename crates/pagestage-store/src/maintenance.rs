@@ -1,0 +1,273 @@
+//! Periodic work. Each thread has its own kind of delay, so that none holds up another.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{PageImage, StoreNodeId, encode};
+
+use crate::NodeError;
+use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
+use crate::database_replica::DatabaseReplica;
+use crate::groups::{Groups, list_founders};
+use crate::metadata::MetadataCommand;
+use crate::placement::plan_move;
+use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT, Service};
+
+const TICKS_PER_REPORT: u64 = 4;
+/// Connections to a silent node are reopened this often. TCP's own backoff would delay the end of a
+/// long partition by minutes.
+const TICKS_PER_RECONNECT: u64 = 40;
+/// The reported write latency is the least of this many samples, so that a spike moves no leader.
+const LATENCY_SAMPLE_COUNT: usize = 10;
+
+const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
+/// `raft-engine` copies the entries that outlive ten purges, so purges are spaced more widely.
+const COMPACTIONS_PER_PURGE: u64 = 4;
+const DATABASE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Starts the threads. A signal on `wakeups` makes the placement thread run a round.
+pub(crate) fn start_threads(
+    service: &Arc<Service>,
+    wakeup_sender: Sender<()>,
+    wakeups: Receiver<()>,
+) -> io::Result<()> {
+    let lifecycle = &service.groups.context.lifecycle;
+    let [ticker, placer, compactor, maintainer] = std::array::from_fn(|_| service.clone());
+    lifecycle.spawn_thread("raft-tick", move || run_ticker(&ticker, &wakeup_sender))?;
+    lifecycle.spawn_thread("placement", move || run_placement(&placer.groups, &wakeups))?;
+    lifecycle.spawn_thread("raft-compact", move || run_compaction(&compactor.groups))?;
+    lifecycle.spawn_thread("databases", move || run_database_maintenance(&maintainer))
+}
+
+/// Drives Raft's clock and sends reports. It never waits for a disk or a peer.
+fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
+    let (groups, context) = (&service.groups, &service.groups.context);
+    let mut latency_samples = VecDeque::from([Duration::ZERO; LATENCY_SAMPLE_COUNT]);
+    for tick in 0.. {
+        // Frequent reports at the start let the first databases skip their quarantine.
+        if tick % TICKS_PER_REPORT == 0 || groups.metadata.get_state().members.is_empty() {
+            latency_samples.pop_front();
+            latency_samples.push_back(context.log.get_write_latency());
+            send_reports(
+                service,
+                latency_samples.iter().copied().min().unwrap_or_default(),
+            );
+            // A full channel already holds a signal.
+            let _ = placement_wakeups.try_send(());
+        }
+        if (tick + 1) % TICKS_PER_RECONNECT == 0 {
+            let silent_peers = list_peers(groups)
+                .into_iter()
+                .filter(|node| !groups.liveness.is_reachable(*node));
+            silent_peers.for_each(|node| context.network.disconnect_node(node));
+        }
+        groups.list_groups().iter().for_each(|group| group.tick());
+        if !context.lifecycle.sleep(context.get_tick_interval()) {
+            return;
+        }
+    }
+}
+
+/// Lists the other members, from the configuration until the metadata is known.
+fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
+    let mut nodes: Vec<_> = groups
+        .metadata
+        .get_state()
+        .members
+        .keys()
+        .copied()
+        .collect();
+    if nodes.is_empty() {
+        nodes.extend(groups.config.members.iter().map(|member| member.id));
+    }
+    nodes.retain(|node| *node != groups.config.node_id);
+    nodes
+}
+
+fn send_reports(service: &Service, log_write_latency: Duration) {
+    let groups = &service.groups;
+    let node_id = groups.config.node_id;
+    let report = NodeReport {
+        process_incarnation: groups.process_incarnation,
+        address: groups
+            .metadata
+            .get_state()
+            .members
+            .get(&node_id)
+            .map(|member| member.address.clone()),
+        log_write_latency,
+        is_drained: service.is_drained(),
+        led_groups: groups
+            .list_groups()
+            .iter()
+            .filter_map(|group| group.build_leader_report())
+            .collect(),
+    };
+    for peer in list_peers(groups) {
+        groups
+            .context
+            .network
+            .send_message(peer, PeerMessage::Report(report.clone()));
+    }
+    groups.liveness.record_report(node_id, report);
+}
+
+fn run_placement(groups: &Groups, wakeups: &Receiver<()>) {
+    while groups.context.lifecycle.receive_item(wakeups).is_some() {
+        for member in groups.metadata.get_state().members.values() {
+            groups
+                .context
+                .network
+                .set_address(member.id, member.address.clone());
+        }
+        groups.reconcile_replicas();
+        if groups.metadata_group.check_leadership().is_ok()
+            && let Some(command) = plan_metadata_change(groups)
+        {
+            let result = groups.change_metadata(&command, Instant::now() + REQUEST_TIMEOUT);
+            tracing::info!(
+                ?command,
+                ?result,
+                "proposed a change of the cluster's metadata"
+            );
+        }
+    }
+}
+
+fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
+    let state = groups.metadata.get_state();
+    if state.members.is_empty() {
+        return Some(MetadataCommand::Initialize {
+            members: groups.config.members.clone(),
+            voters: list_founders(&groups.config),
+        });
+    }
+    let leaders = groups.liveness.collect_leader_reports();
+    plan_move(
+        &state,
+        |node| groups.liveness.get_health(node),
+        |group| Some(leaders.get(&group)?.voters.clone()),
+    )
+}
+
+fn run_compaction(groups: &Groups) {
+    let context = &groups.context;
+    for round in 0.. {
+        let leaders = groups.liveness.collect_leader_reports();
+        for group in groups.list_groups() {
+            group.compact_log(
+                leaders
+                    .get(&group.id)
+                    .map_or(0, |leader| leader.replicated_index),
+            );
+        }
+        if round % COMPACTIONS_PER_PURGE == 0
+            && let Err(error) = purge_log(groups)
+        {
+            tracing::warn!(%error, "cannot purge the Raft log");
+        }
+        if let Err(error) = context.directory.refresh_space() {
+            tracing::debug!(%error, "cannot measure or reserve disk space");
+        }
+        if !context.lifecycle.sleep(COMPACTION_INTERVAL) {
+            return;
+        }
+    }
+}
+
+/// Frees log files, and checkpoints the databases whose entries keep the oldest ones in use.
+fn purge_log(groups: &Groups) -> Result<(), NodeError> {
+    for replica in groups
+        .context
+        .log
+        .purge_files()?
+        .into_iter()
+        .filter_map(|id| groups.get_database(id))
+    {
+        if replica.database.get_durable_index() < replica.group.get_status().first_index {
+            replica.database.checkpoint()?;
+        }
+    }
+    Ok(())
+}
+
+fn run_database_maintenance(service: &Service) {
+    let (groups, context) = (&service.groups, &service.groups.context);
+    while context.lifecycle.sleep(DATABASE_INTERVAL) {
+        let replicas = groups.list_databases();
+        for replica in &replicas {
+            maintain_database(groups, replica);
+        }
+        let corrupt_counts = replicas
+            .iter()
+            .map(|replica| replica.database.get_statistics().corrupt_image_count);
+        context
+            .metrics
+            .corrupt_images
+            .set(corrupt_counts.sum::<u64>() as i64);
+        context.metrics.update_gauges(&service.get_status());
+    }
+}
+
+fn maintain_database(groups: &Groups, replica: &DatabaseReplica) {
+    if let Err(error) = replica.database.check_health() {
+        return groups
+            .context
+            .lifecycle
+            .report_failure(format!("database {}: {error}", replica.id));
+    }
+    let now = Instant::now();
+    let commands = [
+        replica.database.poll_horizon(now),
+        replica.poll_lease_expiry(groups.config.replication.writer_timeout),
+    ];
+    for command in commands.iter().flatten() {
+        // Followers refuse this, and the leader polls the command again until it is applied.
+        let _ = replica.group.submit_proposal(encode(command), now, drop);
+    }
+    for peer in groups
+        .metadata
+        .get_state()
+        .get_replicas(GroupId::Database(replica.id))
+    {
+        if *peer != groups.config.node_id
+            && groups.liveness.is_reachable(*peer)
+            && let Err(error) = repair_images(groups, replica, *peer)
+        {
+            tracing::warn!(database = %replica.id, %peer, %error, "cannot repair page images");
+        }
+    }
+}
+
+/// Replaces corrupt page images with the copies of `peer` (R4).
+fn repair_images(
+    groups: &Groups,
+    replica: &DatabaseReplica,
+    peer: StoreNodeId,
+) -> Result<(), NodeError> {
+    let mut keys = replica.database.list_corrupt_images();
+    keys.truncate(MAX_REPAIR_IMAGES);
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let mut connection = groups.context.network.connect(peer)?;
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    connection.send(
+        &PeerRequest::ReadImages {
+            database: replica.id,
+            keys: keys.clone(),
+        },
+        deadline,
+    )?;
+    let images: Vec<Option<PageImage>> = connection.receive(deadline)?;
+    for (key, image) in keys.iter().zip(images) {
+        if let Some(image) = image {
+            replica.database.repair_image(key, image)?;
+        }
+    }
+    Ok(())
+}

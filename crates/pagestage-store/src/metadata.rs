@@ -1,0 +1,282 @@
+//! The state machine of the metadata group: members and placements (R8).
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use crossbeam_channel::Sender;
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{
+    ClusterMap, DatabaseId, StoreAddress, StoreError, StoreMember, StoreNodeId, decode, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+use crate::consensus::{SnapshotWriter, StateMachine};
+use crate::data_directory::{read_versioned_file, write_versioned_file};
+use crate::database::{CommandResult, Reply};
+use crate::error::build_unavailable_error;
+use crate::placement::{REPLICA_COUNT, choose_replicas};
+
+const MAX_SNAPSHOT_BYTES: u64 = 64 << 20;
+const MAX_GROUP_COUNT: usize = 4096;
+
+/// One entry of the metadata log. Entries are persisted by variant position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MetadataCommand {
+    /// Records the founding members. No effect once there are members.
+    Initialize {
+        members: Vec<StoreAddress>,
+        voters: Vec<StoreNodeId>,
+    },
+    AddNode(StoreAddress),
+    DrainNode(StoreNodeId),
+    RemoveNode(StoreNodeId),
+    /// Places a database, unless it is placed. `live_nodes` has each one's process incarnation.
+    CreateDatabase {
+        database: DatabaseId,
+        live_nodes: BTreeMap<StoreNodeId, u64>,
+    },
+    /// Replaces the group's replicas if they are still `expected`.
+    SetReplicas {
+        group: GroupId,
+        expected: Vec<StoreNodeId>,
+        replicas: Vec<StoreNodeId>,
+    },
+}
+
+/// The nodes that should hold a group. Its leader changes the Raft configuration to match.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    /// The preferred leader is first.
+    pub(crate) replicas: Vec<StoreNodeId>,
+    /// Present while `replicas` is the original list: the process incarnations that were running
+    /// before the group existed. Such a process knows that it has forgotten nothing about it (R7).
+    pub(crate) founders: Option<BTreeMap<StoreNodeId, u64>>,
+}
+
+/// The replicated state.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub(crate) struct ClusterState {
+    pub(crate) applied_index: u64,
+    pub(crate) members: BTreeMap<StoreNodeId, StoreMember>,
+    pub(crate) placements: BTreeMap<GroupId, Placement>,
+}
+
+impl ClusterState {
+    pub(crate) fn apply_command(&mut self, command: MetadataCommand) -> Result<(), StoreError> {
+        match command {
+            MetadataCommand::Initialize { members, voters } if self.members.is_empty() => {
+                members
+                    .into_iter()
+                    .for_each(|member| self.insert_member(member));
+                self.placements.insert(
+                    GroupId::Metadata,
+                    Placement {
+                        replicas: voters,
+                        founders: None,
+                    },
+                );
+            }
+            MetadataCommand::Initialize { .. } => {}
+            _ if self.members.is_empty() => {
+                return Err(build_unavailable_error("the cluster is initializing"));
+            }
+            MetadataCommand::AddNode(member) => self.insert_member(member),
+            MetadataCommand::DrainNode(node) => {
+                self.check_departure(node)?;
+                self.members
+                    .entry(node)
+                    .and_modify(|member| member.is_draining = true);
+            }
+            MetadataCommand::RemoveNode(node) if self.members.contains_key(&node) => {
+                self.check_departure(node)?;
+                self.members.remove(&node);
+            }
+            MetadataCommand::RemoveNode(_) => {}
+            MetadataCommand::CreateDatabase {
+                database,
+                live_nodes,
+            } => self.place_database(database, live_nodes)?,
+            MetadataCommand::SetReplicas {
+                group,
+                expected,
+                replicas,
+            } => {
+                if self.get_replicas(group) == expected {
+                    self.placements.insert(
+                        group,
+                        Placement {
+                            replicas,
+                            founders: None,
+                        },
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn insert_member(&mut self, StoreAddress { id, address }: StoreAddress) {
+        self.members.insert(
+            id,
+            StoreMember {
+                id,
+                address,
+                is_draining: false,
+            },
+        );
+    }
+
+    fn check_departure(&self, node: StoreNodeId) -> Result<(), StoreError> {
+        let remaining_count = self
+            .iterate_active_nodes()
+            .filter(|other| *other != node)
+            .count();
+        let detail = if !self.members.contains_key(&node) {
+            format!("store node {node} is not a member")
+        } else if remaining_count < REPLICA_COUNT {
+            format!(
+                "without store node {node}, {remaining_count} members would remain for {REPLICA_COUNT} copies; add a node first"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::InvalidRequest { detail })
+    }
+
+    fn place_database(
+        &mut self,
+        database: DatabaseId,
+        mut live_nodes: BTreeMap<StoreNodeId, u64>,
+    ) -> Result<(), StoreError> {
+        let group = GroupId::Database(database);
+        if self.placements.contains_key(&group) {
+            return Ok(());
+        }
+        if self.placements.len() >= MAX_GROUP_COUNT {
+            return Err(StoreError::InvalidRequest {
+                detail: format!("the store has its limit of {MAX_GROUP_COUNT} groups"),
+            });
+        }
+        let replicas = choose_replicas(self, |node| live_nodes.contains_key(&node));
+        live_nodes.retain(|node, _| replicas.contains(node));
+        self.placements.insert(
+            group,
+            Placement {
+                replicas,
+                founders: Some(live_nodes),
+            },
+        );
+        Ok(())
+    }
+
+    /// Iterates over the members that are not draining.
+    pub(crate) fn iterate_active_nodes(&self) -> impl Iterator<Item = StoreNodeId> {
+        self.members
+            .values()
+            .filter(|member| !member.is_draining)
+            .map(|member| member.id)
+    }
+
+    /// Returns the placement of `group`, which is empty if it has none.
+    pub(crate) fn get_replicas(&self, group: GroupId) -> &[StoreNodeId] {
+        self.placements
+            .get(&group)
+            .map_or(&[], |placement| &placement.replicas)
+    }
+
+    pub(crate) fn iterate_databases(&self) -> impl Iterator<Item = (DatabaseId, &Placement)> {
+        self.placements
+            .iter()
+            .filter_map(|(group, placement)| match group {
+                GroupId::Metadata => None,
+                GroupId::Database(database) => Some((*database, placement)),
+            })
+    }
+
+    pub(crate) fn to_cluster_map(&self) -> ClusterMap {
+        ClusterMap {
+            version: self.applied_index,
+            members: self.members.values().cloned().collect(),
+            placements: self
+                .iterate_databases()
+                .map(|(database, placement)| (database, placement.replicas.clone()))
+                .collect(),
+        }
+    }
+}
+
+/// This node's copy of the state. It is small and rarely changes, so each entry rewrites its file.
+pub(crate) struct Metadata {
+    path: PathBuf,
+    state: ArcSwap<ClusterState>,
+    changes: Sender<()>,
+}
+
+impl Metadata {
+    /// Loads the state. `changes` is signalled after every later change.
+    pub(crate) fn open(path: PathBuf, changes: Sender<()>) -> Result<Self, NodeError> {
+        let state = ArcSwap::from_pointee(read_versioned_file(&path)?.unwrap_or_default());
+        Ok(Self {
+            path,
+            state,
+            changes,
+        })
+    }
+
+    /// Returns the local, possibly stale, state.
+    pub(crate) fn get_state(&self) -> Arc<ClusterState> {
+        self.state.load_full()
+    }
+
+    fn replace_state(&self, state: ClusterState) -> Result<(), NodeError> {
+        write_versioned_file(&self.path, &state)?;
+        self.state.store(Arc::new(state));
+        // A full channel already holds a signal.
+        let _ = self.changes.try_send(());
+        Ok(())
+    }
+}
+
+impl StateMachine for Metadata {
+    fn get_applied_index(&self) -> u64 {
+        self.state.load().applied_index
+    }
+
+    fn get_durable_index(&self) -> u64 {
+        self.get_applied_index()
+    }
+
+    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError> {
+        let mut state = ClusterState::clone(&self.get_state());
+        state.applied_index = index;
+        let result = if data.is_empty() {
+            Ok(())
+        } else {
+            state.apply_command(decode(data)?)
+        };
+        self.replace_state(state)?;
+        Ok(result.map(|()| Reply::Done))
+    }
+
+    fn write_checkpoint(&self) -> Result<(), NodeError> {
+        Ok(())
+    }
+
+    fn take_snapshot(&self) -> (u64, SnapshotWriter) {
+        let state = self.get_state();
+        (
+            state.applied_index,
+            Box::new(move |output| Ok(output.write_all(&encode(&*state))?)),
+        )
+    }
+
+    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError> {
+        let mut encoded = Vec::new();
+        input.take(MAX_SNAPSHOT_BYTES).read_to_end(&mut encoded)?;
+        self.replace_state(decode(&encoded)?)
+    }
+}

@@ -1,0 +1,154 @@
+//! Prometheus metrics of the Raft groups and of request handling.
+
+use pagestage_proto::admin::{NodeStatus, ReplicaRole, ReplicaStatus};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// Name, help text and value of a gauge that is derived from the node's status.
+type StatusGauge = (&'static str, &'static str, fn(&NodeStatus) -> u64);
+
+const STATUS_GAUGES: [StatusGauge; 11] = [
+    ("replicas", "Raft replicas on this node", |status| {
+        status.replicas.len() as u64
+    }),
+    ("led_groups", "Groups that this node leads", |status| {
+        count_replicas(status, |replica| replica.role == ReplicaRole::Leader)
+    }),
+    (
+        "leaderless_replicas",
+        "Replicas that know no leader",
+        |status| count_replicas(status, |replica| replica.leader.is_none()),
+    ),
+    (
+        "quarantined_replicas",
+        "Replicas that neither campaign nor serve after a restart",
+        |status| count_replicas(status, |replica| replica.role == ReplicaRole::Quarantined),
+    ),
+    (
+        "under_replicated_groups",
+        "Led groups with an unreachable or lagging replica",
+        |status| count_replicas(status, |replica| !replica.lagging_peers.is_empty()),
+    ),
+    (
+        "unreachable_members",
+        "Members that this node does not hear from",
+        |status| {
+            status
+                .members
+                .iter()
+                .filter(|member| !member.is_reachable)
+                .count() as u64
+        },
+    ),
+    (
+        "full",
+        "1 while the node refuses page images for lack of space",
+        |status| status.is_full.into(),
+    ),
+    (
+        "disk_total_bytes",
+        "Size of the data directory's file system",
+        |status| status.disk_total_bytes,
+    ),
+    (
+        "disk_available_bytes",
+        "Free space of the data directory's file system",
+        |status| status.disk_available_bytes,
+    ),
+    (
+        "raft_log_bytes",
+        "Size of the Raft log files in use",
+        |status| status.raft_log_bytes,
+    ),
+    (
+        "page_image_bytes",
+        "Size of the page image files",
+        |status| status.page_image_bytes,
+    ),
+];
+
+fn count_replicas(status: &NodeStatus, predicate: fn(&&ReplicaStatus) -> bool) -> u64 {
+    status.replicas.iter().filter(predicate).count() as u64
+}
+
+/// Handles to the metrics; clones share their values.
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    pub(crate) read_seconds: Histogram,
+    pub(crate) append_seconds: Histogram,
+    pub(crate) log_write_seconds: Histogram,
+    pub(crate) log_written_bytes: Counter,
+    pub(crate) leader_changes: Counter,
+    pub(crate) snapshots_sent: Counter,
+    pub(crate) corrupt_images: Gauge,
+    status_gauges: [Gauge; STATUS_GAUGES.len()],
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let create_histogram = || Histogram::new(exponential_buckets(25e-6, 2.0, 18));
+        Self {
+            read_seconds: create_histogram(),
+            append_seconds: create_histogram(),
+            log_write_seconds: create_histogram(),
+            log_written_bytes: Counter::default(),
+            leader_changes: Counter::default(),
+            snapshots_sent: Counter::default(),
+            corrupt_images: Gauge::default(),
+            status_gauges: Default::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub(crate) fn register_metrics(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("store");
+        let metrics = self.clone();
+        registry.register(
+            "read_seconds",
+            "Time to read the pages of a request",
+            metrics.read_seconds,
+        );
+        registry.register(
+            "append_seconds",
+            "Time to commit and apply an append",
+            metrics.append_seconds,
+        );
+        registry.register(
+            "log_write_seconds",
+            "Time to write and fsync a Raft log batch",
+            metrics.log_write_seconds,
+        );
+        registry.register(
+            "log_written_bytes",
+            "Bytes written to the Raft log",
+            metrics.log_written_bytes,
+        );
+        registry.register(
+            "leader_changes",
+            "New leaders seen by this node's replicas",
+            metrics.leader_changes,
+        );
+        registry.register(
+            "snapshots_sent",
+            "Snapshots that peers installed",
+            metrics.snapshots_sent,
+        );
+        registry.register(
+            "corrupt_images",
+            "Page images that wait for repair",
+            metrics.corrupt_images,
+        );
+        for ((name, help, _), gauge) in STATUS_GAUGES.into_iter().zip(metrics.status_gauges) {
+            registry.register(name, help, gauge);
+        }
+    }
+
+    pub(crate) fn update_gauges(&self, status: &NodeStatus) {
+        for ((_, _, get_value), gauge) in STATUS_GAUGES.iter().zip(&self.status_gauges) {
+            gauge.set(get_value(status) as i64);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Startup and shutdown of a store node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use pagestage_proto::admin::NodeStatus;
+use pagestage_transport::{Server, ServerConfig};
+use prometheus_client::registry::Registry;
+
+use crate::bulk::BulkStore;
+use crate::consensus::Context;
+use crate::groups::Groups;
+use crate::lifecycle::Lifecycle;
+use crate::service::Service;
+use crate::{NodeError, StoreConfig, maintenance};
+
+/// A running store node. Dropping it shuts it down.
+pub struct StoreNode {
+    service: Arc<Service>,
+    server: Option<Server>,
+    local_address: SocketAddr,
+}
+
+pub(crate) fn bind_server(config: &StoreConfig) -> Result<Server, NodeError> {
+    Ok(Server::bind(ServerConfig {
+        cluster: config.cluster_id,
+        node: config.node_id,
+        listen_address: config.listen_address,
+        tls: config.tls.clone(),
+        max_connections: config.max_connections,
+    })?)
+}
+
+impl StoreNode {
+    /// Recovers the data directory and starts to serve. It returns before the replicas have left
+    /// quarantine; see [`Self::check_readiness`].
+    pub fn start(config: StoreConfig) -> Result<Self, NodeError> {
+        config.validate().map_err(NodeError::Config)?;
+        Self::start_with_server(config, None)
+    }
+
+    pub(crate) fn start_with_server(
+        config: StoreConfig,
+        server: Option<Server>,
+    ) -> Result<Self, NodeError> {
+        let lifecycle = Lifecycle::new();
+        Self::open_node(config, server, &lifecycle).inspect_err(|_| lifecycle.join_threads())
+    }
+
+    fn open_node(
+        config: StoreConfig,
+        server: Option<Server>,
+        lifecycle: &Arc<Lifecycle>,
+    ) -> Result<Self, NodeError> {
+        let context = Context::open(&config, lifecycle.clone())?;
+        let extents_path = context.directory.get_extents_path();
+        let (wakeup_sender, wakeups) = crossbeam_channel::bounded(1);
+        let groups = Arc::new(Groups::open(
+            config.clone(),
+            context,
+            wakeup_sender.clone(),
+        )?);
+        // Binding after recovery makes clients fail over at once instead of waiting in the backlog.
+        let server = server.map_or_else(|| bind_server(&config), Ok)?;
+        let connector = groups.context.network.connector().clone();
+        let bulk = BulkStore::open(
+            &extents_path,
+            config.node_id,
+            config.bulk,
+            connector,
+            groups.clone(),
+        )
+        .map_err(NodeError::for_file("open", &extents_path))?;
+
+        let service = Arc::new(Service { groups, bulk });
+        let mut node = Self {
+            service: service.clone(),
+            server: None,
+            local_address: server.local_address(),
+        };
+        node.server
+            .insert(server)
+            .start(move |connection, peer| service.serve_connection(connection, peer))?;
+        maintenance::start_threads(&node.service, wakeup_sender, wakeups)?;
+        tracing::info!(node = %config.node_id, address = %node.local_address, "the store node started");
+        Ok(node)
+    }
+
+    /// Returns the address that the node listens on.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Succeeds if the node is a member, and all its replicas have caught up and have a leader.
+    /// The error says what the node is waiting for.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        self.service.groups.check_readiness()
+    }
+
+    /// Returns the fatal error, such as a failed fsync, that stopped the node. It then serves
+    /// nothing, and its process should exit.
+    pub fn get_failure(&self) -> Option<String> {
+        self.service.groups.context.lifecycle.get_failure()
+    }
+
+    /// Returns what a status probe would.
+    pub fn get_status(&self) -> NodeStatus {
+        self.service.get_status()
+    }
+
+    /// Adds the node's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.service
+            .groups
+            .context
+            .metrics
+            .register_metrics(registry);
+        self.service.bulk.register_metrics(registry);
+    }
+
+    /// Transfers the node's leaderships to its peers, so that writes do not wait for an election,
+    /// and then stops. Dropping the node stops it without the transfer.
+    pub fn shutdown(self) {
+        let groups = self.service.groups.list_groups();
+        groups.iter().for_each(|group| group.resign_leadership());
+        let deadline = Instant::now() + self.service.groups.config.replication.election_timeout;
+        groups
+            .iter()
+            .for_each(|group| group.wait_for_successor(deadline));
+    }
+}
+
+impl Drop for StoreNode {
+    fn drop(&mut self) {
+        let lifecycle = &self.service.groups.context.lifecycle;
+        lifecycle.request_stop();
+        self.service.bulk.shutdown();
+        self.server = None;
+        lifecycle.join_threads();
+    }
+}

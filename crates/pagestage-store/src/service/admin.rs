@@ -1,0 +1,118 @@
+//! Status probes and membership changes.
+
+use std::time::Instant;
+
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
+use pagestage_proto::{StoreError, StoreNodeId};
+use pagestage_transport::Role;
+
+use super::Service;
+use crate::config::validate_address;
+use crate::error::build_unavailable_error;
+use crate::metadata::MetadataCommand;
+
+impl Service {
+    pub(super) fn handle_admin_request(
+        &self,
+        request: AdminRequest,
+        role: Role,
+        deadline: Instant,
+    ) -> Result<AdminResponse, StoreError> {
+        let command = match request {
+            AdminRequest::GetNodeStatus => return Ok(AdminResponse::NodeStatus(self.get_status())),
+            _ if !role.can_administer() => {
+                return Err(StoreError::PermissionDenied {
+                    detail: format!("role {role} may not administer the store"),
+                });
+            }
+            AdminRequest::OverrideQuarantine => {
+                let groups = self
+                    .groups
+                    .list_groups()
+                    .into_iter()
+                    .filter(|group| group.override_quarantine());
+                return Ok(AdminResponse::Overridden(
+                    groups.map(|group| group.id).collect(),
+                ));
+            }
+            AdminRequest::AddNode(member) => {
+                validate_address(&member.address)
+                    .map_err(|detail| StoreError::InvalidRequest { detail })?;
+                MetadataCommand::AddNode(member)
+            }
+            AdminRequest::DrainNode(node) => MetadataCommand::DrainNode(node),
+            AdminRequest::RemoveNode(node) => {
+                self.check_removal(node, deadline)?;
+                MetadataCommand::RemoveNode(node)
+            }
+        };
+        self.groups.change_metadata(&command, deadline)?;
+        Ok(AdminResponse::Done)
+    }
+
+    /// Refuses to remove a member whose copies could still be moved.
+    fn check_removal(&self, node: StoreNodeId, deadline: Instant) -> Result<(), StoreError> {
+        self.groups.wait_for_current_metadata(deadline)?;
+        let state = self.groups.metadata.get_state();
+        match (
+            state.members.get(&node),
+            self.groups
+                .liveness
+                .collect_values(|report| report.is_drained)
+                .get(&node),
+        ) {
+            (Some(member), Some(false)) if member.is_draining => Err(build_unavailable_error(
+                format!("store node {node} has not finished draining"),
+            )),
+            (Some(_), Some(false)) => Err(StoreError::InvalidRequest {
+                detail: format!("store node {node} is running; drain it first"),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the node is draining and no group or build depends on it.
+    pub(crate) fn is_drained(&self) -> bool {
+        let (groups, node_id) = (&self.groups, self.groups.config.node_id);
+        let state = groups.metadata.get_state();
+        state
+            .members
+            .get(&node_id)
+            .is_some_and(|member| member.is_draining)
+            && !state.get_replicas(GroupId::Metadata).contains(&node_id)
+            && !groups.metadata_group.get_status().voters.contains(&node_id)
+            && groups.list_databases().is_empty()
+            && self.bulk.get_stored_bytes() == 0
+    }
+
+    pub(crate) fn get_status(&self) -> NodeStatus {
+        let groups = &self.groups;
+        let space = groups.context.directory.get_space();
+        let state = groups.metadata.get_state();
+        let members = state.members.values().map(|member| MemberStatus {
+            member: member.clone(),
+            is_reachable: groups.liveness.is_reachable(member.id),
+        });
+        let image_bytes = groups
+            .list_databases()
+            .into_iter()
+            .map(|replica| replica.database.get_statistics().image_file_bytes);
+        NodeStatus {
+            node: groups.config.node_id,
+            unready_reason: groups.check_readiness().err(),
+            is_drained: self.is_drained(),
+            is_full: self.bulk.is_full() || self.is_log_full(),
+            disk_total_bytes: space.total_bytes,
+            disk_available_bytes: space.available_bytes,
+            raft_log_bytes: groups.context.log.get_used_bytes(),
+            page_image_bytes: image_bytes.sum(),
+            extent_bytes: self.bulk.get_stored_bytes(),
+            members: members.collect(),
+            replicas: groups
+                .list_groups()
+                .iter()
+                .map(|group| group.get_status())
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The log channel: pipelined appends (R1).
+
+use std::time::Instant;
+
+use crossbeam_channel::Sender;
+use pagestage_fault::is_triggered;
+use pagestage_proto::{
+    AppendRequest, AppendResponse, MAX_APPEND_BYTES, Record, StoreError, encode_into,
+};
+use pagestage_transport::{Connection, Role, Waker, wait_readable};
+
+use super::{
+    IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
+};
+use crate::NodeError;
+use crate::bulk::ForegroundKind;
+use crate::database::{Command, Reply};
+
+/// Upper bound on the encoded size of an append command without its records.
+const COMMAND_HEADER_BYTES: usize = 32;
+
+/// The outcome of one append, on its way from the apply thread to the connection's thread.
+struct Completion {
+    response: AppendResponse,
+    arrival_time: Instant,
+    has_build_pages: bool,
+    has_commit: bool,
+}
+
+#[derive(Clone)]
+struct CompletionQueue {
+    sender: Sender<Completion>,
+    waker: Waker,
+}
+
+impl Service {
+    /// Proposes appends as they arrive and acknowledges them as they are applied.
+    pub(super) fn serve_appends(
+        &self,
+        mut connection: Connection,
+        role: Role,
+    ) -> Result<(), NodeError> {
+        // The queue is bounded by `max_unapplied_log`, because it is emptied before each proposal.
+        let (sender, completions) = crossbeam_channel::unbounded();
+        let queue = CompletionQueue {
+            sender,
+            waker: Waker::new()?,
+        };
+        while !self.is_stopping() {
+            wait_readable(
+                [&connection],
+                Some(&queue.waker),
+                Instant::now() + IDLE_TIMEOUT,
+            )?;
+            for completion in completions.try_iter() {
+                if is_triggered("store.append.reply")
+                    || (completion.has_commit && is_triggered("store.commit.reply"))
+                {
+                    return Ok(());
+                }
+                if let Err(error) = completion.response {
+                    return refuse_append(connection, error);
+                }
+                self.record_append_latency(&completion);
+                connection.enqueue(&completion.response)?;
+            }
+            connection.flush(Instant::now() + SEND_TIMEOUT)?;
+            if let Some(request) = refuse_malformed(connection.try_receive())?.transpose()
+                && let Err(error) =
+                    request.and_then(|request| self.submit_append(request, role, queue.clone()))
+            {
+                return refuse_append(connection, error);
+            }
+        }
+        Ok(())
+    }
+
+    fn submit_append(
+        &self,
+        request: AppendRequest,
+        role: Role,
+        queue: CompletionQueue,
+    ) -> Result<(), StoreError> {
+        let arrival_time = Instant::now();
+        check_write_permission(role, request.database)?;
+        let size_bytes: usize = request.records.iter().map(Record::estimate_size).sum();
+        if size_bytes > MAX_APPEND_BYTES {
+            let detail =
+                format!("the append has {size_bytes} bytes, and the limit is {MAX_APPEND_BYTES}");
+            return Err(StoreError::InvalidRequest { detail });
+        }
+        let deadline = arrival_time + REQUEST_TIMEOUT;
+        let replica = self.groups.route_request(request.database, deadline)?;
+        let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
+        if self.is_log_full() && has_record(|record| record.count_pages() > 0) {
+            replica.group.check_leadership()?;
+            return Err(StoreError::StoreFull);
+        }
+        let has_build_pages = has_record(|record| matches!(record, Record::BuildPages { .. }));
+        let has_commit = has_record(|record| matches!(record, Record::CommitBuild { .. }));
+
+        let mut data = Vec::with_capacity(COMMAND_HEADER_BYTES + size_bytes);
+        encode_into(&Command::Append(request), &mut data);
+        replica
+            .group
+            .submit_proposal(data, deadline, move |result| {
+                let response = result.map(|reply| match reply {
+                    Reply::Appended(lsn) => lsn,
+                    reply => unreachable!("an append command returned {reply:?}"),
+                });
+                if queue
+                    .sender
+                    .send(Completion {
+                        response,
+                        arrival_time,
+                        has_build_pages,
+                        has_commit,
+                    })
+                    .is_ok()
+                {
+                    queue.waker.wake();
+                }
+            })
+    }
+
+    /// Returns whether the remaining space is kept for records without page images (R5).
+    pub(super) fn is_log_full(&self) -> bool {
+        self.groups.context.directory.get_space().available_bytes
+            < self.groups.config.replication.min_free_space.as_u64()
+    }
+
+    fn record_append_latency(&self, completion: &Completion) {
+        let duration = completion.arrival_time.elapsed();
+        self.groups
+            .context
+            .metrics
+            .append_seconds
+            .observe(duration.as_secs_f64());
+        if !completion.has_build_pages {
+            self.bulk
+                .record_foreground_latency(ForegroundKind::Append, duration);
+        }
+    }
+}
+
+/// Sends `error`, and discards input until the client closes the connection. Closing with unread
+/// input would reset the connection and could lose the error.
+fn refuse_append(mut connection: Connection, error: StoreError) -> Result<(), NodeError> {
+    let deadline = Instant::now() + SEND_TIMEOUT;
+    connection.send(&AppendResponse::Err(error), deadline)?;
+    while Instant::now() < deadline {
+        connection.receive::<AppendRequest>(deadline)?;
+    }
+    Ok(())
+}

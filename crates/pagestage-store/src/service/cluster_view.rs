@@ -1,0 +1,47 @@
+//! What the bulk store learns from the Raft groups.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use pagestage_proto::{BuildId, ClusterMap, DatabaseId, Manifest, StoreError};
+
+use super::REQUEST_TIMEOUT;
+use crate::bulk::ClusterView;
+use crate::database::{BuildExtents, Command, ExtentRelocation};
+use crate::groups::Groups;
+
+impl ClusterView for Groups {
+    fn get_cluster_map(&self) -> ClusterMap {
+        self.metadata.get_state().to_cluster_map()
+    }
+
+    fn get_build_extents(&self, build: BuildId) -> BuildExtents {
+        self.get_database(build.database)
+            .map_or(BuildExtents::Undecided, |replica| {
+                replica.database.get_build_extents(build)
+            })
+    }
+
+    fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
+        let led_replicas = self
+            .list_databases()
+            .into_iter()
+            .filter(|replica| replica.group.check_leadership().is_ok());
+        led_replicas
+            .flat_map(|replica| replica.database.list_retained_builds())
+            .collect()
+    }
+
+    fn relocate_extents(
+        &self,
+        database: DatabaseId,
+        relocations: Vec<ExtentRelocation>,
+    ) -> Result<(), StoreError> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let replica = self.route_request(database, deadline)?;
+        replica
+            .group
+            .execute_command(&Command::RelocateExtents(relocations), deadline)
+            .map(drop)
+    }
+}

@@ -1,0 +1,199 @@
+//! The foreground channel: one response per request.
+
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{BuildId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult};
+use pagestage_transport::{Connection, Role, TransportError};
+
+use super::{
+    IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
+};
+use crate::NodeError;
+use crate::bulk::ForegroundKind;
+use crate::database::Command;
+use crate::error::build_unavailable_error;
+
+/// Time to commit a manifest, which can be several megabytes.
+const PREPARE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A longer read is a scan, whose duration says little about the node's load.
+const MAX_POINT_READ_BLOCKS: u32 = 32;
+
+impl Service {
+    pub(super) fn serve_requests(
+        &self,
+        mut connection: Connection,
+        role: Role,
+    ) -> Result<(), NodeError> {
+        loop {
+            let request = match refuse_malformed(connection.receive(Instant::now() + IDLE_TIMEOUT))
+            {
+                _ if self.is_stopping() => return Ok(()),
+                Err(TransportError::Timeout) => continue,
+                result => result?,
+            };
+            let is_malformed = request.is_err();
+            let response = request.and_then(|request| self.handle_request(request, role));
+            if pagestage_fault::is_triggered("store.request.reply") {
+                return Ok(());
+            }
+            connection.send(&response, Instant::now() + SEND_TIMEOUT)?;
+            if is_malformed {
+                return Ok(());
+            }
+        }
+    }
+
+    fn handle_request(&self, request: Request, role: Role) -> ResponseResult {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let find_replica = |database| self.groups.route_request(database, deadline);
+        match request {
+            Request::GetClusterMap => self.get_cluster_map(),
+            Request::Attach {
+                database,
+                writer,
+                token,
+                force,
+            } => {
+                check_write_permission(role, database)?;
+                self.groups.place_database(database, deadline)?;
+                find_replica(database)?.attach_writer(writer, token, force, deadline)
+            }
+            Request::Heartbeat {
+                database,
+                epoch,
+                builds,
+            } => {
+                check_write_permission(role, database)?;
+                find_replica(database)?
+                    .renew_lease(epoch, builds, deadline)
+                    .map(Response::Controls)
+            }
+            Request::PrepareBuild { build, manifest } => {
+                check_write_permission(role, build.database)?;
+                self.prepare_build(build, manifest, deadline)
+            }
+            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline),
+            Request::ReadExtent {
+                extent,
+                first_block,
+                block_count,
+            } => self
+                .measure_read(block_count, || {
+                    self.bulk
+                        .read_extent_pages(extent, first_block, block_count)
+                })
+                .map(Response::ExtentPages),
+            Request::LookupRelation {
+                database,
+                number,
+                at,
+            } => {
+                let replica = find_replica(database)?;
+                let view = replica.open_view(at, deadline)?;
+                Ok(Response::Relation {
+                    lsn: view.get_lsn(),
+                    info: view.lookup_relation(number)?,
+                })
+            }
+            Request::ListRelations {
+                database,
+                after,
+                at,
+            } => {
+                let replica = find_replica(database)?;
+                let view = replica.open_view(at, deadline)?;
+                let (relations, has_more) = view.list_relations(after)?;
+                Ok(Response::Relations {
+                    lsn: view.get_lsn(),
+                    relations,
+                    has_more,
+                })
+            }
+            Request::GetBuildStatus { build } => find_replica(build.database)?
+                .get_build_status(build, deadline)
+                .map(Response::Build),
+            Request::ListBuilds { database } => find_replica(database)?
+                .list_builds(deadline)
+                .map(Response::Builds),
+            Request::ControlBuild { build, control } => {
+                if !role.can_administer() {
+                    check_write_permission(role, build.database)?;
+                }
+                find_replica(build.database)?.control_build(build, control, deadline)?;
+                Ok(Response::Done)
+            }
+            Request::Admin(request) => self
+                .handle_admin_request(request, role, deadline)
+                .map(Response::Admin),
+        }
+    }
+
+    fn get_cluster_map(&self) -> ResponseResult {
+        let state = self.groups.metadata.get_state();
+        if state.members.is_empty() {
+            return Err(build_unavailable_error(
+                "the node has not received the cluster's metadata yet",
+            ));
+        }
+        Ok(Response::ClusterMap(state.to_cluster_map()))
+    }
+
+    fn read_pages(&self, range: &PageRange, at: ReadPoint, deadline: Instant) -> ResponseResult {
+        let replica = self.groups.route_request(range.database, deadline)?;
+        let view = replica.open_view(at, deadline)?;
+        let runs = self.measure_read(range.block_count, || {
+            // Without a good local copy, the client gets the extent's holders instead.
+            view.read_pages(range, |extent, first_block, block_count| {
+                self.bulk
+                    .read_extent_pages(extent.id, first_block, block_count)
+                    .ok()
+            })
+        })?;
+        Ok(Response::Pages {
+            lsn: view.get_lsn(),
+            runs,
+        })
+    }
+
+    /// Runs `read` and reports its duration to admission control (R6).
+    fn measure_read<T, E>(
+        &self,
+        block_count: u32,
+        read: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let start = Instant::now();
+        let result = read()?;
+        let duration = start.elapsed();
+        if block_count <= MAX_POINT_READ_BLOCKS {
+            self.bulk
+                .record_foreground_latency(ForegroundKind::Read, duration);
+        }
+        self.groups
+            .context
+            .metrics
+            .read_seconds
+            .observe(duration.as_secs_f64());
+        Ok(result)
+    }
+
+    /// Logs `manifest` after its holders have confirmed their copies (R3).
+    fn prepare_build(
+        &self,
+        build: BuildId,
+        mut manifest: Manifest,
+        deadline: Instant,
+    ) -> ResponseResult {
+        let replica = self.groups.route_request(build.database, deadline)?;
+        // A new leader may not have applied the begin record yet, and would refuse the manifest.
+        replica.group.wait_for_read_barrier(deadline)?;
+        replica.database.check_manifest(build, &manifest)?;
+        self.bulk.verify_manifest(build, &mut manifest)?;
+        pagestage_fault::hit("store.prepare.verified");
+        replica.group.execute_command(
+            &Command::Prepare { build, manifest },
+            Instant::now() + PREPARE_COMMIT_TIMEOUT,
+        )?;
+        Ok(Response::Done)
+    }
+}

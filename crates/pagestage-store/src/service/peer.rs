@@ -1,0 +1,111 @@
+//! The peer channel: Raft messages, reports, snapshots and image repair.
+
+use std::io;
+use std::time::Instant;
+
+use pagestage_proto::StoreNodeId;
+use pagestage_transport::{Connection, Role};
+
+use super::{IDLE_TIMEOUT, MAX_REPAIR_IMAGES, SEND_TIMEOUT, Service};
+use crate::NodeError;
+use crate::consensus::{GroupMessage, PeerMessage, PeerRequest, StoredReplica, receive_snapshot};
+
+fn check_sender(role: Role, sender: StoreNodeId) -> io::Result<()> {
+    if role == Role::Store(sender) || role == Role::Local {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "role {role} may not send as store node {sender}"
+    )))
+}
+
+impl Service {
+    pub(super) fn serve_peer(
+        &self,
+        mut connection: Connection,
+        role: Role,
+    ) -> Result<(), NodeError> {
+        match connection.receive(Instant::now() + IDLE_TIMEOUT)? {
+            PeerRequest::SendMessages { sender } => {
+                check_sender(role, sender)?;
+                self.receive_messages(connection, sender)
+            }
+            PeerRequest::InstallSnapshot {
+                sender,
+                index,
+                message,
+            } => {
+                check_sender(role, sender)?;
+                let Some(group) = self.groups.get_group(message.group) else {
+                    return Ok(());
+                };
+                receive_snapshot(&group, &mut connection, sender, index, message).inspect_err(
+                    |error| tracing::warn!(group = %group.id, %error, "cannot install a snapshot"),
+                )
+            }
+            PeerRequest::ReadImages { database, keys } => {
+                let replica = self.groups.get_database(database);
+                let read_image = |key| replica.as_ref()?.database.read_image(key);
+                let images: Vec<_> = keys
+                    .iter()
+                    .take(MAX_REPAIR_IMAGES)
+                    .map(read_image)
+                    .collect();
+                Ok(connection.send(&images, Instant::now() + SEND_TIMEOUT)?)
+            }
+        }
+    }
+
+    fn receive_messages(
+        &self,
+        mut connection: Connection,
+        sender: StoreNodeId,
+    ) -> Result<(), NodeError> {
+        let mut carries_reports = false;
+        while !self.is_stopping() {
+            match connection.receive(Instant::now() + IDLE_TIMEOUT) {
+                Ok(PeerMessage::Group(message)) => self.deliver_message(sender, message)?,
+                Ok(PeerMessage::Report(mut report)) => {
+                    if let Some(address) = report
+                        .address
+                        .take()
+                        .filter(|_| !self.groups.metadata_group.is_serving())
+                    {
+                        self.groups.context.network.set_address(sender, address);
+                    }
+                    self.groups.liveness.record_report(sender, report);
+                    carries_reports = true;
+                }
+                Err(error) => {
+                    // This connection is never idle, so its end suggests that the sender has died.
+                    if carries_reports {
+                        self.groups
+                            .list_groups()
+                            .iter()
+                            .for_each(|group| group.suspect_node(sender));
+                    }
+                    return Err(error.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_message(&self, sender: StoreNodeId, message: GroupMessage) -> Result<(), NodeError> {
+        if let Some(group) = self.groups.get_group(message.group) {
+            group.handle_message(sender, message);
+            return Ok(());
+        }
+        let context = &self.groups.context;
+        let summary = match context.log.read_state(message.group)? {
+            // The replica is being created and will answer the next probe.
+            Some(StoredReplica::Live(_)) => return Ok(()),
+            Some(StoredReplica::Removed(summary)) => summary,
+            None => Default::default(),
+        };
+        if let Some(answer) = message.answer_without_replica(summary) {
+            context.network.send_message(sender, answer);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! A store cluster inside the calling process, for tests. Every method panics on failure.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId};
+use pagestage_transport::Server;
+use tempfile::TempDir;
+
+use crate::node::bind_server;
+use crate::{StoreConfig, StoreNode};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Polls `check` until it succeeds, and panics with its last error after a minute.
+#[track_caller]
+pub fn wait_until<T, E: std::fmt::Debug>(mut check: impl FnMut() -> Result<T, E>) -> T {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        match check() {
+            Ok(value) => return value,
+            Err(error) if Instant::now() >= deadline => {
+                panic!("timed out after {WAIT_TIMEOUT:?}: {error:?}")
+            }
+            Err(_) => std::thread::sleep(POLL_INTERVAL),
+        }
+    }
+}
+
+/// Store nodes with ids from 0, real loopback sockets and a temporary directory.
+///
+/// ```
+/// let cluster = pagestage_store::testing::TestCluster::start(3);
+/// assert_eq!(cluster.list_addresses().len(), 3);
+/// ```
+pub struct TestCluster {
+    nodes: Vec<Option<StoreNode>>,
+    configs: Vec<StoreConfig>,
+    cluster_id: ClusterId,
+    directory: TempDir,
+}
+
+impl TestCluster {
+    /// Starts `node_count` nodes and waits until all are ready.
+    pub fn start(node_count: usize) -> Self {
+        Self::start_with_config(node_count, |_| {})
+    }
+
+    /// Like [`Self::start`], after `configure` has adjusted each node's configuration.
+    pub fn start_with_config(node_count: usize, configure: impl Fn(&mut StoreConfig)) -> Self {
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            configs: Vec::new(),
+            cluster_id: ClusterId(rand::random::<u32>().into()),
+            directory: TempDir::with_prefix("pagestage-store-")
+                .expect("create a temporary directory"),
+        };
+        let servers: Vec<_> = (0..node_count)
+            .map(|_| cluster.bind_node(&configure))
+            .collect();
+        for (index, server) in servers.into_iter().enumerate() {
+            cluster.configs[index].members = cluster.list_addresses();
+            cluster.start_with_server(index, Some(server));
+        }
+        cluster.wait_until_ready();
+        cluster
+    }
+
+    fn bind_node(&mut self, configure: impl Fn(&mut StoreConfig)) -> Server {
+        let node_id = StoreNodeId(self.configs.len() as u32);
+        let data_directory = self.directory.path().join(format!("store-{node_id}"));
+        let mut config = StoreConfig::new(self.cluster_id, node_id, data_directory, Vec::new());
+        // The cluster has its own loopback address, so no other socket takes a stopped node's port.
+        let [first_octet, second_octet, ..] = self.cluster_id.0.to_le_bytes();
+        config.listen_address = (Ipv4Addr::new(127, first_octet, second_octet, 2), 0).into();
+        config.replication.disk_reserve = ByteSize::mib(1);
+        configure(&mut config);
+        let server = bind_server(&config).expect("bind a loopback port");
+        config.listen_address = server.local_address();
+        self.configs.push(config);
+        self.nodes.push(None);
+        server
+    }
+
+    fn start_with_server(&mut self, index: usize, server: Option<Server>) {
+        let config = self.configs[index].clone();
+        config.validate().expect("the configuration is valid");
+        self.nodes[index] =
+            Some(StoreNode::start_with_server(config, server).expect("start a store node"));
+    }
+
+    /// Returns the identity that a client must present.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// Lists the addresses of all nodes, running or not.
+    pub fn list_addresses(&self) -> Vec<StoreAddress> {
+        let to_address = |config: &StoreConfig| StoreAddress {
+            id: config.node_id,
+            address: config.listen_address.to_string(),
+        };
+        self.configs.iter().map(to_address).collect()
+    }
+
+    /// Returns a running node.
+    pub fn get_node(&self, index: usize) -> &StoreNode {
+        self.nodes[index].as_ref().expect("the node is running")
+    }
+
+    /// Returns the configuration that the node's next start uses.
+    pub fn get_config_mut(&mut self, index: usize) -> &mut StoreConfig {
+        &mut self.configs[index]
+    }
+
+    /// Removes a running node from the cluster's control, for example to shut it down gracefully.
+    pub fn take_node(&mut self, index: usize) -> StoreNode {
+        self.nodes[index].take().expect("the node is running")
+    }
+
+    /// Stops a node without a transfer of leadership, and keeps its data.
+    pub fn stop_node(&mut self, index: usize) {
+        self.take_node(index);
+    }
+
+    /// Starts a stopped node, without waiting until it is ready.
+    pub fn start_node(&mut self, index: usize) {
+        self.start_with_server(index, None);
+    }
+
+    /// Starts one more node and returns its address. It is not a member until it is added.
+    pub fn start_new_node(&mut self, configure: impl Fn(&mut StoreConfig)) -> StoreAddress {
+        let (index, members) = (self.configs.len(), self.list_addresses());
+        let server = self.bind_node(configure);
+        self.configs[index].members = members;
+        self.start_with_server(index, Some(server));
+        self.list_addresses().swap_remove(index)
+    }
+
+    /// Waits until every running node is ready.
+    #[track_caller]
+    pub fn wait_until_ready(&self) {
+        wait_until(|| {
+            self.nodes
+                .iter()
+                .flatten()
+                .try_for_each(StoreNode::check_readiness)
+        });
+    }
+}

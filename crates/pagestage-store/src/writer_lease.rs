@@ -1,0 +1,182 @@
+//! A database's writer as its leader sees it: attach, lease, build progress and controls (R1).
+//!
+//! The lease is not replicated. It only protects a live writer from an accidental second one; the
+//! epoch in the log does the fencing. A new leader therefore starts with a full lease.
+
+use std::collections::HashMap;
+use std::mem::discriminant;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{
+    BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, Response, StoreError,
+    WriterId,
+};
+use parking_lot::{MappedMutexGuard, MutexGuard};
+
+use crate::database::{Command, Reply};
+use crate::database_replica::DatabaseReplica;
+
+/// Soft state that is valid for one leader term and one writer epoch.
+pub(crate) struct WriterLease {
+    term: u64,
+    epoch: Epoch,
+    renewal_time: Instant,
+    progress: HashMap<BuildId, BuildProgress>,
+    /// The latest control of each kind for each running build.
+    controls: Vec<(BuildId, BuildControl)>,
+}
+
+impl DatabaseReplica {
+    fn lock_lease(&self, epoch: Epoch) -> Result<MappedMutexGuard<'_, WriterLease>, StoreError> {
+        let term = self.group.check_leadership()?;
+        Ok(MutexGuard::map(self.lease.lock(), |lease| {
+            lease.take_if(|lease| (lease.term, lease.epoch) < (term, epoch));
+            lease.get_or_insert_with(|| WriterLease {
+                term,
+                epoch,
+                renewal_time: Instant::now(),
+                progress: HashMap::new(),
+                controls: Vec::new(),
+            })
+        }))
+    }
+
+    fn is_writer_silent(&self, epoch: Epoch, duration: Duration) -> Result<bool, StoreError> {
+        Ok(self.lock_lease(epoch)?.renewal_time.elapsed() >= duration)
+    }
+
+    fn get_open_epoch(&self) -> Option<Epoch> {
+        self.database
+            .get_writer()
+            .filter(|writer| writer.is_open)
+            .map(|writer| writer.epoch)
+    }
+
+    /// Starts a new epoch, unless another writer's lease is live and `force` is false.
+    pub(crate) fn attach_writer(
+        &self,
+        writer: WriterId,
+        token: u64,
+        force: bool,
+        deadline: Instant,
+    ) -> Result<Response, StoreError> {
+        self.group.wait_for_read_barrier(deadline)?;
+        let current = self.database.get_writer();
+        if let Some(current) =
+            current.filter(|current| current.is_open && current.writer != writer && !force)
+            && !self.is_writer_silent(current.epoch, self.lease_duration)?
+        {
+            return Err(StoreError::WriterActive {
+                database: self.id,
+                epoch: current.epoch,
+            });
+        }
+        // Of two writers that both passed the check, the second fails on this epoch.
+        let expected_epoch = current.map(|current| current.epoch).unwrap_or_default();
+        match self.group.execute_command(
+            &Command::Attach {
+                writer,
+                token,
+                expected_epoch,
+            },
+            deadline,
+        )? {
+            Reply::Attached { epoch, last_lsn } => Ok(Response::Attached { epoch, last_lsn }),
+            reply => unreachable!("an attach command returned {reply:?}"),
+        }
+    }
+
+    /// Renews the lease, records `builds`, and returns the controls of the running builds.
+    pub(crate) fn renew_lease(
+        &self,
+        epoch: Epoch,
+        builds: Vec<BuildProgress>,
+        deadline: Instant,
+    ) -> Result<Vec<(BuildId, BuildControl)>, StoreError> {
+        // A new leader may not have applied the attach yet, and would wrongly report its end.
+        self.group.wait_for_read_barrier(deadline)?;
+        if self.get_open_epoch() != Some(epoch) {
+            return Err(StoreError::EpochEnded {
+                database: self.id,
+                epoch,
+            });
+        }
+        let mut lease = self.lock_lease(epoch)?;
+        lease.renewal_time = Instant::now();
+        lease.progress = builds
+            .into_iter()
+            .map(|progress| (progress.build, progress))
+            .collect();
+        lease.controls.retain(|(build, _)| {
+            self.database
+                .get_build_status(*build)
+                .is_ok_and(|status| status.outcome == BuildOutcome::Running)
+        });
+        Ok(lease.controls.clone())
+    }
+
+    /// Queues `control` for the writer. An abort that no live writer can receive ends the epoch.
+    pub(crate) fn control_build(
+        &self,
+        build: BuildId,
+        control: BuildControl,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        match (self.get_build_status(build, deadline)?.outcome, control) {
+            (BuildOutcome::Running, _) => {}
+            (BuildOutcome::Aborted(_), BuildControl::Abort) => return Ok(()),
+            _ => return Err(StoreError::BuildEnded(build)),
+        }
+        let epoch = build.generation.epoch();
+        if control == BuildControl::Abort && self.is_writer_silent(epoch, self.lease_duration)? {
+            return self
+                .group
+                .execute_command(&Command::EndEpoch { epoch }, deadline)
+                .map(drop);
+        }
+        let controls = &mut self.lock_lease(epoch)?.controls;
+        controls.retain(|(other_build, other)| {
+            *other_build != build || discriminant(other) != discriminant(&control)
+        });
+        controls.push((build, control));
+        Ok(())
+    }
+
+    pub(crate) fn get_build_status(
+        &self,
+        build: BuildId,
+        deadline: Instant,
+    ) -> Result<BuildStatus, StoreError> {
+        self.group.wait_for_read_barrier(deadline)?;
+        Ok(self.add_progress(self.database.get_build_status(build)?))
+    }
+
+    pub(crate) fn list_builds(&self, deadline: Instant) -> Result<Vec<BuildStatus>, StoreError> {
+        self.group.wait_for_read_barrier(deadline)?;
+        Ok(self
+            .database
+            .list_builds()
+            .into_iter()
+            .map(|status| self.add_progress(status))
+            .collect())
+    }
+
+    /// Adds the last reported progress to the status of a running build.
+    fn add_progress(&self, mut status: BuildStatus) -> BuildStatus {
+        if status.outcome == BuildOutcome::Running
+            && let Ok(lease) = self.lock_lease(status.build.generation.epoch())
+            && lease.renewal_time.elapsed() < self.lease_duration
+        {
+            status.progress = lease.progress.get(&status.build).cloned();
+        }
+        status
+    }
+
+    /// Returns, on the leader, the command that ends the epoch of a writer silent for `timeout`.
+    pub(crate) fn poll_lease_expiry(&self, timeout: Duration) -> Option<Command> {
+        let epoch = self.get_open_epoch()?;
+        self.is_writer_silent(epoch, timeout)
+            .ok()?
+            .then_some(Command::EndEpoch { epoch })
+    }
+}

@@ -1,0 +1,184 @@
+//! A writer whose pages can be recomputed, and helpers that inspect a cluster.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaStatus};
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange,
+    ReadPoint, Record, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
+};
+use pagestage_store::StoreConfig;
+use pagestage_store::testing::{TestCluster, wait_until};
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const DATABASE: DatabaseId = DatabaseId(0);
+pub const GROUP: GroupId = GroupId::Database(DATABASE);
+
+/// Makes checkpoints, log compaction and file reuse happen after a few pages.
+pub fn use_small_log(config: &mut StoreConfig) {
+    config.database.checkpoint_size = ByteSize::kib(64);
+    config.replication.log_file_size = ByteSize::kib(128);
+    config.replication.log_purge_threshold = ByteSize::kib(256);
+    config.replication.max_retained_log = ByteSize::kib(64);
+    config.replication.max_unapplied_log = ByteSize::kib(64);
+}
+
+pub fn create_client(cluster: &TestCluster) -> StoreClient {
+    let mut client = StoreClient::new(&ClientConfig::new(
+        cluster.cluster_id(),
+        cluster.list_addresses(),
+    ))
+    .unwrap();
+    client.set_timeout(Some(TIMEOUT));
+    client
+}
+
+#[track_caller]
+pub fn get_refusal<T: std::fmt::Debug>(result: Result<T, ClientError>) -> StoreError {
+    match result {
+        Err(ClientError::Store(error)) => error,
+        other => panic!("expected a refusal, got {other:?}"),
+    }
+}
+
+pub fn send_admin_request(
+    cluster: &TestCluster,
+    node: u32,
+    request: AdminRequest,
+) -> Result<AdminResponse, ClientError> {
+    create_client(cluster).send_admin_request(Route::Nodes(&[StoreNodeId(node)]), request)
+}
+
+/// Waits until the node has a replica of `group` that satisfies `predicate`.
+#[track_caller]
+pub fn wait_for_replica(
+    cluster: &TestCluster,
+    node: usize,
+    group: GroupId,
+    predicate: impl Fn(&ReplicaStatus) -> bool,
+) -> ReplicaStatus {
+    wait_until(|| {
+        let replicas = cluster.get_node(node).get_status().replicas;
+        replicas
+            .iter()
+            .find(|replica| replica.group == group && predicate(replica))
+            .cloned()
+            .ok_or(replicas)
+    })
+}
+
+/// Replaces `destination` with a copy of the directory `source`.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    if destination.exists() {
+        fs::remove_dir_all(destination).unwrap();
+    }
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let path = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &path);
+        } else {
+            fs::copy(entry.path(), path).unwrap();
+        }
+    }
+}
+
+fn build_page(database: DatabaseId, block: u32) -> Vec<u8> {
+    [database.0.to_le_bytes(), (!block).to_le_bytes()]
+        .concat()
+        .repeat(PAGE_SIZE / 8)
+}
+
+/// Appends pages to one relation.
+pub struct Writer {
+    pub client: StoreClient,
+    pub appender: LogAppender,
+    pub database: DatabaseId,
+    pub epoch: Epoch,
+    pub relation: RelationId,
+    block_count: u32,
+    last_lsn: Lsn,
+}
+
+impl Writer {
+    pub fn attach(cluster: &TestCluster, database: DatabaseId) -> Self {
+        let mut client = create_client(cluster);
+        let (epoch, last_lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
+        let mut appender = LogAppender::new(&client, database, epoch, last_lsn);
+        let relation = RelationId {
+            number: RelationNumber(1),
+            generation: Generation::new(epoch, 1),
+        };
+        let record = Record::CreateRelation {
+            relation,
+            visibility: Visibility::Public,
+        };
+        let last_lsn = appender.append_records(vec![record], TIMEOUT).unwrap();
+        Self {
+            client,
+            appender,
+            database,
+            epoch,
+            relation,
+            block_count: 0,
+            last_lsn,
+        }
+    }
+
+    /// Sends one append per page, without waiting.
+    pub fn submit_pages(&mut self, page_count: u32) {
+        for block in self.block_count..self.block_count + page_count {
+            self.last_lsn = self.appender.submit_records(vec![Record::WritePages {
+                relation: self.relation,
+                fork: Fork::MAIN,
+                first_block: BlockNumber(block),
+                images: vec![PageImage::new(build_page(self.database, block).into())],
+            }]);
+        }
+        self.block_count += page_count;
+    }
+
+    /// Appends pages and waits until everything submitted is durable.
+    pub fn append_pages(&mut self, page_count: u32) -> Lsn {
+        self.submit_pages(page_count);
+        self.appender.append_records(Vec::new(), TIMEOUT).unwrap()
+    }
+
+    pub fn read_page(&mut self, node: u32, block: u32) -> Result<Vec<u8>, ClientError> {
+        let range = PageRange {
+            database: self.database,
+            relation: self.relation,
+            fork: Fork::MAIN,
+            first_block: BlockNumber(block),
+            block_count: 1,
+        };
+        let mut page = vec![0; PAGE_SIZE];
+        self.client.read_from_replica(
+            StoreNodeId(node),
+            range,
+            ReadPoint::At(self.last_lsn),
+            &mut page,
+        )?;
+        Ok(page)
+    }
+
+    /// Checks the end of the log, and every page on each of `nodes`.
+    pub fn verify_replicas(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        assert_eq!(
+            self.client.get_latest_lsn(self.database).unwrap(),
+            self.last_lsn
+        );
+        for node in nodes {
+            for block in 0..self.block_count {
+                assert!(
+                    self.read_page(node, block).unwrap() == build_page(self.database, block),
+                    "block {block} differs on node {node}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! Store clusters on loopback sockets, driven through the client.
+
+mod harness;
+mod requests;

@@ -1,0 +1,269 @@
+//! Requests, leases and refusals of a healthy cluster.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::*;
+use pagestage_store::testing::{TestCluster, wait_until};
+use pagestage_store::{NodeError, StoreNode};
+use pagestage_transport::Channel;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::harness::*;
+
+fn begin_build(writer: &mut Writer) -> BuildId {
+    let relation = RelationId {
+        number: RelationNumber(2),
+        generation: Generation::new(writer.epoch, 2),
+    };
+    writer
+        .appender
+        .append_records(vec![Record::BeginBuild { relation }], TIMEOUT)
+        .unwrap();
+    BuildId {
+        database: writer.database,
+        generation: relation.generation,
+    }
+}
+
+/// Sends one message to node 0, without the client's retries.
+fn exchange_message<T: DeserializeOwned>(
+    cluster: &TestCluster,
+    channel: Channel,
+    message: &impl Serialize,
+) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    let StoreAddress { id, address } = &cluster.list_addresses()[0];
+    let mut connection = create_client(cluster)
+        .connector()
+        .connect(*id, address, channel, deadline)
+        .unwrap();
+    connection.send(message, deadline).unwrap();
+    connection.receive(deadline).unwrap()
+}
+
+#[test]
+fn every_replica_serves_appended_pages_and_leaders_are_spread() {
+    for node_count in 1..=3 {
+        let cluster = TestCluster::start(node_count as usize);
+        for index in 0..node_count {
+            let mut writer = Writer::attach(&cluster, DatabaseId(index));
+            writer.append_pages(200);
+            writer.verify_replicas(0..node_count);
+        }
+        for index in 0..node_count {
+            let group = GroupId::Database(DatabaseId(index));
+            wait_for_replica(&cluster, index as usize, group, |replica| {
+                replica.role == ReplicaRole::Leader
+            });
+        }
+    }
+}
+
+#[test]
+fn unknown_databases_future_lsns_and_malformed_requests_are_refused() {
+    let cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let unknown = DatabaseId(7);
+    assert_eq!(
+        get_refusal(writer.client.get_latest_lsn(unknown)),
+        StoreError::DatabaseNotFound(unknown)
+    );
+    let result = writer
+        .client
+        .lookup_relation(DATABASE, RelationNumber(1), ReadPoint::At(Lsn(9)));
+    assert_eq!(
+        get_refusal(result),
+        StoreError::LsnInFuture {
+            lsn: Lsn(9),
+            last_lsn: Lsn(1)
+        }
+    );
+    for channel in [Channel::Foreground, Channel::Log] {
+        let response: Result<(), StoreError> = exchange_message(&cluster, channel, &u64::MAX);
+        assert!(
+            matches!(response, Err(StoreError::InvalidRequest { .. })),
+            "{response:?}"
+        );
+    }
+    writer.append_pages(1);
+}
+
+#[test]
+fn a_second_writer_needs_force_and_fences_the_first() {
+    let cluster = TestCluster::start_with_config(3, |config| {
+        config.replication.writer_lease = config.replication.writer_timeout
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let (database, epoch) = (DATABASE, writer.epoch);
+    let mut client = create_client(&cluster);
+    assert_eq!(
+        get_refusal(client.attach_writer(database, WriterId(2), false)),
+        StoreError::WriterActive { database, epoch }
+    );
+    assert_eq!(
+        client.attach_writer(database, WriterId(2), true).unwrap(),
+        (Epoch(2), Lsn(1))
+    );
+
+    let expected = StoreError::EpochEnded { database, epoch };
+    assert_eq!(
+        get_refusal(writer.client.send_heartbeat(database, epoch, Vec::new())),
+        expected
+    );
+    writer.submit_pages(1);
+    assert_eq!(
+        get_refusal(writer.appender.append_records(Vec::new(), TIMEOUT)),
+        expected
+    );
+    assert_eq!(
+        client.attach_writer(database, WriterId(2), false).unwrap(),
+        (Epoch(3), Lsn(1))
+    );
+}
+
+#[test]
+fn a_silent_writer_loses_its_epoch_and_its_builds() {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let build = begin_build(&mut writer);
+    cluster.stop_node(0);
+    let config = &mut cluster.get_config_mut(0).replication;
+    (config.writer_lease, config.writer_timeout) =
+        (Duration::from_millis(100), Duration::from_millis(100));
+    cluster.start_node(0);
+
+    let outcome = wait_until(
+        || match writer.client.get_build_status(build).unwrap().outcome {
+            BuildOutcome::Running => Err("the build is running"),
+            outcome => Ok(outcome),
+        },
+    );
+    assert_eq!(outcome, BuildOutcome::Aborted(AbortReason::EpochEnded));
+    writer
+        .client
+        .attach_writer(DATABASE, WriterId(2), false)
+        .unwrap();
+}
+
+#[test]
+fn heartbeats_carry_progress_and_the_latest_controls() {
+    let cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let build = begin_build(&mut writer);
+    let controls = [
+        BuildControl::SetPaused(true),
+        BuildControl::SetPriority(4),
+        BuildControl::SetPaused(false),
+    ];
+    for control in controls {
+        writer.client.control_build(build, control).unwrap();
+    }
+    let progress = BuildProgress {
+        build,
+        relation: RelationNumber(2),
+        phase: BuildPhase::Uploading,
+        wait_reason: None,
+        total_bytes: 4,
+        published_bytes: 3,
+        bytes_per_second: 2,
+        elapsed_ms: 1,
+        is_paused: false,
+        priority: 1,
+        rate_cap: None,
+    };
+    let received = writer
+        .client
+        .send_heartbeat(DATABASE, writer.epoch, vec![progress.clone()])
+        .unwrap();
+    assert_eq!(received, [(build, controls[1]), (build, controls[2])]);
+    assert_eq!(
+        writer.client.list_builds(DATABASE).unwrap()[0].progress,
+        Some(progress)
+    );
+}
+
+#[test]
+fn a_full_store_refuses_pages_and_serves_reads_aborts_and_drops() {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let build = begin_build(&mut writer);
+    let last_lsn = writer.append_pages(4);
+    cluster.stop_node(0);
+    cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+    cluster.start_node(0);
+    writer.verify_replicas([0]);
+
+    let relation = writer.relation;
+    let images = vec![PageImage::new(vec![1; PAGE_SIZE].into())];
+    let records = vec![Record::WritePages {
+        relation,
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        images,
+    }];
+    let request = AppendRequest {
+        database: DATABASE,
+        epoch: writer.epoch,
+        first_lsn: last_lsn.next(),
+        records,
+    };
+    assert_eq!(
+        exchange_message::<AppendResponse>(&cluster, Channel::Log, &request),
+        Err(StoreError::StoreFull)
+    );
+
+    let build_relation = RelationId {
+        number: RelationNumber(2),
+        generation: build.generation,
+    };
+    let records = vec![
+        Record::AbortBuild {
+            relation: build_relation,
+            reason: AbortReason::StoreFull,
+        },
+        Record::DropRelation { relation },
+    ];
+    writer.appender.append_records(records, TIMEOUT).unwrap();
+    assert_eq!(
+        writer
+            .client
+            .list_relations(DATABASE, ReadPoint::Latest)
+            .unwrap()
+            .1,
+        []
+    );
+}
+
+#[test]
+fn a_locked_foreign_or_newer_data_directory_is_refused() {
+    let mut cluster = TestCluster::start(1);
+    let mut config = cluster.get_config_mut(0).clone();
+    assert!(matches!(
+        StoreNode::start(config.clone()),
+        Err(NodeError::DirectoryLocked(_))
+    ));
+    cluster.stop_node(0);
+
+    config.node_id = StoreNodeId(1);
+    assert!(matches!(
+        StoreNode::start(config.clone()),
+        Err(NodeError::WrongIdentity {
+            node: StoreNodeId(0),
+            ..
+        })
+    ));
+
+    let path = config.data_directory.join("identity");
+    let mut contents = fs::read(&path).unwrap();
+    contents[0] = 99;
+    fs::write(&path, &contents).unwrap();
+    assert!(matches!(
+        StoreNode::start(config),
+        Err(NodeError::UnsupportedVersion { found: 99, .. })
+    ));
+    assert_eq!(fs::read(&path).unwrap(), contents);
+}
