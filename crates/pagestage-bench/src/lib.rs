@@ -1,22 +1,23 @@
-//! Workload driver and benchmarks for pagestage: the `pagestage bench` subcommands.
+//! The `pagestage bench` subcommands: a workload driver and a micro benchmark.
+//!
+//! A run has one coordinator (`run`) and many child processes (`process`). Each derives the same
+//! `plan` from the `workload`. They share a `model` that holds the expected version of every page,
+//! from which `content` recomputes the page, so every read is checked.
 
-use std::path::PathBuf;
-use std::process::ExitCode;
+mod clock;
+mod command;
+pub mod content;
+mod latency;
+mod micro;
+mod model;
+mod parallel;
+mod plan;
+mod process;
+mod random;
+mod report;
+mod resources;
+mod roofline;
+mod run;
+pub mod workload;
 
-/// The subcommands of `pagestage bench`.
-#[derive(Debug, clap::Subcommand)]
-pub enum BenchCommand {
-    /// Run a workload file and report publish times, latencies and promise violations
-    Run {
-        /// Workload file (TOML)
-        workload: PathBuf,
-    },
-}
-
-/// Runs `command`. With `json_output`, standard output is one JSON object.
-///
-/// The current executable must dispatch `bench <subcommand>` to this function, because a run
-/// starts its child processes through hidden subcommands.
-pub fn run_command(command: BenchCommand, json_output: bool) -> anyhow::Result<ExitCode> {
-    todo!("{command:?} {json_output}")
-}
+pub use command::{BenchCommand, run_command};

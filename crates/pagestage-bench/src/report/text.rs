@@ -1,0 +1,225 @@
+//! Reports as text tables.
+
+use std::fmt::{self, Display, Formatter};
+
+use comfy_table::{CellAlignment, Table, presets};
+
+use super::{Comparison, Report};
+use crate::latency::{LatencyRow, RequestClass};
+
+/// Returns a Markdown table whose columns are right-aligned, except the first.
+pub fn create_table<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Table {
+    let mut table = Table::new();
+    table
+        .load_style(presets::ASCII_MARKDOWN)
+        .set_header(header)
+        .add_rows(rows);
+    for column in table.column_iter_mut().skip(1) {
+        column.set_cell_alignment(CellAlignment::Right);
+    }
+    table
+}
+
+fn format_number(value: impl Into<Option<f64>>, precision: usize) -> String {
+    value
+        .into()
+        .map_or("-".to_owned(), |value| format!("{value:.precision$}"))
+}
+
+fn format_megabytes(bytes: impl Into<Option<u64>>) -> String {
+    format_number(bytes.into().map(|bytes| bytes as f64 / 1e6), 0)
+}
+
+fn format_rate(bytes_per_second: f64) -> String {
+    format!("{:.0} MB/s", bytes_per_second / 1e6)
+}
+
+impl Report {
+    fn create_build_table(&self) -> Table {
+        let header = [
+            "build",
+            "node",
+            "cycle",
+            "MB",
+            "write s",
+            "publish s",
+            "total s",
+            "publish rate",
+            "fence ms",
+        ];
+        let rows = self.builds.iter().map(|build| {
+            [
+                build.name.clone(),
+                build.node.to_string(),
+                build.cycle.to_string(),
+                format_megabytes(build.get_index_bytes()),
+                format_number(build.write_seconds, 3),
+                format_number(build.publish_seconds, 3),
+                format_number(build.total_seconds, 3),
+                build.publish_rate.map_or("aborted".to_owned(), format_rate),
+                format_number(build.fence_hold_ms, 3),
+            ]
+        });
+        create_table(header, rows)
+    }
+
+    /// Has one row per bounded class and kind of interval.
+    fn create_latency_table(&self) -> Table {
+        let header = [
+            "request (worst node and cycle)",
+            "interval",
+            "count",
+            "p50 ms",
+            "p99 ms",
+            "max ms",
+            "p99 ratio",
+            "bound",
+        ];
+        let groups = self.latencies.chunk_by(|left, right| {
+            (left.key.class, left.key.interval) == (right.key.class, right.key.interval)
+        });
+        let rows = groups
+            .filter(|rows| RequestClass::BOUNDED.contains(&rows[0].key.class))
+            .map(|rows| {
+                let format_maximum = |get_value: fn(&LatencyRow) -> Option<f64>| {
+                    format_number(rows.iter().filter_map(get_value).max_by(f64::total_cmp), 2)
+                };
+                let verdict = match rows.iter().filter_map(|row| row.within_bound).min() {
+                    Some(true) => "within",
+                    Some(false) => "OUTSIDE",
+                    None => "-",
+                };
+                [
+                    rows[0].key.class.to_string(),
+                    rows[0].key.interval.to_string(),
+                    rows.iter()
+                        .map(|row| row.percentiles.count)
+                        .sum::<u64>()
+                        .to_string(),
+                    format_maximum(|row| Some(row.percentiles.p50_ms)),
+                    format_maximum(|row| Some(row.percentiles.p99_ms)),
+                    format_maximum(|row| Some(row.percentiles.max_ms)),
+                    format_maximum(|row| row.p99_ratio),
+                    verdict.to_owned(),
+                ]
+            });
+        create_table(header, rows)
+    }
+
+    fn create_cycle_table(&self) -> Table {
+        let header = [
+            "cycle",
+            "written/index byte",
+            "sent MB",
+            "store disk MB",
+            "store RAM MB",
+            "compute RAM MB",
+            "store fds",
+            "compute fds",
+        ];
+        let rows = self.cycles.iter().map(|cycle| {
+            let usage = cycle.resources;
+            [
+                cycle.cycle.to_string(),
+                format_number(cycle.disk_bytes_per_index_byte, 2),
+                format_megabytes(cycle.bytes.network_sent),
+                format_megabytes(usage.store_disk_bytes),
+                format_megabytes(usage.store.map(|store| store.private_memory_bytes)),
+                format_megabytes(
+                    usage.compute.private_memory_bytes + usage.queries.private_memory_bytes,
+                ),
+                format_number(usage.store.map(|store| store.descriptor_count as f64), 0),
+                (usage.compute.descriptor_count + usage.queries.descriptor_count).to_string(),
+            ]
+        });
+        create_table(header, rows)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} ({})\n\n{}\n",
+            self.name,
+            self.mode,
+            self.create_build_table()
+        )?;
+        writeln!(formatter, "{}\n", self.create_cycle_table())?;
+        if !self.latencies.is_empty() {
+            writeln!(formatter, "{}\n", self.create_latency_table())?;
+            writeln!(
+                formatter,
+                "Load:         {:.0} requests/s; worst p99 ratio {}",
+                self.load.requests_per_second,
+                format_number(self.worst_p99_ratio, 2)
+            )?;
+        }
+        let roofline = &self.roofline;
+        writeln!(
+            formatter,
+            "Hardware:     read {}, CPU {}, network {}, disk {}",
+            format_rate(roofline.local_read_rate),
+            format_rate(roofline.cpu_rate),
+            format_rate(roofline.network_rate),
+            format_rate(roofline.store_disk_rate),
+        )?;
+        writeln!(
+            formatter,
+            "Roofline:     {}, limited by {} at compression ratio {:.2}",
+            format_rate(roofline.publish_rate),
+            roofline.limiting_resource,
+            roofline.compression_ratio
+        )?;
+        writeln!(
+            formatter,
+            "Publish rate: {}, {:.0}% of the roofline",
+            format_rate(self.publish_rate),
+            self.roofline_fraction * 100.0
+        )?;
+        writeln!(
+            formatter,
+            "Verified:     {} pages, {} violations",
+            self.verified_page_count,
+            self.violations.values().sum::<u64>()
+        )?;
+        if self.passed {
+            write!(formatter, "PASSED")
+        } else {
+            write!(formatter, "FAILED: {}", self.failures.join("; "))
+        }
+    }
+}
+
+impl Display for Comparison {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let header = [
+            "workload",
+            "mode",
+            "publish rate",
+            "of roofline",
+            "mean publish s",
+            "mean total s",
+            "worst p99 ratio",
+            "max fence ms",
+            "passed",
+        ];
+        let rows = self.runs.iter().map(|run| {
+            [
+                run.name.clone(),
+                run.mode.to_string(),
+                format_rate(run.publish_rate),
+                format!("{:.0}%", run.roofline_fraction * 100.0),
+                format_number(run.mean_publish_seconds, 4),
+                format_number(run.mean_total_seconds, 4),
+                format_number(run.worst_p99_ratio, 2),
+                format_number(run.max_fence_hold_ms, 3),
+                run.passed.to_string(),
+            ]
+        });
+        create_table(header, rows).fmt(formatter)
+    }
+}

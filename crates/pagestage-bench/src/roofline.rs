@@ -1,0 +1,292 @@
+//! Probes of the hardware, and the publish rate that they permit.
+
+use std::fs::File;
+use std::hint::black_box;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use pagestage_proto::extent_format::{Codec, ExtentEncoder};
+use pagestage_proto::{
+    BlockNumber, BuildId, DatabaseId, ExtentId, Fork, Generation, PAGE_SIZE, Page, hash_page,
+};
+use procfs::{Current, Meminfo};
+use rustix::fs::{FallocateFlags, OFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::content::{Content, PageGenerator, PageKey};
+use crate::parallel::{count_cores, map_in_threads};
+use crate::workload::RooflineSpec;
+
+/// Copies of each extent (R2).
+const COPY_COUNT: f64 = 3.0;
+const IO_SIZE: usize = 1 << 20;
+const DIRECT_IO_ALIGNMENT: usize = 4096;
+const DISK_THREAD_COUNT: usize = 8;
+/// Each probe reports its fastest repetition, because interference only slows it.
+const REPETITION_COUNT: u32 = 3;
+
+/// A resource that can limit the publish rate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Resource {
+    LocalRead,
+    Cpu,
+    Network,
+    StoreDisk,
+}
+
+/// Hardware rates, and the resulting limit. All rates are bytes per second.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Roofline {
+    pub core_count: usize,
+    /// From the page cache if the indexes fit in available memory, and otherwise from the disk.
+    pub local_read_rate: f64,
+    /// Hashing and compressing the workload's pages on all cores.
+    pub cpu_rate: f64,
+    pub network_rate: f64,
+    pub store_disk_rate: f64,
+    /// False if the file system refused `O_DIRECT`, so that the disk probes were buffered.
+    pub direct_io: bool,
+    /// Index bytes per stored byte of one copy.
+    pub compression_ratio: f64,
+    /// The limit, in index bytes: the least of the rates above, given copies and compression.
+    pub publish_rate: f64,
+    pub limiting_resource: Resource,
+}
+
+/// Probes the machine and the disk of `directory`, for indexes of the given contents and sizes.
+pub fn probe_roofline(
+    spec: &RooflineSpec,
+    directory: &Path,
+    codec: Codec,
+    indexes: &[(Content, u64)],
+) -> Result<Roofline> {
+    let probe = Probe {
+        io_count: spec.probe_size.0 as usize / IO_SIZE,
+    };
+    let index_bytes: u64 = indexes.iter().map(|(_, size)| size).sum();
+    let fits_in_memory = Meminfo::current()?
+        .mem_available
+        .is_none_or(|available| index_bytes < available);
+    let disk = probe
+        .probe_disk(directory, fits_in_memory)
+        .with_context(|| format!("cannot probe the disk of {}", directory.display()))?;
+    let (cpu_rate, compression_ratio) =
+        probe.probe_cpu(codec, &generate_sample(indexes, index_bytes))?;
+    let store_disk_rate = spec
+        .store_disk_rate
+        .map_or(disk.write_rate, |rate| rate.0 as f64);
+    let network_rate = match spec.network_rate {
+        Some(rate) => rate.0 as f64,
+        None => probe
+            .probe_loopback()
+            .context("cannot probe the loopback interface")?,
+    };
+
+    let (limiting_resource, publish_rate) = [
+        (Resource::LocalRead, disk.read_rate),
+        (Resource::Cpu, cpu_rate),
+        (
+            Resource::Network,
+            network_rate * compression_ratio / COPY_COUNT,
+        ),
+        (
+            Resource::StoreDisk,
+            store_disk_rate * compression_ratio / COPY_COUNT,
+        ),
+    ]
+    .into_iter()
+    .min_by(|left, right| left.1.total_cmp(&right.1))
+    .expect("the array is not empty");
+    Ok(Roofline {
+        core_count: count_cores(),
+        local_read_rate: disk.read_rate,
+        cpu_rate,
+        network_rate,
+        store_disk_rate,
+        direct_io: disk.is_direct,
+        compression_ratio,
+        publish_rate,
+        limiting_resource,
+    })
+}
+
+/// Returns [`IO_SIZE`] of pages in which each content has the share that it has of `index_bytes`.
+fn generate_sample(indexes: &[(Content, u64)], index_bytes: u64) -> Vec<Page> {
+    const PAGE_COUNT: u64 = (IO_SIZE / PAGE_SIZE) as u64;
+    let generate_page = |page_index: u64| {
+        let offset = index_bytes * page_index / PAGE_COUNT;
+        let mut end = 0;
+        let content = indexes.iter().find_map(|&(content, size)| {
+            end += size;
+            (offset < end).then_some(content)
+        });
+        let key = PageKey {
+            seed: 0,
+            block: BlockNumber(page_index as u32),
+            version: 1,
+        };
+        let mut page = [0; PAGE_SIZE];
+        PageGenerator::new(content.unwrap_or_default()).fill_page(key, &mut page);
+        page
+    };
+    (0..PAGE_COUNT).map(generate_page).collect()
+}
+
+struct DiskRates {
+    write_rate: f64,
+    read_rate: f64,
+    is_direct: bool,
+}
+
+struct Probe {
+    /// Operations of [`IO_SIZE`] bytes per repetition, over all threads.
+    io_count: usize,
+}
+
+impl Probe {
+    /// Returns the rate at which one thread per element of `states` runs `operation`, which gets
+    /// the thread's state, an aligned buffer of random bytes, and the thread's byte offset.
+    fn measure_rate<S: Send>(
+        &self,
+        states: &mut [S],
+        operation: impl Fn(&mut S, &mut [u8], u64) -> Result<()> + Sync,
+    ) -> Result<f64> {
+        let thread_io_count = self.io_count.div_ceil(states.len());
+        let total_bytes = states.len() * thread_io_count * IO_SIZE;
+        let mut allocation = vec![0u8; IO_SIZE + DIRECT_IO_ALIGNMENT];
+        rand::fill(&mut allocation[..]);
+        let mut allocations = vec![allocation; states.len()];
+        let mut best_rate: f64 = 0.0;
+        for _ in 0..REPETITION_COUNT {
+            let start = Instant::now();
+            map_in_threads(
+                states.iter_mut().zip(&mut allocations),
+                |(state, allocation)| {
+                    let padding = allocation.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
+                    let buffer = &mut allocation[padding..][..IO_SIZE];
+                    (0..thread_io_count)
+                        .try_for_each(|index| operation(state, buffer, (index * IO_SIZE) as u64))
+                },
+            )?;
+            best_rate = best_rate.max(total_bytes as f64 / start.elapsed().as_secs_f64());
+        }
+        Ok(best_rate)
+    }
+
+    fn probe_disk(&self, directory: &Path, reads_from_cache: bool) -> Result<DiskRates> {
+        let file_size = (self.io_count.div_ceil(DISK_THREAD_COUNT) * IO_SIZE) as u64;
+        let mut files = Vec::new();
+        for _ in 0..DISK_THREAD_COUNT {
+            let file = tempfile::tempfile_in(directory)?;
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, file_size)?;
+            files.push(file);
+        }
+        let set_flags = |files: &[File], flags| {
+            files
+                .iter()
+                .try_for_each(|file| rustix::fs::fcntl_setfl(file, flags))
+        };
+
+        let is_direct = set_flags(&files, OFlags::DIRECT).is_ok();
+        let write_rate = self.measure_rate(&mut files, |file, buffer, offset| {
+            file.write_all_at(buffer, offset)?;
+            if offset + IO_SIZE as u64 == file_size {
+                file.sync_data()?;
+            }
+            Ok(())
+        })?;
+        if reads_from_cache {
+            // The first repetition fills the page cache.
+            set_flags(&files, OFlags::empty())?;
+        }
+        let read_rate = self.measure_rate(&mut files, |file, buffer, offset| {
+            Ok(file.read_exact_at(buffer, offset)?)
+        })?;
+        Ok(DiskRates {
+            write_rate,
+            read_rate,
+            is_direct,
+        })
+    }
+
+    /// Returns the rate and the compression ratio of encoding `pages` as extents.
+    fn probe_cpu(&self, codec: Codec, pages: &[Page]) -> Result<(f64, f64)> {
+        let encode_extent = |encoder: &mut ExtentEncoder| {
+            let build = BuildId {
+                database: DatabaseId(0),
+                generation: Generation(1),
+            };
+            let mut extent = encoder.begin_extent(
+                ExtentId { build, sequence: 0 },
+                Fork::MAIN,
+                0..pages.len() as u32,
+            );
+            pages
+                .iter()
+                .for_each(|page| extent.push_page(page, hash_page(page)));
+            black_box(extent.finish().1).len()
+        };
+        let mut encoders: Vec<_> = (0..count_cores())
+            .map(|_| ExtentEncoder::new(codec))
+            .collect();
+        let compression_ratio = IO_SIZE as f64 / encode_extent(&mut encoders[0]) as f64;
+        let rate = self.measure_rate(&mut encoders, |encoder, _, _| {
+            encode_extent(encoder);
+            Ok(())
+        })?;
+        Ok((rate, compression_ratio))
+    }
+
+    fn probe_loopback(&self) -> Result<f64> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let mut endpoints = Vec::new();
+        for _ in 0..count_cores().div_ceil(2) {
+            endpoints.push((TcpStream::connect(listener.local_addr()?)?, true));
+            endpoints.push((listener.accept()?.0, false));
+        }
+        let endpoint_rate =
+            self.measure_rate(&mut endpoints, |(stream, is_sender), buffer, _| {
+                Ok(if *is_sender {
+                    stream.write_all(buffer)
+                } else {
+                    stream.read_exact(buffer)
+                }?)
+            })?;
+        // Each byte passes two endpoints.
+        Ok(endpoint_rate / 2.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytesize::ByteSize;
+
+    use super::*;
+    use crate::content::ContentPreset;
+
+    #[test]
+    fn roofline_accounts_for_copies_and_compression() {
+        let spec = RooflineSpec {
+            probe_size: ByteSize::mib(8),
+            network_rate: None,
+            store_disk_rate: Some(ByteSize(900)),
+        };
+        let directory = tempfile::tempdir().unwrap();
+        // Equal sizes at ratios 2 and 1 give 4/3.
+        let indexes = [ContentPreset::Spatial, ContentPreset::Incompressible]
+            .map(|preset| (Content::Preset(preset), 1 << 20));
+        let roofline = probe_roofline(&spec, directory.path(), Codec::Zstd, &indexes).unwrap();
+        assert_eq!(roofline.limiting_resource, Resource::StoreDisk);
+        assert!(
+            (390.0..410.0).contains(&roofline.publish_rate),
+            "{roofline:?}"
+        );
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
+}

@@ -1,0 +1,311 @@
+//! The coordinator of a run: setup, warm-up, control interval, build cycles, verification.
+
+mod builds;
+mod cycle;
+mod fault;
+mod load;
+mod monitor;
+mod summary;
+mod tables;
+mod target;
+mod verify;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::mpsc::RecvTimeoutError;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow};
+use rustix::process::{Resource, Rlimit};
+
+pub use target::{Target, TargetArguments};
+
+use self::load::ForegroundLoad;
+use self::monitor::Monitor;
+use self::summary::Observations;
+use self::verify::{Expectation, verify_relations};
+use crate::clock::Timestamp;
+use crate::latency::{Interval, IntervalKind};
+use crate::model::{IndexStage, Model, Promise};
+use crate::parallel::{join_thread, map_in_threads};
+use crate::plan::Plan;
+use crate::process::{ModelAddress, get_descriptor_path};
+use crate::report::Report;
+use crate::resources::list_files;
+use crate::roofline::{Roofline, probe_roofline};
+use crate::workload::Workload;
+
+/// Runs `workload`. A violation or an exceeded bound is in the report; an error means that the
+/// run could not complete. After a timeout the caller must exit, which ends the child processes.
+pub fn run_workload(
+    workload: Workload,
+    arguments: &TargetArguments,
+    start_at: Option<SystemTime>,
+) -> Result<Report> {
+    raise_descriptor_limit()?;
+    let timeout = workload.run.timeout;
+    let target = Arc::new(Target::open(&workload, arguments)?);
+    let (sender, receiver) = mpsc::channel::<()>();
+    let coordinator = thread::spawn({
+        let target = Arc::clone(&target);
+        move || {
+            let _sender = sender;
+            coordinate_run(&target, workload, start_at)
+        }
+    });
+    let result = match receiver.recv_timeout(timeout) {
+        Err(RecvTimeoutError::Timeout) => {
+            Err(anyhow!("the run exceeded run.timeout ({timeout:?})"))
+        }
+        _ => coordinator
+            .join()
+            .unwrap_or_else(|payload| std::panic::resume_unwind(payload)),
+    };
+
+    if let Some(directory) = &arguments.node_logs
+        && let Err(error) = target.copy_node_logs(directory)
+    {
+        eprintln!(
+            "cannot copy the node logs to {}: {error:#}",
+            directory.display()
+        );
+    }
+    // The other replicas hide a crashed store node from the clients.
+    let stopped_nodes = if arguments.cluster.is_none() {
+        target.describe_stopped_nodes()
+    } else {
+        Vec::new()
+    };
+    let mut report = result.inspect_err(|_| {
+        stopped_nodes
+            .iter()
+            .for_each(|message| eprintln!("{message}"))
+    })?;
+    report.failures.extend(stopped_nodes);
+    report.passed = report.failures.is_empty();
+    Ok(report)
+}
+
+/// The coordinator holds two pipes per child process.
+pub fn raise_descriptor_limit() -> Result<()> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    Ok(rustix::process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?)
+}
+
+fn coordinate_run(
+    target: &Target,
+    workload: Workload,
+    start_at: Option<SystemTime>,
+) -> Result<Report> {
+    let document = workload.document.clone();
+    let (model, memory) = Model::create(Plan::new(workload, target.nodes.clone()))?;
+    let address = ModelAddress {
+        document,
+        nodes: target.nodes.clone(),
+        memory_path: get_descriptor_path(&memory),
+    };
+    let drop_relations = || {
+        map_in_threads(0..target.nodes.len(), |node| {
+            tables::drop_relations(&model.plan, node)
+        })
+    };
+    if target.drop_existing {
+        drop_relations()?;
+    }
+    map_in_threads(0..target.nodes.len(), |node| {
+        tables::check_numbers_unused(&model.plan, node)
+    })?;
+
+    let monitor = Monitor::attach(&target.nodes)?;
+    let staging_directories = monitor.list_staging_directories();
+    let initial_files = list_staged_files(&staging_directories);
+    let result = Run::prepare(target, &model, address, monitor).and_then(|run| {
+        let mut report = run.measure_workload(start_at)?;
+        report.verified_page_count += verify_final_state(target, &model)?;
+        Ok(report)
+    });
+    // Also after an error, so that a running cluster does not keep the run's relations.
+    let drop_result = drop_relations();
+    let mut report = result?;
+    drop_result?;
+
+    for path in list_staged_files(&staging_directories).difference(&initial_files) {
+        model.record_violation(
+            Promise::P2,
+            format!(
+                "{} remains after all relations were dropped",
+                path.display()
+            ),
+        );
+    }
+    summary::add_failures(&mut report, &model);
+    Ok(report)
+}
+
+fn list_staged_files(directories: &[PathBuf]) -> BTreeSet<PathBuf> {
+    directories
+        .iter()
+        .flat_map(|directory| list_files(directory))
+        .map(|(path, _)| path)
+        .collect()
+}
+
+/// Verifies every permanent table and live index after the load has stopped.
+fn verify_final_state(target: &Target, model: &Model) -> Result<u64> {
+    if model.plan.workload.run.kill_before_verification {
+        eprintln!("killing and restarting every node");
+        let cluster = target
+            .get_local_cluster()
+            .context("the cluster is not local")?;
+        cluster.kill_all_nodes()?;
+        cluster.up()?;
+    }
+    eprintln!("verifying every page");
+    let mut relations = Vec::new();
+    for generation in model
+        .indexes
+        .iter()
+        .filter_map(|index| index.find_generation(IndexStage::Live))
+    {
+        let relation = generation.get_relation(model);
+        let is_modified = relation
+            .versions
+            .iter()
+            .any(|versions| versions.get_latest() != versions.get_committed());
+        if !model.plan.is_logged() {
+            relations.push((
+                relation,
+                Expectation::Committed(generation.get_commit_lsn()),
+            ));
+        }
+        if model.plan.is_logged() || is_modified {
+            relations.push((relation, Expectation::Latest));
+        }
+    }
+    for node in 0..model.plan.nodes.len() {
+        relations.extend(
+            model
+                .plan
+                .get_permanent_tables()
+                .map(|table| (model.get_table(node, table), Expectation::Latest)),
+        );
+    }
+    verify_relations(target, &relations)
+}
+
+/// The measured part of a run.
+pub struct Run<'a> {
+    target: &'a Target,
+    model: &'a Model,
+    address: ModelAddress,
+    monitor: Monitor,
+    roofline: Roofline,
+    /// Time 0 of the report: the end of the warm-up.
+    origin: Timestamp,
+}
+
+impl<'a> Run<'a> {
+    /// Probes the roofline while the cluster is idle, then creates the tables.
+    fn prepare(
+        target: &'a Target,
+        model: &'a Model,
+        address: ModelAddress,
+        monitor: Monitor,
+    ) -> Result<Self> {
+        let plan = &model.plan;
+        eprintln!("probing the roofline");
+        let indexes: Vec<_> = plan
+            .indexes
+            .iter()
+            .map(|index| (index.spec.content, index.spec.size.0))
+            .collect();
+        let codec = Default::default();
+        let roofline = probe_roofline(
+            &plan.workload.roofline,
+            &plan.nodes[0].directory,
+            codec,
+            &indexes,
+        )?;
+        eprintln!(
+            "creating {} tables on each of {} compute nodes",
+            plan.tables.len(),
+            plan.nodes.len()
+        );
+        map_in_threads(0..plan.nodes.len(), |node| {
+            tables::create_tables(model, node)
+        })?;
+        Ok(Self {
+            target,
+            model,
+            address,
+            monitor,
+            roofline,
+            origin: Timestamp::now(),
+        })
+    }
+
+    fn get_run_seconds(&self, time: Timestamp) -> f64 {
+        (time - self.origin).as_secs_f64()
+    }
+
+    fn measure_workload(mut self, start_at: Option<SystemTime>) -> Result<Report> {
+        let mut load = ForegroundLoad::spawn(self.model, &self.address)?;
+        if let Some(start_at) = start_at {
+            let delay = start_at.duration_since(SystemTime::now());
+            thread::sleep(delay.map_err(|error| {
+                anyhow!("the setup ended {:.1?} after --start-at", error.duration())
+            })?);
+        }
+        let mut observations = Observations {
+            load: load.start_requests()?,
+            ..Observations::default()
+        };
+        if load.has_queries() {
+            eprintln!(
+                "warm-up and control interval at {:.0} requests/s",
+                observations.load.requests_per_second
+            );
+            thread::sleep(self.model.plan.workload.run.warm_up);
+        }
+
+        self.origin = Timestamp::now();
+        observations.initial_counters = self.monitor.read_counters();
+        observations.traffic = thread::scope(|scope| {
+            let (stop_sender, stop_receiver) = mpsc::channel();
+            let recorder = scope.spawn(|| self.monitor.record_traffic(stop_receiver));
+            self.run_intervals(&mut load, &mut observations)?;
+            drop(stop_sender);
+            anyhow::Ok(join_thread(recorder))
+        })?;
+        self.create_report(load, observations)
+    }
+
+    fn run_intervals(
+        &self,
+        load: &mut ForegroundLoad<'_>,
+        observations: &mut Observations,
+    ) -> Result<()> {
+        let schedule = &self.model.plan.workload.run;
+        if load.has_queries() {
+            thread::sleep(schedule.control);
+            observations.intervals.push(Interval {
+                kind: IntervalKind::Control,
+                cycle: 0,
+                span: self.origin..Timestamp::now(),
+            });
+        }
+        for cycle in 0..schedule.cycles {
+            load.check_processes()?;
+            self.run_cycle(cycle, load, observations)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! Computes the report from what a run observed.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use pagestage::PublishMode;
+
+use super::Run;
+use super::load::ForegroundLoad;
+use super::monitor::{SAMPLE_INTERVAL, TrafficSample};
+use crate::clock::Timestamp;
+use crate::latency::{Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass};
+use crate::model::{Model, Promise};
+use crate::report::{
+    BuildSummary, CycleSummary, FaultSummary, LoadSummary, NodeCounters, Report, TimelinePoint,
+};
+use crate::workload::Mode;
+
+const MAX_TIMELINE_POINTS: u32 = 400;
+
+/// What a run accumulates until its load stops.
+#[derive(Default)]
+pub struct Observations {
+    pub load: LoadSummary,
+    pub initial_counters: Vec<NodeCounters>,
+    pub traffic: Vec<TrafficSample>,
+    pub intervals: Vec<Interval>,
+    pub builds: Vec<BuildSummary>,
+    pub cycles: Vec<CycleSummary>,
+    pub faults: Vec<FaultSummary>,
+    pub verified_page_count: u64,
+}
+
+impl Run<'_> {
+    /// Stops the load. The report is complete after the final verification and [`add_failures`].
+    pub(super) fn create_report(
+        &self,
+        load: ForegroundLoad<'_>,
+        observations: Observations,
+    ) -> Result<Report> {
+        let workload = &self.model.plan.workload;
+        let elapsed = Timestamp::now() - self.origin;
+        let slot_duration = (elapsed / MAX_TIMELINE_POINTS).max(SAMPLE_INTERVAL);
+        let mut aggregator =
+            LatencyAggregator::new(&observations.intervals, self.origin, slot_duration);
+        load.stop(&mut aggregator)?;
+        let latencies = aggregator.compute_rows();
+        let slots = 0..elapsed.div_duration_f64(slot_duration).ceil() as u32;
+        let timeline = slots.map(|slot| {
+            self.compute_timeline_point(slot, slot_duration, &aggregator, &observations.traffic)
+        });
+
+        let mut counters = self.monitor.read_counters();
+        let fence_hold = take_fence_holds(&observations.initial_counters, &mut counters);
+        let count_eviction_errors = |counters: &[NodeCounters]| -> u64 {
+            counters
+                .iter()
+                .map(|node| node.buffer.eviction_errors)
+                .sum()
+        };
+        for _ in
+            count_eviction_errors(&observations.initial_counters)..count_eviction_errors(&counters)
+        {
+            self.model
+                .record_violation(Promise::P3, "the write of an eviction failed");
+        }
+
+        let index_bytes: u64 = observations
+            .cycles
+            .iter()
+            .map(|cycle| cycle.index_bytes)
+            .sum();
+        let publish_seconds: f64 = observations
+            .cycles
+            .iter()
+            .map(|cycle| cycle.publish_seconds)
+            .sum();
+        let publish_rate = if index_bytes == 0 {
+            0.0
+        } else {
+            index_bytes as f64 / publish_seconds
+        };
+        Ok(Report {
+            name: workload.name.clone(),
+            mode: workload
+                .mode
+                .unwrap_or(match self.monitor.get_config().publish.mode {
+                    PublishMode::Fenced => Mode::Fenced,
+                    PublishMode::Streamed => Mode::Streamed,
+                }),
+            passed: false,
+            failures: Vec::new(),
+            violations: Default::default(),
+            verified_page_count: observations.verified_page_count,
+            publish_rate,
+            roofline_fraction: publish_rate / self.roofline.publish_rate,
+            within_foreground_bound: latencies.iter().filter_map(|row| row.within_bound).min(),
+            worst_p99_ratio: latencies
+                .iter()
+                .filter_map(|row| row.p99_ratio)
+                .max_by(f64::total_cmp),
+            fence_hold,
+            roofline: self.roofline.clone(),
+            load: observations.load,
+            timeline: timeline.collect(),
+            builds: observations.builds,
+            cycles: observations.cycles,
+            faults: observations.faults,
+            latencies,
+            counters,
+            workload: workload.document.clone(),
+        })
+    }
+
+    fn compute_timeline_point(
+        &self,
+        slot: u32,
+        slot_duration: Duration,
+        aggregator: &LatencyAggregator,
+        traffic: &[TrafficSample],
+    ) -> TimelinePoint {
+        let start = self.origin + slot_duration * slot;
+        let compute_rate = |get_bytes| {
+            (interpolate_counter(traffic, start + slot_duration, get_bytes)
+                - interpolate_counter(traffic, start, get_bytes))
+                / slot_duration.as_secs_f64()
+        };
+        TimelinePoint {
+            seconds: self.get_run_seconds(start + slot_duration / 2),
+            remote_read_p99_ms: aggregator.get_slot_p99_ms(RequestClass::RemoteRead, slot),
+            durable_write_p99_ms: aggregator.get_slot_p99_ms(RequestClass::DurableWrite, slot),
+            publish_rate: compute_rate(|sample| sample.published_bytes),
+            logged_write_rate: compute_rate(|sample| sample.logged_bytes),
+        }
+    }
+}
+
+/// Returns a counter's value at `time`, linear between samples and constant outside them.
+fn interpolate_counter(
+    samples: &[TrafficSample],
+    time: Timestamp,
+    get_bytes: fn(&TrafficSample) -> u64,
+) -> f64 {
+    let (earlier, later) = samples.split_at(samples.partition_point(|sample| sample.time <= time));
+    match (earlier.last(), later.first()) {
+        (Some(before), Some(after)) => {
+            let fraction = (time - before.time).div_duration_f64(after.time - before.time);
+            get_bytes(before) as f64 + fraction * (get_bytes(after) - get_bytes(before)) as f64
+        }
+        (before, after) => before.or(after).map_or(0, get_bytes) as f64,
+    }
+}
+
+/// Removes the fence hold times from `counters`, and returns the distribution of the run's own.
+fn take_fence_holds(
+    initial_counters: &[NodeCounters],
+    counters: &mut [NodeCounters],
+) -> Percentiles {
+    let mut histogram = LatencyHistogram::default();
+    for (initial, node) in initial_counters.iter().zip(counters) {
+        let hold_count = (node.storage.fence_holds - initial.storage.fence_holds) as usize;
+        for hold_time in node
+            .storage
+            .recent_fence_hold_times
+            .drain(..)
+            .rev()
+            .take(hold_count)
+        {
+            histogram.record(hold_time.as_micros().try_into().unwrap_or(u32::MAX));
+        }
+    }
+    histogram.compute_percentiles()
+}
+
+/// Adds the violation counts, and a message for each reason that the run has failed.
+pub fn add_failures(report: &mut Report, model: &Model) {
+    let plan = &model.plan;
+    report.violations = model.get_violation_counts();
+    let violations = report.violations.iter().filter(|(_, count)| **count > 0);
+    report
+        .failures
+        .extend(violations.map(|(promise, count)| format!("{count} violations of {promise:?}")));
+
+    let mut expected_commit_count = 0;
+    for index in &plan.indexes {
+        let must_commit = |&cycle: &u32| {
+            index.spec.retry || plan.plan_build(index, cycle).cancel_at_block.is_none()
+        };
+        expected_commit_count += (0..plan.workload.run.cycles).filter(must_commit).count();
+    }
+    let commit_count = report
+        .builds
+        .iter()
+        .filter(|build| build.is_committed())
+        .count();
+    if commit_count != expected_commit_count {
+        report.failures.push(format!(
+            "{commit_count} builds committed, expected {expected_commit_count}"
+        ));
+    }
+    for build in report
+        .builds
+        .iter()
+        .filter(|_| plan.workload.faults.is_empty())
+    {
+        if let Some(reason) = build
+            .abort_reason
+            .filter(|reason| *reason != pagestage_proto::AbortReason::Requested)
+        {
+            report.failures.push(format!(
+                "build `{}` on node {} aborted: {reason}",
+                build.name, build.node
+            ));
+        }
+    }
+    if plan.workload.foreground.enforce_bound && report.within_foreground_bound == Some(false) {
+        report.failures.push(
+            "foreground latency is outside the bound, or a node has under 100 control samples"
+                .to_owned(),
+        );
+    }
+}
