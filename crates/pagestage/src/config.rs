@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use pagestage_client::ClientConfig;
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use pagestage_shmem::ProcessTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, LogConfig, Result, UploadConfig};
 
 /// Upper bound on `max_relations`: a cache entry has 24 bits for a catalog index.
 const MAX_CATALOG_ENTRIES: u32 = (1 << 24) - 1;
@@ -29,6 +30,10 @@ pub struct NodeConfig {
     pub staging: StagingConfig,
     #[serde(default)]
     pub publish: PublishConfig,
+    #[serde(default)]
+    pub upload: UploadConfig,
+    #[serde(default)]
+    pub log: LogConfig,
 }
 
 /// Capacities of the node's shared and per-process tables.
@@ -88,6 +93,8 @@ pub struct PublishConfig {
     pub mode: PublishMode,
     /// Initial limit of each publish, in uncompressed bytes per second.
     pub rate_cap: Option<ByteSize>,
+    /// A smaller build sends its pages through the log instead of as extents, also in streamed mode.
+    pub min_upload_size: ByteSize,
     /// Most pages that streamed mode logs under the exclusive fence while its passes converge.
     pub max_fenced_pages: u32,
     /// Passes over late writes after which streamed mode logs any remainder under the fence.
@@ -133,6 +140,7 @@ impl Default for PublishConfig {
         Self {
             mode: PublishMode::default(),
             rate_cap: None,
+            min_upload_size: ByteSize::mib(2),
             max_fenced_pages: 32,
             max_passes: 8,
             fence_timeout: Duration::from_millis(2),
@@ -150,7 +158,11 @@ impl LimitsConfig {
 
 impl NodeConfig {
     /// Returns the default configuration for the writer of `database`.
-    pub fn new(database: DatabaseId, data_directory: impl Into<PathBuf>, store: ClientConfig) -> Self {
+    pub fn new(
+        database: DatabaseId,
+        data_directory: impl Into<PathBuf>,
+        store: ClientConfig,
+    ) -> Self {
         Self {
             database,
             data_directory: data_directory.into(),
@@ -158,6 +170,8 @@ impl NodeConfig {
             limits: LimitsConfig::default(),
             staging: StagingConfig::default(),
             publish: PublishConfig::default(),
+            upload: UploadConfig::default(),
+            log: LogConfig::default(),
         }
     }
 
@@ -172,30 +186,83 @@ impl NodeConfig {
     /// Fails with [`Error::InvalidConfig`], which names the key, if a value is impossible.
     pub fn validate(&self) -> Result<()> {
         const PAGE_BYTES: u64 = PAGE_SIZE as u64;
-        let Self { limits, staging, publish, .. } = self;
+        let Self {
+            limits,
+            staging,
+            publish,
+            ..
+        } = self;
         let ranges = [
-            ("limits.max_processes", limits.max_processes.into(), 1..=16_384),
-            ("limits.max_relations", limits.max_relations.into(), 1..=MAX_CATALOG_ENTRIES.into()),
-            ("limits.cache_entries", limits.cache_entries.into(), 2..=1 << 24),
+            (
+                "limits.max_processes",
+                limits.max_processes.into(),
+                1..=ProcessTable::MAX_CAPACITY as u64 - 1,
+            ),
+            (
+                "limits.max_relations",
+                limits.max_relations.into(),
+                1..=MAX_CATALOG_ENTRIES.into(),
+            ),
+            (
+                "limits.cache_entries",
+                limits.cache_entries.into(),
+                2..=1 << 24,
+            ),
             ("limits.max_builds", limits.max_builds.into(), 1..=1 << 16),
-            ("limits.max_open_segments", limits.max_open_segments.into(), 1..=1 << 20),
-            ("limits.page_lsn_buckets", limits.page_lsn_buckets.into(), 1..=1 << 28),
-            ("staging.segment_size", staging.segment_size.0, PAGE_BYTES..=1 << 40),
+            (
+                "limits.max_open_segments",
+                limits.max_open_segments.into(),
+                1..=1 << 20,
+            ),
+            (
+                "limits.page_lsn_buckets",
+                limits.page_lsn_buckets.into(),
+                1..=1 << 28,
+            ),
+            (
+                "staging.segment_size",
+                staging.segment_size.0,
+                PAGE_BYTES..=1 << 40,
+            ),
             ("staging.quota", staging.quota.0, PAGE_BYTES..=1 << 46),
-            ("staging.writeback_rate", staging.writeback_rate.0, PAGE_BYTES..=u64::MAX),
-            ("staging.deletion_rate", staging.deletion_rate.0, PAGE_BYTES..=u64::MAX),
-            ("publish.rate_cap", publish.rate_cap.map_or(u64::MAX, |cap| cap.0), 1..=u64::MAX),
-            ("publish.max_fenced_pages", publish.max_fenced_pages.into(), 0..=256),
-            ("publish.max_passes", publish.max_passes.into(), 0..=1 << 16),
+            (
+                "staging.writeback_rate",
+                staging.writeback_rate.0,
+                PAGE_BYTES..=u64::MAX,
+            ),
+            (
+                "staging.deletion_rate",
+                staging.deletion_rate.0,
+                PAGE_BYTES..=u64::MAX,
+            ),
+            (
+                "publish.rate_cap",
+                publish.rate_cap.map_or(u64::MAX, |cap| cap.0),
+                1..=u64::MAX,
+            ),
+            (
+                "publish.max_fenced_pages",
+                publish.max_fenced_pages.into(),
+                0..=256,
+            ),
+            ("publish.max_passes", publish.max_passes.into(), 1..=1 << 16),
         ];
-        let refuse = |key: &str, detail: String| Err(Error::InvalidConfig { key: key.into(), detail });
+        let refuse = |key: &str, detail: String| {
+            Err(Error::InvalidConfig {
+                key: key.into(),
+                detail,
+            })
+        };
         for (key, value, range) in ranges {
             if !range.contains(&value) {
                 return refuse(key, format!("{value} is not in the range {range:?}"));
             }
         }
         if !staging.segment_size.0.is_multiple_of(PAGE_BYTES) {
-            let detail = format!("{} is not a multiple of {PAGE_BYTES}", staging.segment_size.0);
+            let detail = format!(
+                "{} is not a multiple of {PAGE_BYTES}",
+                staging.segment_size.0
+            );
             return refuse("staging.segment_size", detail);
         }
         let durations = [
@@ -208,6 +275,9 @@ impl NodeConfig {
                 return refuse(key, format!("{duration:?} is not between 1 ns and 24 h"));
             }
         }
-        Ok(())
+        self.upload
+            .validate()
+            .or_else(|detail| refuse("upload", detail))?;
+        self.log.validate()
     }
 }

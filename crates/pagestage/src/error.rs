@@ -3,9 +3,9 @@
 use std::io;
 use std::path::Path;
 
-use pagestage_proto::{
-    AbortReason, BlockNumber, BuildId, Fork, RelationId, RelationNumber, StoreError,
-};
+use pagestage_client::ClientError;
+use pagestage_proto::{AbortReason, BlockNumber, BuildId, Fork, RelationId, StoreError};
+use pagestage_shmem::RegisterError;
 use serde::{Deserialize, Serialize};
 
 /// Result of a storage manager call.
@@ -51,25 +51,50 @@ pub enum Error {
     RelationBuilding(RelationId),
     #[error("relation {0} is local-only")]
     RelationLocalOnly(RelationId),
-    #[error("block {block} is past the end of fork {fork} of relation {relation}, which has {block_count} blocks")]
-    BlockOutOfRange { relation: RelationId, fork: Fork, block: BlockNumber, block_count: u32 },
+    #[error(
+        "block {block} is past the end of fork {fork} of relation {relation}, which has {block_count} blocks"
+    )]
+    BlockOutOfRange {
+        relation: RelationId,
+        fork: Fork,
+        block: BlockNumber,
+        block_count: u32,
+    },
     #[error("a fork cannot have {block_count} blocks; the limit is {}", u32::MAX)]
     ForkTooLarge { block_count: u64 },
-    #[error("the relation catalog's {max_relations} entries are in use; raise limits.max_relations")]
+    #[error(
+        "the relation catalog's {max_relations} entries are in use; raise limits.max_relations"
+    )]
     CatalogFull { max_relations: u32 },
     #[error("{max_builds} builds are running, which is the cap on pinned cache entries")]
     TooManyBuilds { max_builds: u32 },
-    #[error("staging needs {requested_bytes} more bytes, and staging.quota leaves {available_bytes}")]
-    QuotaExceeded { requested_bytes: u64, available_bytes: u64 },
-    #[error("staging needs {requested_bytes} more bytes, and its disks have {available_bytes} above staging.min_free_space")]
-    StagingFull { requested_bytes: u64, available_bytes: u64 },
+    #[error(
+        "staging needs {requested_bytes} more bytes, and staging.quota leaves {available_bytes}"
+    )]
+    QuotaExceeded {
+        requested_bytes: u64,
+        available_bytes: u64,
+    },
+    #[error(
+        "staging needs {requested_bytes} more bytes, and its disks have {available_bytes} above staging.min_free_space"
+    )]
+    StagingFull {
+        requested_bytes: u64,
+        available_bytes: u64,
+    },
     #[error("build {0} is not running on this node")]
     BuildNotFound(BuildId),
     #[error("build {0} is sealed because it is finishing")]
     BuildSealed(BuildId),
     #[error("build {build} was aborted: {reason}{}", format_errno(*errno))]
-    BuildAborted { build: BuildId, reason: AbortReason, errno: Option<i32> },
-    #[error("build {build} was aborted: {worker_count} workers did not leave within publish.host_timeout")]
+    BuildAborted {
+        build: BuildId,
+        reason: AbortReason,
+        errno: Option<i32>,
+    },
+    #[error(
+        "build {build} was aborted: {worker_count} workers did not leave within publish.host_timeout"
+    )]
     WorkersActive { build: BuildId, worker_count: u32 },
     #[error("build {build} was aborted: the host could not flush its buffers: {detail}")]
     FlushFailed { build: BuildId, detail: String },
@@ -77,13 +102,31 @@ pub enum Error {
     #[error("the outcome of build {build} is unknown: {detail}")]
     CommitOutcomeUnknown { build: BuildId, detail: String },
     #[error("staged block {block} of fork {fork} of relation {relation} does not match its hash")]
-    PageCorrupt { relation: RelationId, fork: Fork, block: BlockNumber },
-    #[error("a process died while writing block {block} of fork {fork} of relation {relation}, and the write was not redone")]
-    WriteIncomplete { relation: RelationId, fork: Fork, block: BlockNumber },
+    PageCorrupt {
+        relation: RelationId,
+        fork: Fork,
+        block: BlockNumber,
+    },
+    #[error(
+        "a process died while writing block {block} of fork {fork} of relation {relation}, and the write was not redone"
+    )]
+    WriteIncomplete {
+        relation: RelationId,
+        fork: Fork,
+        block: BlockNumber,
+    },
     #[error("local-only relation {relation} is unreadable after a failed write{}", format_errno(*errno))]
-    LocalRelationFailed { relation: RelationId, errno: Option<i32> },
+    LocalRelationFailed {
+        relation: RelationId,
+        errno: Option<i32>,
+    },
     #[error("cannot {operation} {path}: {detail}")]
-    Io { operation: String, path: String, errno: Option<i32>, detail: String },
+    Io {
+        operation: String,
+        path: String,
+        errno: Option<i32>,
+        detail: String,
+    },
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the page store is unavailable: {detail}")]
@@ -96,17 +139,24 @@ pub enum Error {
 }
 
 fn format_errno(errno: Option<i32>) -> String {
-    errno.map(|errno| format!(": {}", io::Error::from_raw_os_error(errno))).unwrap_or_default()
+    errno
+        .map(|errno| format!(": {}", io::Error::from_raw_os_error(errno)))
+        .unwrap_or_default()
 }
 
 impl Error {
     /// Classifies the error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::CommitOutcomeUnknown { .. } | Self::NodeStopped { .. } => ErrorKind::OutcomeUnknown,
+            Self::CommitOutcomeUnknown { .. } | Self::NodeStopped { .. } => {
+                ErrorKind::OutcomeUnknown
+            }
             Self::PageCorrupt { .. }
             | Self::LocalRelationFailed { .. }
-            | Self::BuildAborted { reason: AbortReason::StagingCorrupt, .. }
+            | Self::BuildAborted {
+                reason: AbortReason::StagingCorrupt,
+                ..
+            }
             | Self::Store(StoreError::Corrupt { .. }) => ErrorKind::Corrupt,
             Self::StoreUnavailable { .. } | Self::Interrupted | Self::WriteIncomplete { .. } => {
                 ErrorKind::Retryable
@@ -122,6 +172,50 @@ impl Error {
             path: path.display().to_string(),
             errno: error.raw_os_error(),
             detail: error.to_string(),
+        }
+    }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Store(StoreError::RelationNotFound { relation, .. }) => {
+                Self::RelationNotFound(relation)
+            }
+            ClientError::Store(StoreError::BlockOutOfRange {
+                relation,
+                fork,
+                block,
+                block_count,
+            }) => Self::BlockOutOfRange {
+                relation,
+                fork,
+                block,
+                block_count,
+            },
+            ClientError::Store(error) => Self::Store(error),
+            ClientError::Interrupted => Self::Interrupted,
+            ClientError::Setup(_) | ClientError::NoStoreNodes => Self::InvalidConfig {
+                key: "store".into(),
+                detail: error.to_string(),
+            },
+            error => Self::StoreUnavailable {
+                detail: error.to_string(),
+            },
+        }
+    }
+}
+
+impl From<RegisterError> for Error {
+    fn from(error: RegisterError) -> Self {
+        match error {
+            // One slot is the service's.
+            RegisterError::TableFull { capacity } => Self::TooManyProcesses {
+                max_processes: capacity as u32 - 1,
+            },
+            error => Self::SharedMemory {
+                detail: error.to_string(),
+            },
         }
     }
 }

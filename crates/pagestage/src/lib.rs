@@ -1,16 +1,64 @@
-//! A storage manager that stages index builds on local disk and publishes them atomically.
-#![allow(dead_code)]
+//! A storage manager that stages index builds on local disk and publishes them atomically to a
+//! replicated page store.
+//!
+//! The host provides shared memory, runs one [`Service`] per node, and attaches a
+//! [`StorageManager`] in each of its processes.
+//!
+//! ```no_run
+//! use pagestage::{BlockNumber, BuildOptions, Fork, NodeConfig, PAGE_SIZE, RelationNumber};
+//! use pagestage::{Region, Service, StorageManager};
+//!
+//! # fn run(config: NodeConfig) -> Result<(), Box<dyn std::error::Error>> {
+//! let (region, _memfd) = Region::create_memfd("node", pagestage::compute_memory_size(&config)?)?;
+//! pagestage::initialize_memory(&region, &config)?;
+//! let service = Service::start(&region, &config)?;
+//!
+//! let manager = StorageManager::attach(&region, &config)?;
+//! let build = manager.begin_build(RelationNumber(7), BuildOptions::default())?;
+//! manager.extend(build.relation(), Fork::MAIN, BlockNumber(0), &[&[1; PAGE_SIZE]])?;
+//! // A host with a buffer pool flushes the relation's buffers in the callback.
+//! let report = build.finish(|_relation| Ok(()))?;
+//! println!("committed at LSN {}", report.commit_lsn);
+//! service.shutdown()?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The protocol is in three files: `state.rs` (the state machine), `fence.rs` and `finish.rs`.
+//! Comments cite the invariants of `docs/design.md` by number.
 
+mod cache;
+mod catalog;
 mod config;
 mod error;
-mod stub;
+mod fault_points;
+mod fence;
+mod finish;
+mod log;
+mod mailbox;
+mod manager;
+mod node;
+mod page_lsn;
+mod service;
+mod staging;
+mod state;
+mod statistics;
 mod types;
 
-pub use config::*;
-pub use error::*;
+pub use catalog::MAX_BLOCK_COUNT;
+pub use config::{LimitsConfig, NodeConfig, PublishConfig, PublishMode, StagingConfig};
+pub use error::{Error, ErrorKind, HostError, Result};
+pub use fault_points::{PROCESS_FAULT_POINTS, SERVICE_FAULT_POINTS};
+pub use log::{FAULT_POINTS as LOG_FAULT_POINTS, LogConfig};
+pub use manager::{Build, BuildWorker, StorageManager};
+pub use node::{compute_memory_size, initialize_memory};
+pub use pagestage_client::ClientConfig;
+pub use pagestage_client::bulk::UploadConfig;
 pub use pagestage_proto::{
     AbortReason, BlockNumber, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, Page,
     ReadPoint, RelationId, RelationNumber, Visibility,
 };
-pub use stub::*;
-pub use types::*;
+pub use pagestage_shmem::Region;
+pub use service::Service;
+pub use statistics::Statistics;
+pub use types::{BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind};

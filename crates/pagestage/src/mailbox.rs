@@ -1,0 +1,228 @@
+//! Calls from a process to the service, through shared memory.
+//!
+//! Every operation that changes several shared structures (create, truncate, drop, the steps of a
+//! build) runs in the service. A query process that is killed or paused therefore never leaves one
+//! half done and never holds a node-wide lock (F6). Reads and writes do not come this way.
+
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
+
+use pagestage_proto::{BuildId, BuildProgress, Fork, RelationId, RelationNumber};
+use pagestage_shmem::{CacheAligned, Event, ProcessId, Shared, SharedBytes, shared_struct};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{BuildOptions, BuildReport, Error, RelationKind, Result};
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with [`Response::Relation`], as are `BeginBuild` and `JoinBuild`.
+    Create {
+        number: RelationNumber,
+        kind: RelationKind,
+    },
+    Truncate {
+        relation: RelationId,
+        fork: Fork,
+        block_count: u32,
+    },
+    Drop(RelationId),
+    Expose(RelationId),
+    /// Asks for quota and page table entries; answered with [`Response::Granted`].
+    GrantBlocks {
+        relation: RelationId,
+        fork: Fork,
+        block_count: u32,
+    },
+    BeginBuild {
+        number: RelationNumber,
+        options: BuildOptions,
+    },
+    JoinBuild(BuildId),
+    LeaveBuild {
+        build: BuildId,
+        is_complete: bool,
+    },
+    /// This and the next two are answered with `FlushBuffers`, `Committed`, or after a short wait `Done`.
+    StartFinish(BuildId),
+    ConfirmFlush(BuildId),
+    AwaitFinish(BuildId),
+    /// The builder's last request. It aborts the build unless the build has committed.
+    ReleaseBuild(BuildId),
+    ListBuilds,
+    /// Answered with [`Response::IsStaged`] once the files are deleted, or after a short wait.
+    AwaitCleanup(RelationId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Done,
+    Relation(RelationId),
+    /// The fork may grow to this many blocks.
+    Granted(u32),
+    FlushBuffers,
+    Released {
+        has_committed: bool,
+    },
+    Committed(BuildReport),
+    Builds(Vec<BuildProgress>),
+    IsStaged(bool),
+}
+
+impl Response {
+    /// Returns the error for a response that does not belong to its request.
+    pub fn into_protocol_error(self) -> Error {
+        Error::SharedMemory {
+            detail: format!("unexpected response from the service: {self:?}"),
+        }
+    }
+
+    pub fn into_relation(self) -> Result<RelationId> {
+        match self {
+            Self::Relation(relation) => Ok(relation),
+            other => Err(other.into_protocol_error()),
+        }
+    }
+}
+
+shared_struct! {
+    pub(crate) struct MailboxHeader {
+        /// The `ProcessId` of a caller whose request is unanswered, or zero.
+        caller: AtomicU32,
+        is_cancelled: AtomicU32,
+        /// Whether a service thread waits on `changed`.
+        has_handler: AtomicU32,
+        message_size: AtomicU32,
+        changed: Event,
+    }
+}
+
+const _: () = assert!(size_of::<MailboxHeader>() == 20);
+
+/// One mailbox per process slot.
+pub(crate) struct Mailboxes {
+    pub headers: Shared<[CacheAligned<MailboxHeader>]>,
+    pub messages: SharedBytes,
+    /// Notified when a mailbox may have a request and no handler.
+    pub handler_needed: Shared<Event>,
+}
+
+impl Mailboxes {
+    /// Returns the size of one message buffer: enough for a path in an error, or for all builds.
+    pub fn compute_message_capacity(max_builds: usize) -> usize {
+        8192 + max_builds * 96
+    }
+
+    /// Makes the service's threads check whether the node has stopped.
+    pub fn wake_all(&self) {
+        self.handler_needed.notify_all();
+        self.headers
+            .iter()
+            .for_each(|header| header.changed.notify_all());
+    }
+
+    pub fn get_mailbox(&self, slot_index: usize) -> Mailbox<'_> {
+        let capacity = self.messages.size() / self.headers.len();
+        Mailbox {
+            table: self,
+            header: &self.headers[slot_index],
+            offset: slot_index * capacity,
+            capacity,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Mailbox<'a> {
+    table: &'a Mailboxes,
+    header: &'a MailboxHeader,
+    offset: usize,
+    capacity: usize,
+}
+
+impl Mailbox<'_> {
+    pub fn send_request(self, caller: ProcessId, request: &Request) {
+        self.write_message(&pagestage_proto::encode(request));
+        self.header.is_cancelled.store(0, SeqCst);
+        self.header.caller.store(caller.to_bits(), SeqCst);
+        self.header.changed.notify_all();
+        if self.needs_handler() {
+            self.table.handler_needed.notify_all();
+        }
+    }
+
+    pub fn wait_for_response(self, timeout: Duration) -> Option<Result<Response>> {
+        let is_answered = self
+            .header
+            .changed
+            .wait_until(timeout, || self.get_caller().is_none());
+        is_answered.then(|| self.read_message()?)
+    }
+
+    /// Asks the handler to give up if it is still waiting. It answers either way.
+    pub fn cancel_request(self) {
+        self.header.is_cancelled.store(1, SeqCst);
+    }
+
+    pub fn is_cancelled(self) -> bool {
+        self.header.is_cancelled.load(SeqCst) != 0
+    }
+
+    /// Returns the process whose request is unanswered.
+    pub fn get_caller(self) -> Option<ProcessId> {
+        ProcessId::from_bits(self.header.caller.load(SeqCst))
+    }
+
+    pub fn needs_handler(self) -> bool {
+        self.header.has_handler.load(SeqCst) == 0 && self.get_caller().is_some()
+    }
+
+    pub fn set_has_handler(self, has_handler: bool) {
+        self.header.has_handler.store(has_handler.into(), SeqCst);
+        // Without the recheck, a request that arrives as its handler exits would not be seen.
+        if self.needs_handler() {
+            self.table.handler_needed.notify_all();
+        }
+    }
+
+    pub fn wait_for_request(
+        self,
+        timeout: Duration,
+        is_stopped: impl Fn() -> bool,
+    ) -> Option<(ProcessId, Result<Request>)> {
+        self.header
+            .changed
+            .wait_until(timeout, || self.get_caller().is_some() || is_stopped());
+        self.get_caller()
+            .map(|caller| (caller, self.read_message()))
+    }
+
+    pub fn send_response(self, response: &Result<Response>) {
+        let message = pagestage_proto::encode(response);
+        if message.len() > self.capacity {
+            let detail = format!("a response of {} bytes exceeds the mailbox", message.len());
+            return self.send_response(&Err(Error::SharedMemory { detail }));
+        }
+        self.write_message(&message);
+        self.header.caller.store(0, SeqCst);
+        self.header.changed.notify_all();
+    }
+
+    fn write_message(self, message: &[u8]) {
+        self.table.messages.write_at(self.offset, message);
+        self.header.message_size.store(message.len() as u32, SeqCst);
+    }
+
+    fn read_message<T: DeserializeOwned>(self) -> Result<T> {
+        let size = self
+            .capacity
+            .min(self.header.message_size.load(SeqCst) as usize);
+        let mut message = Vec::new();
+        self.table
+            .messages
+            .append_to_vec(self.offset, size, &mut message);
+        pagestage_proto::decode(&message).map_err(|error| Error::SharedMemory {
+            detail: error.to_string(),
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! Growing a fork.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagestage_fault::hit;
+use pagestage_proto::{BlockNumber, Fork, Page, Record, RelationId};
+
+use super::{Attachment, Attempt, StorageManager};
+use crate::fence::SharedFence;
+use crate::log::LogClass;
+use crate::mailbox::{Request, Response};
+use crate::staging::handles::HandleCache;
+use crate::staging::segment::{OpenMode, allocate_run};
+use crate::state::State;
+use crate::{Error, MAX_BLOCK_COUNT, Result};
+
+impl StorageManager {
+    /// Creates the fork if needed, and grows it with zero pages to at least `block_count`.
+    ///
+    /// A staged relation is refused growth beyond the quota or the free space, and is unchanged.
+    pub fn zero_extend(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
+        self.inner
+            .grow_fork(relation, fork, |_| block_count.into())
+            .map(drop)
+    }
+
+    /// Atomically adds `block_count` zero pages at the end of the fork, and returns the first.
+    pub fn allocate_blocks(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        block_count: u32,
+    ) -> Result<BlockNumber> {
+        let compute_target = |old_count| u64::from(old_count) + u64::from(block_count);
+        self.inner
+            .grow_fork(relation, fork, compute_target)
+            .map(BlockNumber)
+    }
+
+    /// [`Self::zero_extend`] to the end of `pages`, followed by [`Self::write`].
+    pub fn extend(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &[&Page],
+    ) -> Result<()> {
+        self.inner.grow_fork(relation, fork, |_| {
+            u64::from(first_block.0) + pages.len() as u64
+        })?;
+        self.write(relation, fork, first_block, pages)
+    }
+}
+
+enum Growth {
+    Done { old_block_count: u32 },
+    NeedsGrant { block_count: u32 },
+}
+
+impl Attachment {
+    /// Grows `fork` to `compute_target` of its block count, and returns that old block count.
+    fn grow_fork(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        compute_target: impl Fn(u32) -> u64,
+    ) -> Result<u32> {
+        let mut granted_count = 0;
+        loop {
+            let after_lookup = || hit("manager.extend.state_read");
+            let growth = self.run_fenced(relation, fork, after_lookup, |fence, handles| {
+                self.check_modify_access(relation, fence.state)?;
+                if fence.state.is_staged() {
+                    self.allocate_segments(fence, handles, fork, granted_count)?;
+                }
+                self.update_size(fence, fork, &compute_target)
+            })?;
+            let request = match growth {
+                Growth::Done { old_block_count } => return Ok(old_block_count),
+                Growth::NeedsGrant { block_count } => Request::GrantBlocks {
+                    relation,
+                    fork,
+                    block_count,
+                },
+            };
+            granted_count = match self.call_service(request)? {
+                Response::Granted(block_count) => block_count,
+                other => return Err(other.into_protocol_error()),
+            };
+            hit("manager.extend.granted");
+        }
+    }
+
+    fn update_size(
+        &self,
+        fence: &SharedFence<'_>,
+        fork: Fork,
+        compute_target: impl Fn(u32) -> u64,
+    ) -> Result<Attempt<Growth>> {
+        let (entry, relation) = (fence.entry, fence.access.relation);
+        loop {
+            let size = entry.get_size(fork);
+            let old_block_count = size.unwrap_or(0);
+            let block_count = match compute_target(old_block_count) {
+                block_count if block_count > MAX_BLOCK_COUNT.into() => {
+                    return Err(Error::ForkTooLarge { block_count });
+                }
+                block_count => block_count as u32,
+            };
+            if size >= Some(block_count) {
+                return Ok(Attempt::Done(Growth::Done { old_block_count }));
+            }
+            // The blocks exist before the size admits them, so a kill in between harms no reader.
+            if fence.state == State::Permanent {
+                let record = Record::ExtendFork {
+                    relation,
+                    fork,
+                    block_count,
+                };
+                let appended = self.node.log.append(
+                    &self.process,
+                    LogClass::Foreground,
+                    &record,
+                    Duration::ZERO,
+                );
+                let Some(lsn) = self.node.convert_log_result(appended)? else {
+                    return Ok(Attempt::LogFull { page_count: 1 });
+                };
+                self.node.page_lsns.raise_bound(
+                    entry,
+                    relation,
+                    fork,
+                    old_block_count..block_count,
+                    lsn,
+                );
+            } else if block_count > entry.allocated_block_counts[usize::from(fork.0)].load(SeqCst) {
+                return Ok(Attempt::Done(Growth::NeedsGrant { block_count }));
+            }
+            if entry.compare_and_set_size(fork, size, block_count) {
+                hit("manager.extend.size_set");
+                return Ok(Attempt::Done(Growth::Done { old_block_count }));
+            }
+        }
+    }
+
+    /// Creates the files and allocates the disk blocks of the first `granted_count` blocks (S1, S3).
+    fn allocate_segments(
+        &self,
+        fence: &SharedFence<'_>,
+        handles: &mut HandleCache,
+        fork: Fork,
+        granted_count: u32,
+    ) -> Result<()> {
+        let (access, segments) = (&fence.access, &self.node.segments);
+        let allocated_count = &fence.entry.allocated_block_counts[usize::from(fork.0)];
+        for run in segments.split_blocks(
+            fork,
+            allocated_count.load(SeqCst)..granted_count,
+            usize::MAX,
+        ) {
+            let created = handles.get_file(access, &run, OpenMode::Create);
+            let file = created.map_err(|error| access.report_io_error("create", &run, &error))?;
+            // A process that outlived its service may have created the file after restart cleanup.
+            if run.file_offset == 0
+                && let Err(error) = self.node.check_service()
+            {
+                let _ = std::fs::remove_file(segments.get_path(access.relation, &run));
+                return Err(error);
+            }
+            hit("manager.extend.file_created");
+            allocate_run(file, &run, segments)
+                .map_err(|error| access.report_io_error("allocate", &run, &error))?;
+            allocated_count.fetch_max(run.blocks.end, SeqCst);
+        }
+        Ok(())
+    }
+}

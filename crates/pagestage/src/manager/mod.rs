@@ -1,0 +1,283 @@
+//! The storage manager that each process of a node uses.
+
+mod build;
+mod extend;
+mod pages;
+mod relations;
+mod remote;
+
+use std::sync::Arc;
+
+use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
+use pagestage_shmem::{ProcessHandle, Region};
+use parking_lot::Mutex;
+
+pub use self::build::{Build, BuildWorker};
+use self::remote::RemoteReader;
+use crate::cache::CachedRelation;
+use crate::fence::SharedFence;
+use crate::log::LogClass;
+use crate::mailbox::{Request, Response};
+use crate::node::{Node, WAIT_SLICE};
+use crate::staging::handles::HandleCache;
+use crate::state::State;
+use crate::statistics::Statistic;
+use crate::{Error, NodeConfig, Persistence, Result, Statistics};
+
+/// The host's callback that ends waits.
+#[derive(Clone, Default)]
+struct InterruptCheck(Arc<Mutex<Option<InterruptCallback>>>);
+
+type InterruptCallback = Box<dyn Fn() -> bool + Send>;
+
+impl InterruptCheck {
+    fn is_interrupted(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|callback| callback())
+    }
+}
+
+/// One attachment to a node, which occupies one process slot. It starts no thread.
+///
+/// Clones share the attachment and take turns, so attach once per process or thread. The child of
+/// a `fork` attaches for itself; it may drop, but not use, what it inherited.
+///
+/// A call on this node's database waits through a store outage, until
+/// [`Self::set_interrupt_callback`] ends the wait or the node stops.
+#[derive(Clone)]
+pub struct StorageManager {
+    inner: Arc<Attachment>,
+}
+
+struct Attachment {
+    node: Node,
+    process: ProcessHandle,
+    /// Locked during a shared fence hold, of which a process slot can announce only one.
+    handles: Mutex<HandleCache>,
+    remote: Mutex<RemoteReader>,
+    mailbox_lock: Mutex<()>,
+    /// The builds of which this attachment is the builder or a worker.
+    joined_builds: Mutex<Vec<RelationId>>,
+    interrupt: InterruptCheck,
+}
+
+/// The result of an operation under the shared fence.
+enum Attempt<T> {
+    Done(T),
+    /// Release the fence, wait until the log has room for this many pages, and run it again.
+    LogFull {
+        page_count: usize,
+    },
+}
+
+impl std::fmt::Debug for StorageManager {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "StorageManager(database {}, {})",
+            self.get_database(),
+            self.inner.process.id()
+        )
+    }
+}
+
+impl StorageManager {
+    /// Takes a process slot. It works before the service has started; the other calls then wait.
+    pub fn attach(region: &Region, config: &NodeConfig) -> Result<Self> {
+        let node = Node::attach(region, config)?;
+        let interrupt = InterruptCheck::default();
+        let attachment = Attachment {
+            process: node.processes.register()?,
+            handles: Mutex::new(HandleCache::new(&node)),
+            remote: Mutex::new(RemoteReader::new(config, interrupt.clone())?),
+            mailbox_lock: Mutex::default(),
+            joined_builds: Mutex::default(),
+            interrupt,
+            node,
+        };
+        Ok(Self {
+            inner: Arc::new(attachment),
+        })
+    }
+
+    /// Polls `is_interrupted` about every 50 ms of a wait; `true` ends the wait with
+    /// [`Error::Interrupted`]. The callback must not call the storage manager.
+    pub fn set_interrupt_callback(&self, is_interrupted: impl Fn() -> bool + Send + 'static) {
+        *self.inner.interrupt.0.lock() = Some(Box::new(is_interrupted));
+    }
+
+    /// Returns the database that this node writes.
+    pub fn get_database(&self) -> DatabaseId {
+        self.inner.node.config.database
+    }
+
+    /// Waits until the service admits processes. Fails with [`Error::NodeStopped`] if the service
+    /// has stopped or died, and with [`Error::Interrupted`] if the interrupt callback says so.
+    pub fn check_health(&self) -> Result<()> {
+        self.inner.wait_for_admission()?;
+        self.inner.check_wait()
+    }
+
+    /// Waits until every record that any process has appended so far is durable, and returns the
+    /// LSN of the last.
+    pub fn flush_log(&self) -> Result<Lsn> {
+        self.inner.wait_for_admission()?;
+        let lsn = self.inner.node.log.get_last_lsn();
+        self.inner.wait_until_durable(lsn).map(|()| lsn)
+    }
+
+    /// Returns node-wide counters.
+    pub fn get_statistics(&self) -> Statistics {
+        self.inner.node.statistics.take_snapshot()
+    }
+}
+
+impl Attachment {
+    #[inline]
+    fn add_statistic(&self, statistic: Statistic, amount: usize) {
+        self.node
+            .statistics
+            .add_for_slot(self.process.id().slot_index(), statistic, amount);
+    }
+
+    /// Fails if a wait must end.
+    fn check_wait(&self) -> Result<()> {
+        self.node.check_service()?;
+        if self.interrupt.is_interrupted() {
+            Err(Error::Interrupted)
+        } else {
+            Ok(())
+        }
+    }
+
+    #[inline]
+    fn wait_for_admission(&self) -> Result<()> {
+        while !self.node.is_running() && !self.node.wait_for_admission(WAIT_SLICE) {
+            self.check_wait()?;
+        }
+        Ok(())
+    }
+
+    fn wait_until_durable(&self, lsn: Lsn) -> Result<()> {
+        self.node.wait_for_log(
+            || self.check_wait(),
+            |timeout| self.node.log.wait_until_durable(lsn, timeout),
+        )
+    }
+
+    /// An interrupted request is either executed or refused, never abandoned.
+    fn call_service(&self, request: Request) -> Result<Response> {
+        self.wait_for_admission()?;
+        let _lock = self.mailbox_lock.lock();
+        // A call that ended because the node stopped has left its request in the mailbox.
+        self.node.check_not_stopped()?;
+        let mailbox = self
+            .node
+            .mailboxes
+            .get_mailbox(self.process.id().slot_index());
+        mailbox.send_request(self.process.id(), &request);
+        pagestage_fault::hit("manager.request.sent");
+        loop {
+            if let Some(response) = mailbox.wait_for_response(WAIT_SLICE) {
+                return response;
+            }
+            match self.check_wait() {
+                Err(Error::Interrupted) => mailbox.cancel_request(),
+                result => result?,
+            }
+        }
+    }
+
+    /// Looks `relation` up in the persistence cache, and on a miss in the catalog (C3).
+    #[inline]
+    fn resolve_relation(&self, relation: RelationId) -> Result<CachedRelation> {
+        self.wait_for_admission()?;
+        let Some(cached) = self.node.cache.find_relation(&self.node.catalog, relation) else {
+            return self.resolve_cache_miss(relation);
+        };
+        self.add_statistic(Statistic::CacheHits, 1);
+        Ok(cached)
+    }
+
+    fn resolve_cache_miss(&self, relation: RelationId) -> Result<CachedRelation> {
+        self.add_statistic(Statistic::CacheMisses, 1);
+        let (index, persistence) = self.node.find_live(relation)?;
+        if persistence == Persistence::Building {
+            // C2: the pin exists from before the catalog entry until after the state has changed.
+            let detail = format!("building relation {relation} has no pinned cache entry");
+            return Err(Error::SharedMemory { detail });
+        }
+        pagestage_fault::hit("manager.cache.resolved");
+        let cached = CachedRelation { index, persistence };
+        self.node.cache.insert_relation(relation, cached);
+        Ok(cached)
+    }
+
+    /// P4: only the participants of a build read its relation.
+    #[inline]
+    fn check_read_access(&self, relation: RelationId, state: State) -> Result<()> {
+        match state {
+            State::LocalFailed { errno } => Err(Error::LocalRelationFailed { relation, errno }),
+            State::Building | State::Sealed if !self.joined_builds.lock().contains(&relation) => {
+                Err(Error::RelationBuilding(relation))
+            }
+            _ => self.node.check_live(relation, state).map(drop),
+        }
+    }
+
+    #[inline]
+    fn check_modify_access(&self, relation: RelationId, state: State) -> Result<()> {
+        match state {
+            State::Sealed => Err(Error::BuildSealed(self.node.get_build_id(relation))),
+            _ => self.check_read_access(relation, state),
+        }
+    }
+
+    /// Runs `operation` on a live relation under its shared fence.
+    #[inline]
+    fn run_fenced<T>(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        after_lookup: impl Fn(),
+        mut operation: impl FnMut(&SharedFence<'_>, &mut HandleCache) -> Result<Attempt<T>>,
+    ) -> Result<T> {
+        check_fork(fork)?;
+        loop {
+            let cached = self.resolve_relation(relation)?;
+            after_lookup();
+            let attempt = {
+                let mut handles = self.handles.lock();
+                let fence =
+                    SharedFence::acquire(&self.node, &self.process, relation, cached, || {
+                        self.check_wait()
+                    })?;
+                self.node.check_live(relation, fence.state)?;
+                operation(&fence, &mut handles)?
+            };
+            match attempt {
+                Attempt::Done(value) => return Ok(value),
+                Attempt::LogFull { page_count } => self.wait_for_log_capacity(page_count)?,
+            }
+        }
+    }
+
+    fn wait_for_log_capacity(&self, page_count: usize) -> Result<()> {
+        let reserve = |timeout| {
+            self.node
+                .log
+                .reserve(&self.process, LogClass::Foreground, page_count, timeout)
+        };
+        self.node
+            .wait_for_log(|| self.check_wait(), reserve)
+            .map(drop)
+    }
+}
+
+#[inline]
+fn check_fork(fork: Fork) -> Result<()> {
+    if fork.to_index().is_some() {
+        Ok(())
+    } else {
+        Err(Error::InvalidFork(fork))
+    }
+}

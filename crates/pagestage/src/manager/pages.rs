@@ -1,0 +1,279 @@
+//! Reading and writing pages of this node's database.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagestage_fault::hit;
+use pagestage_proto::{BlockNumber, Fork, Lsn, Page, RelationId};
+use rustix::fs::{Advice, fadvise};
+
+use super::{Attachment, Attempt, StorageManager};
+use crate::fence::SharedFence;
+use crate::log::LogClass;
+use crate::staging::handles::HandleCache;
+use crate::staging::io::{Backoff, PageStatus, read_run, write_run};
+use crate::staging::page_table::PageWord;
+use crate::staging::segment::{MAX_RUN_BLOCKS, OpenMode, Run};
+use crate::state::State;
+use crate::statistics::Statistic;
+use crate::{Error, Result};
+
+impl StorageManager {
+    /// Overwrites existing blocks from `first_block`. Any process may call it, as an evictor does.
+    ///
+    /// It never fails because of a build (P3): a local I/O error aborts the build, or fails the
+    /// local-only relation, and a write to an aborted or dropped generation is discarded (F4). If a
+    /// process is killed inside this call, the host must write those blocks again (F6).
+    pub fn write(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &[&Page],
+    ) -> Result<()> {
+        let inner = &*self.inner;
+        let (mut next_block, mut remaining) = (first_block, pages);
+        let after_lookup = || hit("manager.write.state_read");
+        let result = inner.run_fenced(relation, fork, after_lookup, |fence, handles| {
+            hit("manager.write.state_rechecked");
+            let blocks = fence.check_range(fork, next_block, remaining.len())?;
+            match fence.state {
+                State::Permanent => {
+                    return inner.write_logged(fence, fork, &mut next_block, &mut remaining);
+                }
+                State::LocalFailed { .. } => {
+                    inner.add_statistic(Statistic::DiscardedPageWrites, pages.len())
+                }
+                _ => inner.write_staged(fence, handles, fork, blocks, pages),
+            }
+            Ok(Attempt::Done(()))
+        });
+        match result {
+            Err(Error::RelationNotFound(_) | Error::BuildAborted { .. })
+                if inner.was_allocated(relation) =>
+            {
+                inner.add_statistic(Statistic::DiscardedPageWrites, remaining.len());
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Reads existing blocks from `first_block`. Every page is checked against its hash.
+    pub fn read(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        let inner = &*self.inner;
+        let page_count = pages.len();
+        let read_staged = |fence: &SharedFence<'_>, handles: &mut HandleCache, run: Run| {
+            inner.add_statistic(Statistic::StagedPageReads, run.blocks.len());
+            inner.read_staged(
+                fence,
+                handles,
+                &run,
+                &mut pages[run.get_indexes(first_block.0)],
+            )
+        };
+        match inner.route_read(relation, fork, first_block, page_count, read_staged)? {
+            Some(min_lsn) => inner.read_permanent(relation, fork, first_block, min_lsn, pages),
+            None => Ok(()),
+        }
+    }
+
+    /// Starts to fetch blocks without waiting. For a permanent relation, only a later
+    /// [`Self::read`] of exactly these blocks uses the result.
+    pub fn prefetch(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        block_count: u32,
+    ) -> Result<()> {
+        let prefetch_staged = |fence: &SharedFence<'_>, handles: &mut HandleCache, run: Run| {
+            // Errors are left for the read to report.
+            if let Ok(file) = handles.get_file(&fence.access, &run, OpenMode::Existing) {
+                let _ = fadvise(
+                    file,
+                    run.file_offset,
+                    NonZeroU64::new(run.count_bytes()),
+                    Advice::WillNeed,
+                );
+            }
+            Ok(())
+        };
+        if let Some(min_lsn) = self.inner.route_read(
+            relation,
+            fork,
+            first_block,
+            block_count as usize,
+            prefetch_staged,
+        )? {
+            self.inner
+                .prefetch_permanent(relation, fork, first_block, block_count, min_lsn);
+        }
+        Ok(())
+    }
+}
+
+impl Attachment {
+    /// Returns whether the generation of `relation` can have existed.
+    fn was_allocated(&self, relation: RelationId) -> bool {
+        (1..=self.node.header.last_generation.load(SeqCst)).contains(&relation.generation.0)
+    }
+
+    /// Logs `pages` for as long as the log has room, and advances `next_block` and `pages`.
+    /// The fence orders the records after a commit, and before or after a truncation.
+    fn write_logged(
+        &self,
+        fence: &SharedFence<'_>,
+        fork: Fork,
+        next_block: &mut BlockNumber,
+        pages: &mut &[&Page],
+    ) -> Result<Attempt<()>> {
+        let (log, relation) = (&self.node.log, fence.access.relation);
+        for chunk in pages.chunks(log.get_max_record_pages(LogClass::Foreground)) {
+            let appended = log.append_pages(
+                &self.process,
+                relation,
+                fork,
+                *next_block,
+                chunk,
+                Duration::ZERO,
+            );
+            let Some(lsn) = self.node.convert_log_result(appended)? else {
+                return Ok(Attempt::LogFull {
+                    page_count: chunk.len(),
+                });
+            };
+            let end = next_block.0 + chunk.len() as u32;
+            self.node
+                .page_lsns
+                .raise_bound(fence.entry, relation, fork, next_block.0..end, lsn);
+            self.add_statistic(Statistic::LoggedPageWrites, chunk.len());
+            (*next_block, *pages) = (BlockNumber(end), &pages[chunk.len()..]);
+        }
+        Ok(Attempt::Done(()))
+    }
+
+    #[inline]
+    fn write_staged(
+        &self,
+        fence: &SharedFence<'_>,
+        handles: &mut HandleCache,
+        fork: Fork,
+        blocks: Range<u32>,
+        pages: &[&Page],
+    ) {
+        let table = self.node.get_page_table(fence.entry, fork);
+        for run in self
+            .node
+            .segments
+            .split_blocks(fork, blocks.clone(), MAX_RUN_BLOCKS)
+        {
+            let indexes = run.get_indexes(blocks.start);
+            let result = handles
+                .get_file(&fence.access, &run, OpenMode::Existing)
+                .and_then(|file| {
+                    hit("manager.write.handle_opened");
+                    write_run(table, file, &run, &pages[indexes.clone()], &self.process)
+                });
+            if let Err(error) = result {
+                // P3: the builder gets the error. The evictor's page may be discarded from here on.
+                fence.access.report_write_error(&run, &error);
+                return self
+                    .add_statistic(Statistic::DiscardedPageWrites, pages.len() - indexes.start);
+            }
+            self.add_statistic(Statistic::StagedPageWrites, indexes.len());
+        }
+    }
+
+    /// Passes each run of a staged relation to `visit_run`. For a permanent relation it returns
+    /// the LSN that the store must have applied.
+    #[inline]
+    fn route_read(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        page_count: usize,
+        mut visit_run: impl FnMut(&SharedFence<'_>, &mut HandleCache, Run) -> Result<()>,
+    ) -> Result<Option<Lsn>> {
+        let after_lookup = || hit("manager.read.state_read");
+        self.run_fenced(relation, fork, after_lookup, |fence, handles| {
+            self.check_read_access(relation, fence.state)?;
+            let blocks = fence.check_range(fork, first_block, page_count)?;
+            if fence.state == State::Permanent && page_count > 0 {
+                return Ok(Attempt::Done(Some(self.node.page_lsns.get_bound(
+                    fence.entry,
+                    relation,
+                    fork,
+                    blocks,
+                ))));
+            }
+            for run in self
+                .node
+                .segments
+                .split_blocks(fork, blocks, MAX_RUN_BLOCKS)
+            {
+                visit_run(fence, handles, run)?;
+            }
+            Ok(Attempt::Done(None))
+        })
+    }
+
+    /// Reads `run`, and then again from the first page that a write overlapped.
+    fn read_staged(
+        &self,
+        fence: &SharedFence<'_>,
+        handles: &mut HandleCache,
+        run: &Run,
+        mut pages: &mut [&mut Page],
+    ) -> Result<()> {
+        let (access, fork) = (&fence.access, run.fork);
+        let table = self.node.get_page_table(fence.entry, fork);
+        let report_error = |error| access.report_io_error("read", run, &error);
+        let file = handles
+            .get_file(access, run, OpenMode::Existing)
+            .map_err(report_error)?;
+        let (mut run, mut backoff) = (run.clone(), Backoff::default());
+        loop {
+            let mut first_failure = None;
+            let record_failure = |index, status| {
+                if !matches!(status, PageStatus::Verified(_)) {
+                    first_failure.get_or_insert((index, status));
+                }
+            };
+            read_run(table, file, &run, pages, record_failure).map_err(report_error)?;
+            let Some((index, status)) = first_failure else {
+                return Ok(());
+            };
+            (run, pages) = (run.skip_blocks(index as u32), &mut pages[index..]);
+            let block = BlockNumber(run.blocks.start);
+            match status {
+                PageStatus::Corrupt => return Err(access.report_corrupt_page(fork, block)),
+                PageStatus::Contended { owner: Some(owner) } if backoff.is_long() => {
+                    // The word is loaded second: the owner may have finished its write and exited.
+                    let is_dead = self.node.processes.is_dead(owner);
+                    if is_dead
+                        && table.get_word(block.0).load(SeqCst) == PageWord::from_owner(owner).0
+                    {
+                        return Err(Error::WriteIncomplete {
+                            relation: access.relation,
+                            fork,
+                            block,
+                        });
+                    }
+                    self.check_wait()?;
+                }
+                _ => {}
+            }
+            backoff.wait();
+        }
+    }
+}

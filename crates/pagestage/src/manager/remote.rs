@@ -1,0 +1,184 @@
+//! Reads from the page store.
+
+use pagestage_client::StoreClient;
+use pagestage_proto::{
+    BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
+    PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
+};
+use parking_lot::MutexGuard;
+
+use super::{Attachment, InterruptCheck, StorageManager, check_fork};
+use crate::statistics::Statistic;
+use crate::{Error, NodeConfig, Result};
+
+/// Bounds the buffer of a scattered read.
+const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
+
+pub(super) struct RemoteReader {
+    client: StoreClient,
+    buffer: Vec<Page>,
+}
+
+impl RemoteReader {
+    pub fn new(config: &NodeConfig, interrupt: InterruptCheck) -> Result<Self> {
+        let mut client = StoreClient::new(&config.store)?;
+        client.set_interrupt_check(move || interrupt.is_interrupted());
+        Ok(Self {
+            client,
+            buffer: Vec::new(),
+        })
+    }
+
+    fn read_pages(
+        &mut self,
+        mut range: PageRange,
+        mut at: ReadPoint,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        if let [page] = pages {
+            self.client.read_pages(range, at, *page)?;
+            return Ok(());
+        }
+        for chunk in pages.chunks_mut(MAX_BUFFERED_PAGES) {
+            self.buffer
+                .resize(self.buffer.len().max(chunk.len()), [0; PAGE_SIZE]);
+            range.block_count = chunk.len() as u32;
+            let lsn =
+                self.client
+                    .read_pages(range, at, self.buffer[..chunk.len()].as_flattened_mut())?;
+            chunk
+                .iter_mut()
+                .zip(&self.buffer)
+                .for_each(|(page, image)| **page = *image);
+            range.first_block.0 = range.first_block.0.saturating_add(range.block_count);
+            if at == ReadPoint::Latest {
+                at = ReadPoint::At(lsn);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// These calls address any database, and fail with [`Error::StoreUnavailable`] after `store.timeout`.
+impl StorageManager {
+    /// Returns the observed LSN, and the relation that has `number` at it.
+    pub fn lookup_remote_relation(
+        &self,
+        database: DatabaseId,
+        number: RelationNumber,
+        at: ReadPoint,
+    ) -> Result<(Lsn, Option<RelationInfo>)> {
+        Ok(self
+            .inner
+            .lock_remote_reader()
+            .client
+            .lookup_relation(database, number, at)?)
+    }
+
+    /// Reads consecutive pages from the store alone.
+    pub fn read_remote(
+        &self,
+        database: DatabaseId,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        at: ReadPoint,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        check_fork(fork)?;
+        self.inner
+            .add_statistic(Statistic::RemotePageReads, pages.len());
+        let range = PageRange {
+            database,
+            relation,
+            fork,
+            first_block,
+            block_count: pages.len() as u32,
+        };
+        self.inner.lock_remote_reader().read_pages(range, at, pages)
+    }
+
+    /// Returns the outcome of a build, according to the store.
+    pub fn get_build_status(&self, build_id: BuildId) -> Result<BuildStatus> {
+        if build_id.database == self.get_database() && self.inner.node.is_running() {
+            // Begin and abort records are not awaited when they are appended.
+            let log = &self.inner.node.log;
+            let _ = log.wait_until_durable(log.get_last_lsn(), std::time::Duration::from_secs(1));
+        }
+        Ok(self
+            .inner
+            .lock_remote_reader()
+            .client
+            .get_build_status(build_id)?)
+    }
+}
+
+impl Attachment {
+    fn lock_remote_reader(&self) -> MutexGuard<'_, RemoteReader> {
+        let mut reader = self.remote.lock();
+        reader
+            .client
+            .set_timeout(Some(self.node.config.store.timeout));
+        reader
+    }
+
+    /// Reads pages of this node's database from a replica that has applied `min_lsn`.
+    pub(super) fn read_permanent(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        min_lsn: Lsn,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        self.wait_until_durable(min_lsn)?;
+        self.add_statistic(Statistic::RemotePageReads, pages.len());
+        let database = self.node.config.database;
+        let range = PageRange {
+            database,
+            relation,
+            fork,
+            first_block,
+            block_count: pages.len() as u32,
+        };
+        let mut reader = self.remote.lock();
+        reader.client.set_timeout(None);
+        match reader.read_pages(range, self.get_read_point(min_lsn), pages) {
+            Err(error @ Error::Store(StoreError::EpochEnded { .. })) => {
+                self.node.stop(&error.to_string());
+                self.node.check_not_stopped()
+            }
+            result => result,
+        }
+    }
+
+    pub(super) fn prefetch_permanent(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        block_count: u32,
+        min_lsn: Lsn,
+    ) {
+        if min_lsn <= self.node.log.get_durable_lsn() {
+            let range = PageRange {
+                database: self.node.config.database,
+                relation,
+                fork,
+                first_block,
+                block_count,
+            };
+            self.remote
+                .lock()
+                .client
+                .prefetch_pages(range, self.get_read_point(min_lsn));
+        }
+    }
+
+    fn get_read_point(&self, min_lsn: Lsn) -> ReadPoint {
+        ReadPoint::Writer {
+            epoch: self.node.get_epoch(),
+            min_lsn,
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! What follows the end of a relation or build: draining its fence, and paced deletion (S7).
+
+use std::collections::VecDeque;
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use pagestage_fault::hit;
+use pagestage_proto::{AbortReason, Record, RelationId};
+
+use super::Core;
+use crate::Result;
+use crate::catalog::CatalogIndex;
+use crate::fence::ExclusiveAttempts;
+use crate::log::LogClass;
+use crate::staging::segment::Run;
+
+/// Bytes that one truncation frees.
+const DELETION_STEP_BYTES: u64 = 16 << 20;
+
+/// Only a backstop: a new deletion and the node's stop both end the wait.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A step that must not block its caller. If it cannot run yet, the recovery thread retries it.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum CleanupStep {
+    LogAbort {
+        relation: RelationId,
+        reason: AbortReason,
+    },
+    DeleteFiles {
+        relation: RelationId,
+        index: CatalogIndex,
+    },
+    FreeEntry(CatalogIndex),
+}
+
+impl Core {
+    /// The caller does not hold the registry lock.
+    pub(super) fn run_or_defer(&self, steps: impl IntoIterator<Item = CleanupStep>) {
+        for step in steps {
+            if !self.try_run_step(step) {
+                self.registry.lock().deferred_steps.push(step);
+            }
+        }
+    }
+
+    pub(super) fn retry_deferred_steps(&self) {
+        let steps = std::mem::take(&mut self.registry.lock().deferred_steps);
+        self.run_or_defer(steps);
+    }
+
+    fn try_run_step(&self, step: CleanupStep) -> bool {
+        // A process that rechecked the state before it changed may still use the files and the entry.
+        let drain_fence = |index| {
+            ExclusiveAttempts::new(&self.node, &self.process, index)
+                .try_acquire()
+                .is_ok()
+        };
+        match step {
+            CleanupStep::LogAbort { relation, reason } => {
+                hit("manager.abort.marked");
+                let record = Record::AbortBuild { relation, reason };
+                if self
+                    .node
+                    .log
+                    .append(&self.process, LogClass::Foreground, &record, Duration::ZERO)
+                    .is_err()
+                {
+                    return false;
+                }
+                tracing::info!(build = %self.node.get_build_id(relation), %reason, "build aborted");
+            }
+            CleanupStep::DeleteFiles { relation, index } if drain_fence(index) => {
+                self.registry
+                    .lock()
+                    .space
+                    .queue_deletion(&self.node, relation);
+                self.registry_changed.notify_all();
+            }
+            CleanupStep::FreeEntry(index) if drain_fence(index) => {
+                self.registry.lock().free_entry(&self.node, index)
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+struct Deletion {
+    relation: RelationId,
+    remaining_segments: VecDeque<Run>,
+    tree_nodes: Vec<u32>,
+}
+
+/// Deletes relations in turns, so that a small one does not wait for a large one.
+pub(super) fn delete_segments(core: &Core) -> Result<()> {
+    let node = &core.node;
+    let mut deletions = VecDeque::new();
+    while let Some(mut deletion) = take_next_deletion(core, &mut deletions) {
+        let Some(segment) = deletion.remaining_segments.front() else {
+            complete_deletion(core, deletion);
+            continue;
+        };
+        hit("manager.delete.before_truncate");
+        let (path, start_time) = (
+            node.segments.get_path(deletion.relation, segment),
+            Instant::now(),
+        );
+        // A file that cannot be truncated is still unlinked.
+        let old_size = shrink_segment(&path).unwrap_or(0);
+        if old_size <= DELETION_STEP_BYTES {
+            unlink_segment(&path);
+            deletion.remaining_segments.pop_front();
+        }
+        deletions.push_back(deletion);
+        let step_seconds =
+            old_size.min(DELETION_STEP_BYTES) as f64 / node.config.staging.deletion_rate.0 as f64;
+        node.wait_for_stop(
+            Duration::from_secs_f64(step_seconds).saturating_sub(start_time.elapsed()),
+        );
+    }
+    Ok(())
+}
+
+/// Waits for work, and returns `None` once the node has stopped.
+fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option<Deletion> {
+    let mut registry = core.registry.lock();
+    while !core.node.is_stopped() {
+        while let Some((files, tree_nodes)) = registry.space.take_deletion() {
+            let remaining_segments = files.list_runs(&core.node, usize::MAX).collect();
+            deletions.push_back(Deletion {
+                relation: files.relation,
+                remaining_segments,
+                tree_nodes,
+            });
+        }
+        if !deletions.is_empty() {
+            return deletions.pop_front();
+        }
+        core.registry_changed.wait_for(&mut registry, IDLE_TIMEOUT);
+    }
+    None
+}
+
+/// Frees the end of the file, and returns its old size. An unlink alone would free nothing while
+/// an idle process holds a handle, and everything at once when that process closes it.
+fn shrink_segment(path: &Path) -> io::Result<u64> {
+    let file = OpenOptions::new().write(true).open(path)?;
+    let size = file.metadata()?.len();
+    file.set_len(size.saturating_sub(DELETION_STEP_BYTES))?;
+    Ok(size)
+}
+
+fn unlink_segment(path: &Path) {
+    hit("manager.delete.before_unlink");
+    match fs::remove_file(path) {
+        Ok(()) => hit("manager.delete.unlinked"),
+        // The segment was granted, but the relation ended before an extend created it.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) => {
+            tracing::warn!(path = %path.display(), %error, "a segment file remains until the next start")
+        }
+    }
+}
+
+fn complete_deletion(core: &Core, deletion: Deletion) {
+    for &index in &deletion.tree_nodes {
+        core.node.tree_nodes[index as usize].clear();
+    }
+    core.node.header.deletion_count.fetch_add(1, Relaxed);
+    core.registry
+        .lock()
+        .space
+        .close_account(&core.node, deletion.relation, deletion.tree_nodes);
+    core.registry_changed.notify_all();
+}

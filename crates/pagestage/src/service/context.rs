@@ -1,0 +1,181 @@
+//! What the service's threads share about one build: its identity, controls and progress.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use pagestage_client::bulk::PublishControl;
+use pagestage_proto::{
+    BuildControl, BuildId, BuildPhase, BuildProgress, Lsn, RelationId, WaitReason,
+};
+use pagestage_shmem::ProcessId;
+use parking_lot::Mutex;
+
+use crate::catalog::CatalogIndex;
+use crate::node::Node;
+use crate::staging::segment::convert_to_bytes;
+use crate::state::State;
+use crate::{BuildOptions, Result};
+
+/// The reported rate is the mean over at least this long.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+
+pub(crate) struct BuildContext {
+    pub id: BuildId,
+    pub relation: RelationId,
+    pub index: CatalogIndex,
+    pub options: BuildOptions,
+    pub builder: ProcessId,
+    pub begin_lsn: Lsn,
+    pub control: Arc<PublishControl>,
+    pub logged_bytes: AtomicU64,
+    begin_time: Instant,
+    activity: Mutex<Activity>,
+    settings: Mutex<OperatorSettings>,
+}
+
+/// Echoed in the progress, so that an operator can see that a control has arrived.
+#[derive(Clone, Copy)]
+struct OperatorSettings {
+    is_paused: bool,
+    priority: u8,
+    rate_cap: Option<u64>,
+}
+
+struct Activity {
+    phase: BuildPhase,
+    wait_reason: Option<WaitReason>,
+    /// The start of the current rate window, and the bytes written or published until then.
+    window_start: (Instant, u64),
+    /// `None` until a window of the current phase is complete.
+    bytes_per_second: Option<u64>,
+}
+
+impl Activity {
+    fn new(phase: BuildPhase) -> Self {
+        Self {
+            phase,
+            wait_reason: None,
+            window_start: (Instant::now(), 0),
+            bytes_per_second: None,
+        }
+    }
+
+    fn measure_rate(&mut self, byte_count: u64) -> u64 {
+        let (elapsed, start_bytes) = (self.window_start.0.elapsed(), self.window_start.1);
+        let rate = (byte_count.saturating_sub(start_bytes) as f64 / elapsed.as_secs_f64()) as u64;
+        if elapsed >= RATE_WINDOW {
+            (self.window_start, self.bytes_per_second) = ((Instant::now(), byte_count), Some(rate));
+        }
+        self.bytes_per_second.unwrap_or(rate)
+    }
+}
+
+impl BuildContext {
+    pub(super) fn new(
+        node: &Node,
+        relation: RelationId,
+        index: CatalogIndex,
+        options: BuildOptions,
+        builder: ProcessId,
+        begin_lsn: Lsn,
+    ) -> Self {
+        let control = Arc::new(PublishControl::default());
+        let rate_cap = node.config.publish.rate_cap.map(|cap| cap.0);
+        control.set_rate_cap(rate_cap);
+        Self {
+            id: node.get_build_id(relation),
+            relation,
+            index,
+            options,
+            builder,
+            begin_lsn,
+            control,
+            logged_bytes: AtomicU64::new(0),
+            begin_time: Instant::now(),
+            settings: Mutex::new(OperatorSettings {
+                is_paused: false,
+                priority: 1,
+                rate_cap,
+            }),
+            activity: Mutex::new(Activity::new(BuildPhase::Writing)),
+        }
+    }
+
+    pub fn get_state(&self, node: &Node) -> State {
+        node.catalog
+            .get_entry(self.index)
+            .get_state_of(self.relation)
+    }
+
+    pub fn check_not_aborted(&self, node: &Node) -> Result<()> {
+        match self.get_state(node) {
+            state @ State::Aborted { .. } => Err(node.describe_ended(self.relation, state)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the publisher must give up.
+    pub fn check_running(&self, node: &Node) -> Result<()> {
+        node.check_not_stopped()?;
+        self.check_not_aborted(node)
+    }
+
+    pub(super) fn apply_control(&self, control: BuildControl) {
+        let mut settings = self.settings.lock();
+        match control {
+            BuildControl::Abort => {}
+            BuildControl::SetPaused(is_paused) => settings.is_paused = is_paused,
+            BuildControl::SetPriority(priority) => settings.priority = priority,
+            BuildControl::SetRateCap(rate_cap) => settings.rate_cap = rate_cap,
+        }
+        self.control.apply_control(control);
+    }
+
+    pub fn set_phase(&self, phase: BuildPhase) {
+        let mut activity = self.activity.lock();
+        if activity.phase == BuildPhase::Writing {
+            // From here on the rate counts published bytes.
+            *activity = Activity::new(phase);
+        }
+        activity.phase = phase;
+    }
+
+    pub fn set_wait_reason(&self, wait_reason: Option<WaitReason>) {
+        self.activity.lock().wait_reason = wait_reason;
+    }
+
+    pub(super) fn measure_progress(&self, node: &Node) -> BuildProgress {
+        let fork_sizes = node.catalog.get_entry(self.index).get_fork_sizes();
+        let total_bytes = fork_sizes.into_iter().flatten().map(convert_to_bytes).sum();
+        let sent_bytes = self
+            .control
+            .get_published_bytes()
+            .max(self.logged_bytes.load(Relaxed));
+        let control_wait_reason = self.control.get_wait_reason();
+        let mut activity = self.activity.lock();
+        let phase = activity.phase;
+        let OperatorSettings {
+            is_paused,
+            priority,
+            rate_cap,
+        } = *self.settings.lock();
+        BuildProgress {
+            build: self.id,
+            relation: self.relation.number,
+            phase,
+            wait_reason: activity.wait_reason.or(control_wait_reason),
+            total_bytes,
+            published_bytes: sent_bytes.min(total_bytes),
+            bytes_per_second: activity.measure_rate(if phase == BuildPhase::Writing {
+                total_bytes
+            } else {
+                sent_bytes
+            }),
+            elapsed_ms: self.begin_time.elapsed().as_millis() as u64,
+            is_paused,
+            priority,
+            rate_cap,
+        }
+    }
+}

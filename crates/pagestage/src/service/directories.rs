@@ -1,0 +1,188 @@
+//! The node's directories: exclusive use, the writer identity, free space and restart cleanup.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use pagestage_proto::WriterId;
+
+use crate::staging::segment::SEGMENT_EXTENSION;
+use crate::{Error, NodeConfig, Result};
+
+const WRITER_ID_FILE: &str = "writer-id";
+const WRITER_ID_HEADER: &str = "pagestage-writer-id 1\n";
+
+/// A killed predecessor keeps its locks until it has exited.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct NodeDirectories {
+    pub writer_id: WriterId,
+    staging: Vec<StagingDirectory>,
+    min_free_bytes: u64,
+    /// Locked, so that two services cannot fence each other under one identity.
+    _writer_id_file: File,
+}
+
+struct StagingDirectory {
+    path: PathBuf,
+    /// Locked, so that another node's restart cannot delete this node's segments.
+    handle: File,
+    device: u64,
+}
+
+impl NodeDirectories {
+    pub fn open(config: &NodeConfig) -> Result<Self> {
+        create_directory(&config.data_directory)?;
+        let staging = config
+            .get_staging_directories()
+            .into_iter()
+            .map(StagingDirectory::open)
+            .collect::<Result<_>>()?;
+        let path = config.data_directory.join(WRITER_ID_FILE);
+        let writer_id =
+            load_writer_id(&path).map_err(|error| Error::from_io("load", &path, &error))?;
+        Ok(Self {
+            writer_id,
+            staging,
+            min_free_bytes: config.staging.min_free_space.0,
+            _writer_id_file: open_locked(&path)?,
+        })
+    }
+
+    /// Returns how many more bytes can be striped over the directories before one of their file
+    /// systems reaches the free-space floor (S8).
+    pub fn measure_free_bytes(&self) -> Result<u64> {
+        if pagestage_fault::is_triggered("manager.staging.disk_full") {
+            return Ok(0);
+        }
+        self.staging
+            .iter()
+            .try_fold(u64::MAX, |least_bytes, directory| {
+                let usage = rustix::fs::fstatvfs(&directory.handle).map_err(|errno| {
+                    Error::from_io("measure the free space of", &directory.path, &errno.into())
+                })?;
+                let free_bytes = usage
+                    .f_bavail
+                    .saturating_mul(usage.f_frsize)
+                    .saturating_sub(self.min_free_bytes);
+                let sharer_count = self
+                    .staging
+                    .iter()
+                    .filter(|other| other.device == directory.device)
+                    .count();
+                Ok(least_bytes.min(
+                    (free_bytes / sharer_count as u64).saturating_mul(self.staging.len() as u64),
+                ))
+            })
+    }
+
+    /// Deletes every segment file. It works from the directory listing, so it does not matter
+    /// which files an interrupted deletion has left (S7).
+    pub fn remove_segments(&self) -> Result<()> {
+        for directory in &self.staging {
+            let convert_error = |error| Error::from_io("list", &directory.path, &error);
+            for entry in fs::read_dir(&directory.path).map_err(convert_error)? {
+                let path = entry.map_err(convert_error)?.path();
+                if path
+                    .extension()
+                    .is_some_and(|extension| extension == SEGMENT_EXTENSION)
+                {
+                    remove_segment(&path)
+                        .map_err(|error| Error::from_io("delete", &path, &error))?;
+                    pagestage_fault::hit("manager.start.segment_unlinked");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StagingDirectory {
+    fn open(path: PathBuf) -> Result<Self> {
+        create_directory(&path)?;
+        let handle = open_locked(&path)?;
+        let device = handle
+            .metadata()
+            .map_err(|error| Error::from_io("stat", &path, &error))?
+            .dev();
+        Ok(Self {
+            path,
+            handle,
+            device,
+        })
+    }
+}
+
+fn remove_segment(path: &Path) -> io::Result<()> {
+    // Truncation frees the blocks even if a process that outlived its service holds a handle.
+    let _ = OpenOptions::new().write(true).truncate(true).open(path);
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn create_directory(path: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .map_err(|error| Error::from_io("create", path, &error))
+}
+
+fn open_locked(path: &Path) -> Result<File> {
+    let file = File::open(path).map_err(|error| Error::from_io("open", path, &error))?;
+    let start_time = Instant::now();
+    let error = loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if start_time.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(LOCK_RETRY_INTERVAL)
+            }
+            Err(TryLockError::WouldBlock) => {
+                break io::Error::other("a compute node is already using it");
+            }
+            Err(TryLockError::Error(error)) => break error,
+        }
+    };
+    Err(Error::from_io("lock", path, &error))
+}
+
+fn load_writer_id(path: &Path) -> io::Result<WriterId> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return create_writer_id(path),
+        result => result?,
+    };
+    let writer_id = text
+        .strip_prefix(WRITER_ID_HEADER)
+        .and_then(|digits| digits.trim().parse().ok());
+    writer_id.ok_or_else(|| {
+        io::Error::other(format!(
+            "expected the line {:?} and a number",
+            WRITER_ID_HEADER.trim()
+        ))
+    })
+}
+
+fn create_writer_id(path: &Path) -> io::Result<WriterId> {
+    // A generator in process memory would repeat itself in the children of one `fork` parent.
+    let writer_id =
+        WriterId(rand::TryRng::try_next_u64(&mut rand::rngs::SysRng).map_err(io::Error::other)?);
+    let temporary_path = path.with_extension("tmp");
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(&temporary_path)?;
+    writeln!(file, "{WRITER_ID_HEADER}{writer_id}")?;
+    // Without this sync, a power loss after the rename could leave an empty file.
+    file.sync_all()?;
+    fs::rename(&temporary_path, path)?;
+    // Without this one, the node could come back as a second writer and wait for its own lease.
+    File::open(path.with_file_name("."))?.sync_all()?;
+    Ok(writer_id)
+}

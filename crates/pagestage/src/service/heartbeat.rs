@@ -1,0 +1,36 @@
+//! Renews the writer's lease, reports build progress and applies operator controls.
+
+use std::time::Duration;
+
+use pagestage_client::{ClientError, StoreClient};
+use pagestage_proto::StoreError;
+
+use super::Core;
+use crate::Result;
+
+/// Also the longest delay of an operator's control.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// After this long a heartbeat's progress report is stale, and a new one replaces it.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
+    let node = &core.node;
+    let mut client = StoreClient::new(&node.config.store)?;
+    client.set_timeout(Some(HEARTBEAT_TIMEOUT));
+    let log = node.log.clone();
+    client.set_interrupt_check(move || log.is_closed());
+    while !node.wait_for_stop(HEARTBEAT_INTERVAL) {
+        match client.send_heartbeat(node.config.database, node.get_epoch(), core.list_builds()) {
+            Ok(controls) => controls
+                .into_iter()
+                .for_each(|(build, control)| core.apply_control(build, control)),
+            Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
+                return Err(error.into());
+            }
+            Err(ClientError::Interrupted) => {}
+            Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,216 @@
+//! The service process of a node: requests, publishers, log writer, recovery and cleanup.
+
+mod builds;
+mod cleanup;
+mod context;
+mod directories;
+mod heartbeat;
+mod metrics;
+mod recovery;
+mod registry;
+mod relations;
+mod requests;
+mod sender;
+mod source;
+mod space;
+mod writeback;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use pagestage_client::{LogAppender, StoreClient};
+use pagestage_fault::hit;
+use pagestage_proto::{AbortReason, Epoch, ReadPoint};
+use pagestage_shmem::{ProcessHandle, ProcessIdentity, Region};
+use parking_lot::{Condvar, Mutex};
+
+pub(crate) use self::context::BuildContext;
+use self::directories::NodeDirectories;
+use self::registry::Registry;
+pub(crate) use self::sender::PageSender;
+use crate::log::{LogClass, LogWriter, Reservation};
+use crate::node::Node;
+use crate::{Error, NodeConfig, Result};
+
+/// How long [`Service::shutdown`] waits for the store to acknowledge the log.
+const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The threads that serve one compute node. Dropping it stops the node without flushing the log.
+pub struct Service {
+    core: Arc<Core>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What the service's threads share.
+pub(crate) struct Core {
+    pub node: Node,
+    pub process: ProcessHandle,
+    /// Never held across a wait or disk access. Lock order: fence, registry.
+    registry: Mutex<Registry>,
+    registry_changed: Condvar,
+    directories: NodeDirectories,
+    log_writer: LogWriter,
+}
+
+impl Service {
+    /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging
+    /// directories and admits processes. After an error, the same process may call it again.
+    pub fn start(region: &Region, config: &NodeConfig) -> Result<Self> {
+        Self::start_interruptible(region, config, || false)
+    }
+
+    /// Like [`Self::start`], and gives up on the store when `is_interrupted` returns true.
+    pub fn start_interruptible(
+        region: &Region,
+        config: &NodeConfig,
+        is_interrupted: impl Fn() -> bool + Send + 'static,
+    ) -> Result<Self> {
+        let mut client = StoreClient::new(&config.store)?;
+        client.set_interrupt_check(is_interrupted);
+        let (core, epoch) = Core::recover(Node::attach(region, config)?, client)?;
+        core.node.admit_processes(epoch);
+        let mut service = Self {
+            core: Arc::new(core),
+            threads: Vec::new(),
+        };
+        service.spawn_thread("requests", requests::serve_requests)?;
+        service.spawn_thread("recovery", recovery::watch_processes)?;
+        service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
+        service.spawn_thread("deletion", cleanup::delete_segments)?;
+        service.spawn_thread("writeback", writeback::write_back_segments)?;
+        tracing::info!(database = %config.database, %epoch, "the compute node admits processes");
+        Ok(service)
+    }
+
+    /// Fails with [`Error::NodeStopped`] once the node must be reset.
+    pub fn check_health(&self) -> Result<()> {
+        self.core.node.check_not_stopped()
+    }
+
+    /// Registers the node's [`crate::Statistics`] and the progress of its builds.
+    pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
+        registry.register_collector(Box::new(metrics::NodeCollector(Arc::downgrade(&self.core))));
+    }
+
+    /// Aborts the running builds, flushes the log and stops the node. It fails if the store has
+    /// not acknowledged the whole log; the node stops all the same.
+    pub fn shutdown(self) -> Result<()> {
+        let node = &self.core.node;
+        self.core.abort_all_builds(AbortReason::EpochEnded);
+        let last_lsn = node.log.get_last_lsn();
+        let flushed = node.convert_log_result(
+            node.log
+                .wait_until_durable(last_lsn, SHUTDOWN_FLUSH_TIMEOUT),
+        )?;
+        flushed.ok_or_else(|| Error::StoreUnavailable {
+            detail: format!(
+                "LSN {last_lsn} was not acknowledged within {SHUTDOWN_FLUSH_TIMEOUT:?}"
+            ),
+        })
+    }
+
+    fn spawn_thread(&mut self, name: &str, run: fn(&Core) -> Result<()>) -> Result<()> {
+        let core = Arc::clone(&self.core);
+        let spawned = thread::Builder::new()
+            .name(name.into())
+            .spawn(move || core.run_or_stop(|| run(&core)));
+        let thread = spawned.map_err(|error| Error::NodeStopped {
+            detail: format!("cannot start thread {name}: {error}"),
+        })?;
+        self.threads.push(thread);
+        Ok(())
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.core.node.stop("its service shut down");
+        for thread in self.threads.drain(..) {
+            // `run_or_stop` has caught any panic.
+            let _ = thread.join();
+        }
+        if let Err(error) = self.core.directories.remove_segments() {
+            tracing::warn!(%error, "segment files remain until the next start");
+        }
+    }
+}
+
+impl Core {
+    fn recover(node: Node, mut client: StoreClient) -> Result<(Self, Epoch)> {
+        let identity = ProcessIdentity::get_current();
+        node.claim_service_role(
+            identity
+                .map_err(|error| Error::from_io("read", Path::new("/proc/self/stat"), &error))?,
+        )?;
+        let process = node.processes.register()?;
+        let directories = NodeDirectories::open(&node.config)?;
+
+        // The new epoch comes first. It aborts the earlier builds and fences their late commits,
+        // so the catalog is final and no staged file is needed any more.
+        let database = node.config.database;
+        let (epoch, last_lsn) = client.attach_writer(database, directories.writer_id, false)?;
+        hit("manager.start.attached");
+        let (_, relations) = client.list_relations(
+            database,
+            ReadPoint::Writer {
+                epoch,
+                min_lsn: last_lsn,
+            },
+        )?;
+        let registry = Registry::rebuild(&node, &relations, last_lsn)?;
+        hit("manager.start.catalog_rebuilt");
+        directories.remove_segments()?;
+        hit("manager.start.staging_emptied");
+
+        let log_writer = LogWriter::start(
+            &node.log,
+            LogAppender::new(&client, database, epoch, last_lsn),
+        )
+        .map_err(|error| Error::NodeStopped {
+            detail: format!("cannot start the log writer: {error}"),
+        })?;
+        let registry = Mutex::new(registry);
+        Ok((
+            Self {
+                node,
+                process,
+                registry,
+                registry_changed: Condvar::new(),
+                directories,
+                log_writer,
+            },
+            epoch,
+        ))
+    }
+
+    /// Runs a thread's body. After its failure the shared state cannot be shown intact (F6).
+    fn run_or_stop(&self, run: impl FnOnce() -> Result<()>) {
+        let detail = match catch_unwind(AssertUnwindSafe(run)) {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!(
+                "service thread {} panicked",
+                thread::current().name().unwrap_or_default()
+            ),
+        };
+        tracing::error!(detail, "the compute node stops");
+        self.node.stop(&detail);
+    }
+
+    /// Reserves log capacity for `chunk_count` pages or page-less records.
+    pub fn reserve_log(
+        &self,
+        class: LogClass,
+        chunk_count: usize,
+        check_wait: impl Fn() -> Result<()>,
+    ) -> Result<Reservation<'_>> {
+        self.node.wait_for_log(check_wait, |timeout| {
+            self.node
+                .log
+                .reserve(&self.process, class, chunk_count, timeout)
+        })
+    }
+}

@@ -1,0 +1,108 @@
+//! The service's private state. Its lock makes the service the catalog's only writer.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagestage_proto::{
+    FORK_COUNT, Generation, Lsn, RelationId, RelationInfo, RelationNumber, Visibility,
+};
+
+use super::builds::BuildRecord;
+use super::cleanup::CleanupStep;
+use super::space::StagingSpace;
+use crate::catalog::CatalogIndex;
+use crate::node::Node;
+use crate::statistics::Statistic;
+use crate::{Error, Persistence, RelationDescriptor, Result};
+
+pub(super) struct Registry {
+    free_indexes: Vec<CatalogIndex>,
+    pub builds: HashMap<Generation, BuildRecord>,
+    pub space: StagingSpace,
+    /// Steps that wait for a fence to drain or for log capacity.
+    pub deferred_steps: Vec<CleanupStep>,
+}
+
+impl Registry {
+    /// Fills the empty catalog with the store's `relations` as of `last_lsn`.
+    pub fn rebuild(node: &Node, relations: &[RelationInfo], last_lsn: Lsn) -> Result<Self> {
+        let mut registry = Self {
+            free_indexes: (0..node.config.limits.max_relations)
+                .rev()
+                .map(CatalogIndex)
+                .collect(),
+            builds: HashMap::new(),
+            space: StagingSpace::new(node),
+            deferred_steps: Vec::new(),
+        };
+        for &RelationInfo {
+            relation,
+            fork_sizes,
+            visibility,
+            ..
+        } in relations
+        {
+            let index = registry.allocate_index(node)?;
+            let descriptor = RelationDescriptor {
+                relation,
+                persistence: Persistence::Permanent,
+                visibility,
+                fork_sizes,
+            };
+            node.catalog.initialize_entry(index, &descriptor, last_lsn);
+            node.catalog.link_entry(index);
+        }
+        Ok(registry)
+    }
+
+    /// Allocates a catalog entry and a generation for a relation with an empty main fork.
+    pub fn allocate_relation(
+        &mut self,
+        node: &Node,
+        number: RelationNumber,
+        persistence: Persistence,
+        visibility: Visibility,
+    ) -> Result<(CatalogIndex, RelationDescriptor)> {
+        let generation = Generation(node.header.last_generation.load(SeqCst) + 1);
+        if generation.epoch() != node.get_epoch() {
+            node.stop("its epoch has no generation left");
+            node.check_not_stopped()?;
+        }
+        let index = self.allocate_index(node)?;
+        node.header.last_generation.store(generation.0, SeqCst);
+        let mut fork_sizes = [None; FORK_COUNT];
+        fork_sizes[0] = Some(0);
+        Ok((
+            index,
+            RelationDescriptor {
+                relation: RelationId { number, generation },
+                persistence,
+                visibility,
+                fork_sizes,
+            },
+        ))
+    }
+
+    /// Frees the entry of an ended relation whose fence has been drained.
+    pub fn free_entry(&mut self, node: &Node, index: CatalogIndex) {
+        node.catalog.unlink_entry(index);
+        self.free_indexes.push(index);
+        self.publish_entry_count(node);
+    }
+
+    fn allocate_index(&mut self, node: &Node) -> Result<CatalogIndex> {
+        let max_relations = node.config.limits.max_relations;
+        let index = self
+            .free_indexes
+            .pop()
+            .ok_or(Error::CatalogFull { max_relations })?;
+        self.publish_entry_count(node);
+        Ok(index)
+    }
+
+    fn publish_entry_count(&self, node: &Node) {
+        let entry_count = node.catalog.entries.len() - self.free_indexes.len();
+        node.statistics
+            .set_gauge(Statistic::CatalogEntries, entry_count as u64);
+    }
+}

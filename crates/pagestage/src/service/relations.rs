@@ -1,0 +1,232 @@
+//! The service's side of create, grow, truncate, drop and expose.
+//!
+//! Each reserves log capacity before it takes a lock, and appends its record under the lock that
+//! covers the catalog change, so that the log and the catalog see the changes in the same order.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagestage_fault::hit;
+use pagestage_proto::{Fork, Lsn, Record, RelationId, RelationNumber, Visibility};
+
+use super::Core;
+use super::cleanup::CleanupStep;
+use super::registry::Registry;
+use super::requests::Caller;
+use crate::catalog::CatalogIndex;
+use crate::fence::ExclusiveAttempts;
+use crate::log::{LogClass, Reservation};
+use crate::node::WAIT_SLICE;
+use crate::staging::page_table::PageWord;
+use crate::state::State;
+use crate::{Error, Persistence, RelationKind, Result};
+
+impl Core {
+    pub(super) fn create_relation(
+        &self,
+        caller: Caller<'_>,
+        number: RelationNumber,
+        kind: RelationKind,
+    ) -> Result<RelationId> {
+        let (persistence, visibility) = match kind {
+            RelationKind::Permanent => (Persistence::Permanent, Visibility::Public),
+            RelationKind::Provisional => (Persistence::Permanent, Visibility::Provisional),
+            RelationKind::LocalOnly => (Persistence::LocalOnly, Visibility::Public),
+        };
+        let reservation = self.reserve_record(caller, persistence)?;
+        let mut registry = self.registry.lock();
+        self.check_number_available(number, false)?;
+        let (index, descriptor) =
+            registry.allocate_relation(&self.node, number, persistence, visibility)?;
+        let relation = descriptor.relation;
+        let lsn = match reservation {
+            Some(mut reservation) => reservation.append(&Record::CreateRelation {
+                relation,
+                visibility,
+            }),
+            None => {
+                registry.space.open_account(&self.node, relation, 0);
+                Lsn(0)
+            }
+        };
+        self.node.catalog.initialize_entry(index, &descriptor, lsn);
+        self.node.catalog.link_entry(index);
+        Ok(relation)
+    }
+
+    /// Fails if `number` is in use, unless it names a permanent relation and `may_replace` is set.
+    pub(super) fn check_number_available(
+        &self,
+        number: RelationNumber,
+        may_replace: bool,
+    ) -> Result<()> {
+        let Some((_, existing)) = self.node.catalog.find_number(number, |_| true) else {
+            return Ok(());
+        };
+        match existing.persistence {
+            Persistence::Building => Err(Error::RelationBuilding(existing.relation)),
+            _ if !may_replace => Err(Error::RelationExists(existing.relation)),
+            Persistence::LocalOnly => Err(Error::RelationLocalOnly(existing.relation)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn drop_relation(&self, caller: Caller<'_>, relation: RelationId) -> Result<()> {
+        let reservation = self.reserve_record(caller, self.find_built(relation)?.1)?;
+        let registry = self.registry.lock();
+        // Found again under the lock: another request may have dropped or replaced it meanwhile.
+        let (index, persistence) = self.find_built(relation)?;
+        if let Some(mut reservation) = reservation {
+            reservation.append(&Record::DropRelation { relation });
+        }
+        self.node.catalog.get_entry(index).state.mark_dropped();
+        drop(registry);
+        hit("manager.drop.marked");
+        if persistence == Persistence::LocalOnly {
+            self.run_or_defer([CleanupStep::DeleteFiles { relation, index }]);
+        }
+        self.run_or_defer([CleanupStep::FreeEntry(index)]);
+        Ok(())
+    }
+
+    pub(super) fn expose_relation(&self, caller: Caller<'_>, relation: RelationId) -> Result<()> {
+        let reservation = self.reserve_record(caller, self.find_built(relation)?.1)?;
+        let mut reservation = reservation.ok_or(Error::RelationLocalOnly(relation))?;
+        let _registry = self.registry.lock();
+        let entry = self.node.catalog.get_entry(self.find_built(relation)?.0);
+        if entry.get_visibility() == Visibility::Provisional {
+            reservation.append(&Record::ExposeRelation { relation });
+            entry.set_visibility(Visibility::Public);
+        }
+        Ok(())
+    }
+
+    /// Takes the fence exclusive: a write in flight would otherwise restore a removed block.
+    pub(super) fn truncate_fork(
+        &self,
+        caller: Caller<'_>,
+        relation: RelationId,
+        fork: Fork,
+        block_count: u32,
+    ) -> Result<()> {
+        let (index, persistence) = self.node.find_live(relation)?;
+        let reservation = self.reserve_record(caller, persistence)?;
+        let mut attempts = ExclusiveAttempts::new(&self.node, &self.process, index);
+        let _fence = loop {
+            match attempts.try_acquire() {
+                Ok(fence) => break fence,
+                Err(_) => caller.check_wait().map(|()| attempts.back_off())?,
+            }
+        };
+        let entry = self.node.catalog.get_entry(index);
+        let (state, removed_blocks) = (
+            entry.get_state_of(relation),
+            block_count..entry.get_size(fork).unwrap_or(0),
+        );
+        match (state, reservation) {
+            (State::Dropped | State::Aborted { .. }, _) => {
+                return Err(self.node.describe_ended(relation, state));
+            }
+            (State::Sealed, _) | (State::Permanent, None) => {
+                return Err(Error::BuildSealed(self.node.get_build_id(relation)));
+            }
+            _ if removed_blocks.is_empty() => return Ok(()),
+            (_, Some(mut reservation)) => {
+                let lsn = reservation.append(&Record::TruncateFork {
+                    relation,
+                    fork,
+                    block_count,
+                });
+                entry.base_lsn.fetch_max(lsn.0, SeqCst);
+            }
+            (_, None) => {
+                let table = self.node.get_page_table(entry, fork);
+                for block in removed_blocks {
+                    table.get_word(block).store(PageWord::ZERO_PAGE.0, SeqCst);
+                    table.clear_dirty(block);
+                }
+            }
+        }
+        entry.set_size(fork, Some(block_count));
+        Ok(())
+    }
+
+    pub(super) fn grant_blocks(
+        &self,
+        caller: Caller<'_>,
+        relation: RelationId,
+        fork: Fork,
+        block_count: u32,
+    ) -> Result<u32> {
+        self.claim_space(caller, |registry, free_bytes| {
+            match self.node.find_live(relation)? {
+                (_, Persistence::Permanent) => {
+                    Err(Error::BuildSealed(self.node.get_build_id(relation)))
+                }
+                (index, _) => registry.space.grant_blocks(
+                    &self.node,
+                    self.node.catalog.get_entry(index),
+                    fork,
+                    block_count,
+                    free_bytes,
+                ),
+            }
+        })
+    }
+
+    /// Runs `claim` with the disks' free bytes. If it lacks space that a deletion is about to
+    /// free, it runs again.
+    pub(super) fn claim_space<T>(
+        &self,
+        caller: Caller<'_>,
+        mut claim: impl FnMut(&mut Registry, u64) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let deletion_count = self.node.header.deletion_count.load(SeqCst);
+            let free_bytes = self.directories.measure_free_bytes()?;
+            let mut registry = self.registry.lock();
+            let result = claim(&mut registry, free_bytes);
+            let lacks_space = matches!(
+                result,
+                Err(Error::QuotaExceeded { .. } | Error::StagingFull { .. })
+            );
+            let is_measurement_stale =
+                self.node.header.deletion_count.load(SeqCst) != deletion_count;
+            if !lacks_space || !(is_measurement_stale || registry.space.has_pending_deletion()) {
+                return result;
+            }
+            self.registry_changed.wait_for(&mut registry, WAIT_SLICE);
+            drop(registry);
+            caller.check_wait()?;
+        }
+    }
+
+    /// Waits briefly for the files of `relation` to be deleted, and returns whether they are.
+    pub(super) fn await_cleanup(&self, relation: RelationId) -> bool {
+        let mut registry = self.registry.lock();
+        self.registry_changed.wait_while_for(
+            &mut registry,
+            |registry| registry.space.has_account(relation),
+            WAIT_SLICE,
+        );
+        !registry.space.has_account(relation)
+    }
+
+    /// Reserves capacity for one record, if a relation with `persistence` is logged.
+    fn reserve_record(
+        &self,
+        caller: Caller<'_>,
+        persistence: Persistence,
+    ) -> Result<Option<Reservation<'_>>> {
+        let reserve = || self.reserve_log(LogClass::Foreground, 1, || caller.check_wait());
+        (persistence == Persistence::Permanent)
+            .then(reserve)
+            .transpose()
+    }
+
+    fn find_built(&self, relation: RelationId) -> Result<(CatalogIndex, Persistence)> {
+        match self.node.find_live(relation)? {
+            (_, Persistence::Building) => Err(Error::RelationBuilding(relation)),
+            found => Ok(found),
+        }
+    }
+}

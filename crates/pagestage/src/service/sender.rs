@@ -1,0 +1,276 @@
+//! Moves the pages of a sealed relation to the store, as extents or as log records.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use pagestage_client::bulk::{BlockRange, CreditPacer, UploadError, Uploader};
+use pagestage_client::{ClientError, StoreClient};
+use pagestage_fault::{hit, is_triggered};
+use pagestage_proto::{
+    AbortReason, BlockNumber, BuildPage, BuildPhase, Digest, Fork, Manifest, PAGE_SIZE, PageHash,
+    PageImage, Record, StoreError, WaitReason,
+};
+
+use super::source::SealedRelation;
+use super::{BuildContext, Core};
+use crate::log::{LogClass, Reservation};
+use crate::staging::segment::convert_to_bytes;
+use crate::statistics::Statistic;
+use crate::{Error, Result};
+
+/// After this long without an answer to a prepare, the sender checks for lost extents.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Uploads of lost extents after which a refused prepare aborts the build.
+const MAX_UPLOAD_RETRIES: u32 = 8;
+
+pub(crate) struct PageSender<'a> {
+    core: &'a Core,
+    build: &'a BuildContext,
+    source: SealedRelation<'a>,
+    pacer: CreditPacer,
+    /// After an upload, the hash in its extent of each block that a logged image overrides.
+    extent_hashes: Option<HashMap<(Fork, BlockNumber), PageHash>>,
+    buffer: BytesMut,
+    pub pass_count: u32,
+    pub uploaded_bytes: u64,
+}
+
+/// Blocks whose current image the store lacks.
+pub(crate) struct UnsentPages(Vec<BlockRange>);
+
+impl UnsentPages {
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|(_, blocks)| blocks.len()).sum()
+    }
+
+    /// Splits the blocks, in order, into batches of at most `max_pages`.
+    fn into_batches(self, max_pages: usize) -> impl Iterator<Item = Self> {
+        let mut ranges = self.0.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let (mut batch, mut free_count) = (Vec::new(), max_pages);
+            while free_count > 0
+                && let Some((fork, blocks)) = ranges.peek_mut()
+            {
+                let (start, taken_count) = (blocks.start, blocks.len().min(free_count));
+                blocks.start += taken_count as u32;
+                free_count -= taken_count;
+                batch.push((*fork, start..blocks.start));
+                ranges.next_if(|(_, blocks)| blocks.is_empty());
+            }
+            (!batch.is_empty()).then_some(Self(batch))
+        })
+    }
+}
+
+impl<'a> PageSender<'a> {
+    pub fn new(core: &'a Core, build: &'a BuildContext) -> Result<Self> {
+        let config = &core.node.config;
+        Ok(Self {
+            core,
+            build,
+            source: SealedRelation::new(&core.node, build),
+            pacer: CreditPacer::new(
+                &config.store,
+                &config.upload,
+                build.id,
+                Arc::clone(&build.control),
+            )?,
+            extent_hashes: None,
+            buffer: BytesMut::new(),
+            pass_count: 0,
+            uploaded_bytes: 0,
+        })
+    }
+
+    pub fn count_pages(&self) -> usize {
+        self.source.count_pages()
+    }
+
+    /// Returns the digest of what has been sent.
+    pub fn get_digest(&self) -> Digest {
+        self.source.get_digest()
+    }
+
+    /// The first pass sends every page, including unwritten ones: the store fills no gap (R3).
+    pub fn list_unsent(&self) -> UnsentPages {
+        UnsentPages(if self.pass_count == 0 {
+            self.source.list_all_blocks()
+        } else {
+            self.source.list_dirty_blocks()
+        })
+    }
+
+    /// The first pass, as extents. It returns when the store has verified and logged their manifest.
+    pub fn upload_and_prepare(&mut self) -> Result<()> {
+        let (config, build) = (&self.core.node.config, self.build);
+        let mut uploader = Uploader::new(
+            &config.store,
+            &config.upload,
+            build.id,
+            Arc::clone(&build.control),
+        )?;
+        let mut unsent = self.list_unsent();
+        let mut retry_count = 0;
+        loop {
+            build.set_phase(BuildPhase::Uploading);
+            uploader
+                .upload_pass(&unsent.0, &self.source)
+                .map_err(|error| self.convert_error(error))?;
+            self.uploaded_bytes += convert_to_bytes(unsent.count() as u64);
+            hit("manager.finish.uploaded");
+
+            build.set_phase(BuildPhase::Preparing);
+            let Err(error) = self.prepare_manifest(&uploader) else {
+                break;
+            };
+            build.check_running(&self.core.node)?;
+            unsent = UnsentPages(uploader.find_lost_ranges());
+            match error {
+                ClientError::Timeout { .. } => build.set_wait_reason(Some(WaitReason::Store)),
+                ClientError::Store(StoreError::BuildIncomplete { .. })
+                    if retry_count < MAX_UPLOAD_RETRIES =>
+                {
+                    retry_count += 1
+                }
+                error => return Err(error.into()),
+            }
+        }
+        build.set_wait_reason(None);
+        self.pass_count += 1;
+        self.extent_hashes = Some(HashMap::new());
+        Ok(())
+    }
+
+    fn prepare_manifest(&self, uploader: &Uploader) -> Result<(), ClientError> {
+        let mut client = StoreClient::new(&self.core.node.config.store)?;
+        client.set_timeout(Some(PREPARE_TIMEOUT));
+        let control = Arc::clone(&self.build.control);
+        client.set_interrupt_check(move || control.check_not_cancelled().is_err());
+        let manifest = Manifest {
+            fork_sizes: self.source.fork_sizes,
+            extents: uploader.get_extents(),
+            digest: self.get_digest(),
+        };
+        client.prepare_build(self.build.id, manifest)
+    }
+
+    /// One pass through the log, which waits for credits and log capacity.
+    pub fn log_paced(&mut self, unsent: UnsentPages) -> Result<()> {
+        for batch in self.begin_log_pass(unsent) {
+            self.wait_for_admission(batch.count())?;
+            let mut reservation = self.reserve_log(batch.count())?;
+            self.log_batch(batch, &mut reservation)?;
+        }
+        Ok(())
+    }
+
+    /// One pass into capacity that is already reserved. It never waits (F1).
+    pub fn log_reserved(
+        &mut self,
+        unsent: UnsentPages,
+        reservation: &mut Reservation<'_>,
+    ) -> Result<()> {
+        self.begin_log_pass(unsent)
+            .try_for_each(|batch| self.log_batch(batch, reservation))
+    }
+
+    /// Waits until the operator's controls and the store's credits admit `page_count` pages (R6).
+    pub fn wait_for_admission(&mut self, page_count: usize) -> Result<()> {
+        let byte_count = convert_to_bytes(page_count as u64);
+        let admitted = match self.extent_hashes {
+            Some(_) => self.pacer.acquire(byte_count),
+            None => self.build.control.wait_for_admission(byte_count),
+        };
+        admitted.map_err(|error| self.convert_error(error))
+    }
+
+    pub fn reserve_log(&self, chunk_count: usize) -> Result<Reservation<'a>> {
+        let has_waited = std::cell::Cell::new(false);
+        let reservation = self.core.reserve_log(LogClass::Bulk, chunk_count, || {
+            has_waited.set(true);
+            self.build.set_wait_reason(Some(WaitReason::LogSpace));
+            self.build.check_running(&self.core.node)
+        });
+        if has_waited.get() {
+            self.build.set_wait_reason(None);
+        }
+        reservation
+    }
+
+    fn begin_log_pass(&mut self, unsent: UnsentPages) -> impl Iterator<Item = UnsentPages> + use<> {
+        self.pass_count += u32::from(!unsent.0.is_empty());
+        unsent.into_batches(self.core.node.log.get_max_record_pages(LogClass::Bulk))
+    }
+
+    fn log_batch(&mut self, batch: UnsentPages, reservation: &mut Reservation<'_>) -> Result<()> {
+        let pages = self.read_batch(batch)?;
+        let byte_count = convert_to_bytes(pages.len() as u64);
+        if !pages.is_empty() && !is_triggered("manager.finish.withhold_batch") {
+            reservation.append(&Record::BuildPages {
+                relation: self.build.relation,
+                pages,
+            });
+            self.build.logged_bytes.fetch_add(byte_count, Relaxed);
+            self.core
+                .node
+                .statistics
+                .add_for_service(Statistic::LoggedBuildBytes, byte_count);
+            hit("manager.finish.batch_logged");
+        }
+        Ok(())
+    }
+
+    fn read_batch(&mut self, batch: UnsentPages) -> Result<Vec<BuildPage>> {
+        let mut pages = Vec::with_capacity(batch.count());
+        // The previous batch's images have been dropped, so this reuses their allocation.
+        self.buffer.resize(batch.count() * PAGE_SIZE, 0);
+        for (fork, blocks) in batch.0 {
+            let mut data = self.buffer.split_to(blocks.len() * PAGE_SIZE);
+            let mut taken = Vec::with_capacity(blocks.len());
+            let record_page = |block, hash, previous_hash| taken.push((block, hash, previous_hash));
+            self.source
+                .take_pages(fork, blocks.clone(), data.as_chunks_mut().0, record_page)?;
+            let data = data.freeze();
+            pages.extend(taken.into_iter().map(|(block, hash, previous_hash)| {
+                let offset = (block.0 - blocks.start) as usize * PAGE_SIZE;
+                let image = PageImage {
+                    hash,
+                    data: data.slice(offset..offset + PAGE_SIZE),
+                };
+                let extent_hashes = self.extent_hashes.as_mut();
+                let extent_hash = extent_hashes
+                    .map(|hashes| *hashes.entry((fork, block)).or_insert(previous_hash));
+                BuildPage {
+                    fork,
+                    block,
+                    image,
+                    extent_hash,
+                }
+            }));
+        }
+        Ok(pages)
+    }
+
+    fn convert_error(&self, error: UploadError) -> Error {
+        // A cancellation or a source error follows from an abort, whose cause is the better one.
+        if let Err(cause) = self.build.check_running(&self.core.node) {
+            return cause;
+        }
+        let (reason, errno) = match error {
+            UploadError::StoreFull(_) => return StoreError::StoreFull.into(),
+            UploadError::Refused(error) => return error.into(),
+            UploadError::Corrupt(_) => (AbortReason::StagingCorrupt, None),
+            UploadError::Io(error) => (AbortReason::StagingIo, error.raw_os_error()),
+            UploadError::Source(_) | UploadError::Cancelled => (AbortReason::StagingIo, None),
+        };
+        Error::BuildAborted {
+            build: self.build.id,
+            reason,
+            errno,
+        }
+    }
+}

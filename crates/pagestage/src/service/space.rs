@@ -1,0 +1,309 @@
+//! Accounting of staging space (S3, S8) and of page table nodes.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::time::Instant;
+
+use pagestage_proto::{FORK_COUNT, Fork, RelationId};
+
+use crate::catalog::CatalogEntry;
+use crate::node::Node;
+use crate::staging::page_table::count_tree_nodes;
+use crate::staging::segment::{Run, convert_to_bytes};
+use crate::state::State;
+use crate::statistics::Statistic;
+use crate::{Error, MAX_BLOCK_COUNT, Result};
+
+/// A grant exceeds the request by half of the fork, so that extends rarely call the service, but
+/// by at most this many blocks.
+const MAX_GRANT_SURPLUS: u32 = 2048;
+
+/// The least surplus for a build, which is sure to grow.
+const MIN_BUILD_GRANT_SURPLUS: u32 = 256;
+
+/// A smaller relation cannot cause a flush burst, and is left to the kernel's write-back.
+const MIN_WRITEBACK_BYTES: u64 = 16 << 20;
+
+pub(super) struct StagingSpace {
+    accounts: HashMap<RelationId, Account>,
+    /// Sum of [`Account::get_charged_bytes`].
+    charged_bytes: u64,
+    /// Sum of [`Account::get_granted_bytes`]. The rest of the charge is not yet taken from a disk.
+    granted_bytes: u64,
+    recycled_tree_nodes: Vec<u32>,
+    untouched_tree_nodes: Range<u32>,
+    next_writeback_times: HashMap<RelationId, Instant>,
+    /// Relations that the deletion thread has yet to take.
+    deletion_queue: VecDeque<RelationId>,
+    pending_deletion_count: u64,
+}
+
+/// The space of one staged relation, until its files are deleted.
+struct Account {
+    declared_bytes: u64,
+    granted_counts: [u32; FORK_COUNT],
+    tree_nodes: Vec<u32>,
+}
+
+impl Account {
+    fn get_granted_bytes(&self) -> u64 {
+        self.granted_counts.into_iter().map(convert_to_bytes).sum()
+    }
+
+    fn get_charged_bytes(&self) -> u64 {
+        self.declared_bytes.max(self.get_granted_bytes())
+    }
+}
+
+/// The segment files that a relation may have.
+#[derive(Clone, Copy)]
+pub(super) struct StagedFiles {
+    pub relation: RelationId,
+    granted_counts: [u32; FORK_COUNT],
+}
+
+impl StagedFiles {
+    pub fn list_runs(self, node: &Node, max_blocks: usize) -> impl Iterator<Item = Run> {
+        let forks = Fork::ALL.into_iter().zip(self.granted_counts);
+        forks.flat_map(move |(fork, block_count)| {
+            node.segments.split_blocks(fork, 0..block_count, max_blocks)
+        })
+    }
+}
+
+impl StagingSpace {
+    pub fn new(node: &Node) -> Self {
+        Self {
+            accounts: HashMap::new(),
+            charged_bytes: 0,
+            granted_bytes: 0,
+            recycled_tree_nodes: Vec::new(),
+            untouched_tree_nodes: 0..node.tree_nodes.len() as u32,
+            next_writeback_times: HashMap::new(),
+            deletion_queue: VecDeque::new(),
+            pending_deletion_count: 0,
+        }
+    }
+
+    /// Fails unless the quota, and the `free_bytes` of the disks, cover `requested_bytes` more.
+    pub fn check_available(
+        &self,
+        node: &Node,
+        requested_bytes: u64,
+        free_bytes: u64,
+    ) -> Result<()> {
+        let available_bytes = node
+            .config
+            .staging
+            .quota
+            .0
+            .saturating_sub(self.charged_bytes);
+        if requested_bytes > available_bytes {
+            return Err(Error::QuotaExceeded {
+                requested_bytes,
+                available_bytes,
+            });
+        }
+        let available_bytes = free_bytes.saturating_sub(self.charged_bytes - self.granted_bytes);
+        if requested_bytes > available_bytes {
+            return Err(Error::StagingFull {
+                requested_bytes,
+                available_bytes,
+            });
+        }
+        Ok(())
+    }
+
+    /// Charges `declared_bytes`, which the caller has checked.
+    pub fn open_account(&mut self, node: &Node, relation: RelationId, declared_bytes: u64) {
+        let account = Account {
+            declared_bytes,
+            granted_counts: [0; FORK_COUNT],
+            tree_nodes: Vec::new(),
+        };
+        self.accounts.insert(relation, account);
+        self.charged_bytes += declared_bytes;
+        self.publish_gauges(node);
+    }
+
+    pub fn has_account(&self, relation: RelationId) -> bool {
+        self.accounts.contains_key(&relation)
+    }
+
+    /// Lets `fork` of the staged relation in `entry` grow to at least `block_count`, and returns
+    /// its new limit.
+    pub fn grant_blocks(
+        &mut self,
+        node: &Node,
+        entry: &CatalogEntry,
+        fork: Fork,
+        block_count: u32,
+        free_bytes: u64,
+    ) -> Result<u32> {
+        let relation = entry.get_relation();
+        let old_count = self.accounts[&relation].granted_counts[usize::from(fork.0)];
+        if block_count <= old_count {
+            return Ok(old_count);
+        }
+        let new_count = self.choose_grant(node, entry, fork, old_count..block_count, free_bytes)?;
+        let account = self
+            .accounts
+            .get_mut(&relation)
+            .expect("a staged relation has an account");
+        node.get_page_table(entry, fork)
+            .grow(old_count..new_count, || {
+                let index = self
+                    .recycled_tree_nodes
+                    .pop()
+                    .or_else(|| self.untouched_tree_nodes.next());
+                *account
+                    .tree_nodes
+                    .push_mut(index.expect("choose_grant counted the free nodes"))
+            });
+        self.charged_bytes -= account.get_charged_bytes();
+        account.granted_counts[usize::from(fork.0)] = new_count;
+        self.charged_bytes += account.get_charged_bytes();
+        self.granted_bytes += convert_to_bytes(new_count - old_count);
+        if account.get_granted_bytes() >= MIN_WRITEBACK_BYTES {
+            let first_time = Instant::now() + node.config.staging.writeback_interval;
+            self.next_writeback_times
+                .entry(relation)
+                .or_insert(first_time);
+        }
+        self.publish_gauges(node);
+        Ok(new_count)
+    }
+
+    /// Returns the end of `requested`, with a surplus if there is space for it.
+    fn choose_grant(
+        &self,
+        node: &Node,
+        entry: &CatalogEntry,
+        fork: Fork,
+        requested: Range<u32>,
+        free_bytes: u64,
+    ) -> Result<u32> {
+        let account = &self.accounts[&entry.get_relation()];
+        let reserved_bytes = account.get_charged_bytes() - account.get_granted_bytes();
+        let count_extra_bytes =
+            |end: u32| convert_to_bytes(end - requested.start).saturating_sub(reserved_bytes);
+        let free_node_count = self.recycled_tree_nodes.len() + self.untouched_tree_nodes.len();
+        let has_tree_nodes =
+            |end| count_tree_nodes(end) - count_tree_nodes(requested.start) <= free_node_count;
+
+        let requested_bytes = count_extra_bytes(requested.end);
+        let mut padded_end = add_surplus(node, entry, requested.end);
+        if requested_bytes == 0 {
+            padded_end -= count_extra_bytes(padded_end).div_ceil(convert_to_bytes(1_u32)) as u32;
+        }
+        if has_tree_nodes(padded_end)
+            && self
+                .check_available(node, count_extra_bytes(padded_end), free_bytes)
+                .is_ok()
+        {
+            return Ok(padded_end);
+        }
+        // S3: the surplus of another fork must not fail a build that is within its reservation.
+        let get_needed_count = |other| {
+            if other == fork {
+                requested.end
+            } else {
+                entry.get_size(other).unwrap_or(0)
+            }
+        };
+        let needed_bytes: u64 = Fork::ALL
+            .into_iter()
+            .map(get_needed_count)
+            .map(convert_to_bytes)
+            .sum();
+        if needed_bytes > account.declared_bytes {
+            self.check_available(node, requested_bytes, free_bytes)?;
+        }
+        if !has_tree_nodes(requested.end) {
+            return Err(Error::QuotaExceeded {
+                requested_bytes,
+                available_bytes: 0,
+            });
+        }
+        Ok(requested.end)
+    }
+
+    /// Returns the relations that are due for write-back, and schedules their next one.
+    pub fn take_due_writebacks(&mut self, node: &Node) -> Vec<StagedFiles> {
+        let now = Instant::now();
+        let due_times = self
+            .next_writeback_times
+            .iter_mut()
+            .filter(|(_, time)| **time <= now);
+        Vec::from_iter(due_times.map(|(&relation, time)| {
+            *time = now + node.config.staging.writeback_interval;
+            StagedFiles {
+                relation,
+                granted_counts: self.accounts[&relation].granted_counts,
+            }
+        }))
+    }
+
+    /// Hands `relation`, whose fence has been drained, to the deletion thread.
+    pub fn queue_deletion(&mut self, node: &Node, relation: RelationId) {
+        self.deletion_queue.push_back(relation);
+        self.pending_deletion_count += 1;
+        self.publish_gauges(node);
+    }
+
+    pub fn has_pending_deletion(&self) -> bool {
+        self.pending_deletion_count > 0
+    }
+
+    /// Returns the files and the page table nodes of the next relation to delete.
+    pub fn take_deletion(&mut self) -> Option<(StagedFiles, Vec<u32>)> {
+        let relation = self.deletion_queue.pop_front()?;
+        let account = self
+            .accounts
+            .get_mut(&relation)
+            .expect("a relation is deleted once");
+        self.next_writeback_times.remove(&relation);
+        Some((
+            StagedFiles {
+                relation,
+                granted_counts: account.granted_counts,
+            },
+            std::mem::take(&mut account.tree_nodes),
+        ))
+    }
+
+    /// Refunds the space of a deleted relation, and recycles its cleared `tree_nodes`.
+    pub fn close_account(&mut self, node: &Node, relation: RelationId, tree_nodes: Vec<u32>) {
+        let account = self
+            .accounts
+            .remove(&relation)
+            .expect("a relation is deleted once");
+        self.charged_bytes -= account.get_charged_bytes();
+        self.granted_bytes -= account.get_granted_bytes();
+        self.recycled_tree_nodes.extend(tree_nodes);
+        self.pending_deletion_count -= 1;
+        self.publish_gauges(node);
+    }
+
+    fn publish_gauges(&self, node: &Node) {
+        node.statistics
+            .set_gauge(Statistic::StagingReservedBytes, self.charged_bytes);
+        node.statistics
+            .set_gauge(Statistic::PendingDeletions, self.pending_deletion_count);
+    }
+}
+
+/// The surplus ends with the segment, so that no file is created ahead of its first block.
+fn add_surplus(node: &Node, entry: &CatalogEntry, block_count: u32) -> u32 {
+    let min_surplus = if entry.state.load() == State::Building {
+        MIN_BUILD_GRANT_SURPLUS
+    } else {
+        0
+    };
+    let surplus = (block_count / 2).clamp(min_surplus, MAX_GRANT_SURPLUS);
+    let segment_end = block_count.checked_next_multiple_of(node.segments.blocks_per_segment);
+    block_count
+        .saturating_add(surplus)
+        .min(segment_end.unwrap_or(u32::MAX))
+        .min(MAX_BLOCK_COUNT)
+}

@@ -1,0 +1,104 @@
+//! A process's bounded cache of open segment files (S2).
+
+use std::fs::File;
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lru::LruCache;
+use pagestage_proto::{Fork, RelationId};
+use rustix::io::Errno;
+
+use super::segment::{OpenMode, Run, SegmentNumber, open_segment};
+use crate::catalog::CatalogIndex;
+use crate::fence::SegmentAccess;
+use crate::node::Node;
+
+/// The key holds the generation, so a stale handle is never used and needs no invalidation.
+type HandleKey = (RelationId, Fork, SegmentNumber);
+
+pub(crate) struct HandleCache {
+    handles: LruCache<HandleKey, (Arc<File>, CatalogIndex)>,
+    /// Holds a descriptor for an eviction at the descriptor limit, until there is a handle to close.
+    spare_descriptor: Option<File>,
+    /// The node's deletion count at the last `close_stale_handles`.
+    observed_deletion_count: u64,
+}
+
+impl HandleCache {
+    pub fn new(node: &Node) -> Self {
+        let capacity = NonZeroUsize::new(node.config.limits.max_open_segments as usize);
+        Self {
+            handles: LruCache::new(capacity.unwrap_or(NonZeroUsize::MIN)),
+            spare_descriptor: open_spare_descriptor(),
+            observed_deletion_count: 0,
+        }
+    }
+
+    /// Returns the file of `run`. It is borrowed from `access`, so it is used only under the fence.
+    #[inline]
+    pub fn get_file<'a>(
+        &'a mut self,
+        access: &'a SegmentAccess<'_>,
+        run: &Run,
+        mode: OpenMode,
+    ) -> io::Result<&'a Arc<File>> {
+        let key = (access.relation, run.fork, run.segment);
+        if !self.handles.contains(&key) {
+            let file =
+                self.open_file(&access.node.segments.get_path(access.relation, run), mode)?;
+            self.close_stale_handles(access.node);
+            self.handles.push(key, (Arc::new(file), access.index));
+        }
+        Ok(&self.handles.get(&key).expect("the handle is cached").0)
+    }
+
+    #[cold]
+    fn open_file(&mut self, path: &Path, mode: OpenMode) -> io::Result<File> {
+        loop {
+            let error = match open_segment(path, mode) {
+                Ok(file) => return Ok(file),
+                Err(error) => error,
+            };
+            let is_at_limit = matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::MFILE | Errno::NFILE)
+            );
+            if is_at_limit
+                && (self.handles.pop_lru().is_some() || self.spare_descriptor.take().is_some())
+            {
+                continue;
+            }
+            self.spare_descriptor = self.spare_descriptor.take().or_else(open_spare_descriptor);
+            return Err(error);
+        }
+    }
+
+    /// Keeps the descriptor count flat from build to build.
+    #[cold]
+    fn close_stale_handles(&mut self, node: &Node) {
+        let deletion_count = node.header.deletion_count.load(Relaxed);
+        if std::mem::replace(&mut self.observed_deletion_count, deletion_count) == deletion_count {
+            return;
+        }
+        let stale_keys: Vec<HandleKey> = (self.handles.iter())
+            .filter(|(key, (_, index))| {
+                !node
+                    .catalog
+                    .get_entry(*index)
+                    .get_state_of(key.0)
+                    .is_staged()
+            })
+            .map(|(key, _)| *key)
+            .collect();
+        for key in &stale_keys {
+            self.handles.pop(key);
+        }
+    }
+}
+
+fn open_spare_descriptor() -> Option<File> {
+    File::open("/dev/null").ok()
+}

@@ -1,0 +1,7 @@
+//! Local storage of building and local-only relations: segment files and their page hashes.
+
+mod failure;
+pub(crate) mod handles;
+pub(crate) mod io;
+pub(crate) mod page_table;
+pub(crate) mod segment;
