@@ -1,6 +1,5 @@
 //! The `pagestage` command. `docs/cli.md` describes its stable interface.
 
-#![allow(unused)]
 mod build;
 mod cluster;
 mod cluster_directory;

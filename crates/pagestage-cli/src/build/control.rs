@@ -47,9 +47,9 @@ pub fn apply_control(selector: &BuildSelector, control: BuildControl) -> Result<
 fn is_applied(control: BuildControl, status: &BuildStatus) -> bool {
     match (control, &status.progress) {
         (BuildControl::Abort, _) => matches!(status.outcome, BuildOutcome::Aborted(_)),
-        (BuildControl::SetPaused(is_paused), Some(progress)) => bool::default() == is_paused,
-        (BuildControl::SetPriority(priority), Some(progress)) => 1 == priority,
-        (BuildControl::SetRateCap(rate_cap), Some(progress)) => None == rate_cap,
+        (BuildControl::SetPaused(is_paused), Some(progress)) => progress.is_paused == is_paused,
+        (BuildControl::SetPriority(priority), Some(progress)) => progress.priority == priority,
+        (BuildControl::SetRateCap(rate_cap), Some(progress)) => progress.rate_cap == rate_cap,
         (BuildControl::SetPaused(true), None) => false,
         // A control that speeds the build up can let it commit before its next progress report.
         (_, None) => matches!(status.outcome, BuildOutcome::Committed { .. }),

@@ -4,18 +4,20 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use pagestage::{Build, BuildOptions, BuildReport, BuildWorker, ErrorKind};
+use pagestage::{Build, BuildOptions, BuildReport, BuildWorker, ErrorKind, StorageManager};
 use pagestage_compute::{Attachment, attach};
-use pagestage_proto::{BlockNumber, BuildId, DatabaseId, Fork, PAGE_SIZE, Page, RelationNumber};
+use pagestage_proto::{
+    BlockNumber, BuildId, DatabaseId, Fork, PAGE_SIZE, Page, RelationId, RelationNumber,
+};
 use serde_json::json;
 
 use super::input::{CHUNK_PAGE_COUNT, InputFile, Stripe, count_known_pages, split_into_stripes};
 use super::status::get_phase_name;
 use crate::cluster_directory::ClusterDirectory;
-use crate::interrupt::{InterruptFlag, Interrupted};
+use crate::interrupt::InterruptFlag;
 use crate::output::{
     Report, convert_pages_to_bytes, create_progress_bar, format_page_count, print_message,
 };
@@ -23,6 +25,7 @@ use crate::parallel::run_tasks;
 
 const MAX_WORKER_COUNT: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -51,134 +54,158 @@ pub fn import_files(arguments: &ImportArguments) -> Result<Report> {
         .collect::<Result<Vec<_>>>()?;
     let declared_size = convert_pages_to_bytes(count_known_pages(&inputs)?.into());
     let node = arguments.cluster.attach_compute_node(arguments.database)?;
-
-    let options = BuildOptions {
-        declared_bytes: declared_size.0,
-        replace: arguments.replace,
-        ..BuildOptions::default()
-    };
-    let build = node
-        .storage()
-        .begin_build(arguments.relation, options)
-        .map_err(|error| match error {
-            pagestage::Error::RelationExists(_) => {
-                anyhow!(
-                    "relation {} already exists in database {}; pass --replace to replace it",
-                    arguments.relation,
-                    arguments.database
-                )
-            }
-            pagestage::Error::RelationBuilding(relation) => {
-                let build_id = BuildId {
-                    database: arguments.database,
-                    generation: relation.generation,
-                };
-                anyhow!(
-                    "relation {} is already being built, by build {build_id}",
-                    arguments.relation
-                )
-            }
-            error => error.into(),
-        })?;
-    let build_id = build.id();
-    print_message(&format!("Started build {build_id}"));
-
-    // Until the publish starts, a signal ends the process and the compute node aborts the build
-    // (F6). That also works while a read of a pipe blocks. After an error, dropping `build` aborts it.
-    stage_inputs(
-        &node,
-        &build,
-        &inputs,
-        &create_progress_bar("staging", declared_size),
-    )?;
-    ensure!(
-        node.storage()
-            .get_block_count(build.relation(), Fork::MAIN)?
-            > 0,
-        "the input is empty"
-    );
-
     let interrupt = InterruptFlag::install()?;
     node.storage().set_interrupt_callback({
         let interrupt = interrupt.clone();
         move || interrupt.is_set()
     });
-    match publish_build(&node, build) {
-        Ok(report) => Ok(create_report(&report, start_time.elapsed())),
-        Err(error) if error.kind() == ErrorKind::OutcomeUnknown => Err(anyhow!(
-            "{error}; `pagestage build status {build_id}` tells whether the build committed"
-        )),
-        Err(_) if interrupt.is_set() => {
-            Err(anyhow!(Interrupted).context(format!("build {build_id} was aborted")))
-        }
-        Err(error) => Err(error.into()),
+
+    let build = begin_build(&node, arguments, declared_size)?;
+    let (build_id, relation) = (build.id(), build.relation());
+    print_message(&format!("Started build {build_id}"));
+    let progress_bar = create_progress_bar("staging", declared_size);
+    let stager = Stager {
+        node: &node,
+        build_id,
+        relation,
+        interrupt: &interrupt,
+        progress_bar,
+    };
+    // After a staging error the closure is dropped with `build`, which aborts it.
+    let error = match stager
+        .stage_inputs(&inputs)
+        .and_then(|()| Ok(publish_build(&node, build)?))
+    {
+        Ok(report) => return Ok(create_report(&report, start_time.elapsed())),
+        Err(error) => error,
+    };
+    if error.downcast_ref().map(pagestage::Error::kind) == Some(ErrorKind::OutcomeUnknown) {
+        bail!("{error}; `pagestage build status {build_id}` tells whether the build committed");
     }
+    // The compute node deletes the staged files whether or not this process waits for it.
+    node.storage().set_interrupt_callback(|| false);
+    let _ = node.storage().wait_for_cleanup(relation, CLEANUP_TIMEOUT);
+    interrupt
+        .check_signal()
+        .with_context(|| format!("build {build_id} was aborted"))?;
+    Err(error)
 }
 
-fn stage_inputs(
+fn begin_build(
     node: &Attachment,
-    build: &Build,
-    inputs: &[InputFile],
-    progress_bar: &ProgressBar,
-) -> Result<()> {
-    let segment_page_count = node.config().staging.segment_size.0 / PAGE_SIZE as u64;
-    if let Some(stripes) =
-        split_into_stripes(inputs, segment_page_count).filter(|stripes| stripes.len() > 1)
-    {
-        node.storage()
-            .zero_extend(build.relation(), Fork::MAIN, count_known_pages(inputs)?)?;
-        return stage_stripes(node, build, &stripes, progress_bar);
-    }
-    let mut next_block = BlockNumber(0);
-    inputs.iter().try_for_each(|input| {
-        input.read_sequentially(&InterruptFlag::default(), |pages| {
-            node.storage().extend(
-                build.relation(),
-                Fork::MAIN,
-                next_block,
-                &Vec::from_iter(pages),
-            )?;
-            next_block.0 += pages.len() as u32;
-            progress_bar.inc(size_of_val(pages) as u64);
-            Ok(())
-        })
+    arguments: &ImportArguments,
+    declared_size: ByteSize,
+) -> Result<Build> {
+    let ImportArguments {
+        database,
+        relation,
+        replace,
+        ..
+    } = *arguments;
+    let options = BuildOptions {
+        declared_bytes: declared_size.0,
+        replace,
+        ..BuildOptions::default()
+    };
+    node.storage().begin_build(relation, options).map_err(|error| match error {
+        pagestage::Error::RelationExists(_) => anyhow!("relation {relation} already exists in database {database}; pass --replace to replace it"),
+        pagestage::Error::RelationBuilding(RelationId { generation, .. }) => {
+            anyhow!("relation {relation} is already being built, by build {}", BuildId { database, generation })
+        }
+        error => error.into(),
     })
 }
 
-fn stage_stripes(
-    node: &Attachment,
-    build: &Build,
-    stripes: &[Stripe<'_>],
-    progress_bar: &ProgressBar,
-) -> Result<()> {
-    // A node without free process slots makes the import slower, but does not fail it.
-    let worker_nodes: Vec<Attachment> = (1..stripes.len().min(MAX_WORKER_COUNT))
-        .map_while(|_| attach(&node.config().node_directory).ok())
-        .collect();
-    let memberships = worker_nodes
-        .iter()
-        .map(|node| node.storage().join_build(build.id()))
-        .collect::<Result<Vec<_>, _>>()?;
-    let mut workers: Vec<(_, Vec<Page>)> = worker_nodes
-        .iter()
-        .chain([node])
-        .map(|node| {
-            (
-                node.storage(),
-                vec![[0; PAGE_SIZE]; CHUNK_PAGE_COUNT as usize],
-            )
-        })
-        .collect();
-    let relation = build.relation();
-    let result = run_tasks(&mut workers, stripes, |(storage, buffer), stripe| {
-        stripe.read_chunks(buffer, |first_block, pages| {
-            storage.extend(relation, Fork::MAIN, first_block, &Vec::from_iter(pages))?;
-            progress_bar.inc(size_of_val(pages) as u64);
-            Ok(())
-        })
-    });
-    let leave_result = memberships.into_iter().try_for_each(BuildWorker::leave);
-    result.and(leave_result.map_err(Into::into))
+/// Copies the inputs into the build's staged files.
+struct Stager<'a> {
+    node: &'a Attachment,
+    build_id: BuildId,
+    relation: RelationId,
+    interrupt: &'a InterruptFlag,
+    progress_bar: ProgressBar,
+}
+
+impl Stager<'_> {
+    fn stage_inputs(self, inputs: &[InputFile]) -> Result<()> {
+        let segment_page_count = self.node.config().staging.segment_size.0 / PAGE_SIZE as u64;
+        match split_into_stripes(inputs, segment_page_count) {
+            Some(stripes) if !stripes.is_empty() => {
+                self.node.storage().zero_extend(
+                    self.relation,
+                    Fork::MAIN,
+                    count_known_pages(inputs)?,
+                )?;
+                self.stage_in_parallel(&stripes)
+            }
+            _ => self.stage_in_order(inputs),
+        }
+    }
+
+    fn stage_in_order(&self, inputs: &[InputFile]) -> Result<()> {
+        let storage = self.node.storage();
+        let check_build = || {
+            self.interrupt.check_signal()?;
+            storage.check_health()?;
+            Ok(storage.check_modifiable(self.relation)?)
+        };
+        let mut next_block = BlockNumber(0);
+        for input in inputs {
+            input.read_sequentially(check_build, |pages| {
+                self.stage_pages(storage, next_block, pages)?;
+                next_block.0 += pages.len() as u32;
+                Ok(())
+            })?;
+        }
+        // A failed producer of a pipe must not replace a live relation with an empty one.
+        ensure!(next_block.0 > 0, "the input is empty");
+        Ok(())
+    }
+
+    fn stage_in_parallel(&self, stripes: &[Stripe<'_>]) -> Result<()> {
+        // A node without free process slots makes the import slower, but does not fail it.
+        let worker_nodes: Vec<Attachment> = (1..stripes.len().min(MAX_WORKER_COUNT))
+            .map_while(|_| attach(&self.node.config().node_directory).ok())
+            .collect();
+        let memberships = worker_nodes
+            .iter()
+            .map(|node| node.storage().join_build(self.build_id))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut workers: Vec<(_, Vec<Page>)> = worker_nodes
+            .iter()
+            .chain([self.node])
+            .map(|node| {
+                (
+                    node.storage(),
+                    vec![[0; PAGE_SIZE]; CHUNK_PAGE_COUNT as usize],
+                )
+            })
+            .collect();
+        let result = run_tasks(&mut workers, stripes, |(storage, buffer), stripe| {
+            stripe.read_chunks(buffer, |first_block, pages| {
+                self.stage_pages(storage, first_block, pages)
+            })
+        });
+        // Workers also leave after an error, so that the abort is not recorded as a worker's death.
+        let leave_result = memberships.into_iter().try_for_each(BuildWorker::leave);
+        result.and(leave_result.map_err(Into::into))
+    }
+
+    fn stage_pages(
+        &self,
+        storage: &StorageManager,
+        first_block: BlockNumber,
+        pages: &[Page],
+    ) -> Result<()> {
+        self.interrupt.check_signal()?;
+        storage.extend(
+            self.relation,
+            Fork::MAIN,
+            first_block,
+            &Vec::from_iter(pages),
+        )?;
+        self.progress_bar.inc(size_of_val(pages) as u64);
+        Ok(())
+    }
 }
 
 /// Finishes `build`, and shows its progress on a terminal.
@@ -206,7 +233,7 @@ fn publish_build(node: &Attachment, build: Build) -> pagestage::Result<BuildRepo
 fn show_progress(observer: &Attachment, build_id: BuildId, progress_bar: &ProgressBar) {
     let builds = observer.storage().list_builds().unwrap_or_default();
     if let Some(progress) = builds.iter().find(|progress| progress.build == build_id) {
-        progress_bar.set_message(if bool::default() {
+        progress_bar.set_message(if progress.is_paused {
             "paused"
         } else {
             get_phase_name(progress.phase)

@@ -11,9 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pagestage_proto::{BlockNumber, PAGE_SIZE, Page};
 
-use crate::interrupt::InterruptFlag;
-
-const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUED_CHUNK_COUNT: usize = 4;
 /// Pages that are read and staged with one call.
 pub const CHUNK_PAGE_COUNT: u32 = 64;
@@ -60,17 +58,17 @@ impl InputFile {
     /// Reads the input to its end, and passes each chunk to `consume`.
     pub fn read_sequentially(
         &self,
-        interrupt: &InterruptFlag,
+        check_cancellation: impl Fn() -> Result<()>,
         mut consume: impl FnMut(&[Page]) -> Result<()>,
     ) -> Result<()> {
-        // A pipe can block forever, so it is read by a thread that an interrupt can abandon.
+        // A pipe can block forever, so it is read by a thread that a cancellation can abandon.
         let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
         let path = self.path.clone();
         let reader = std::thread::spawn(move || send_chunks(&path, &sender));
         loop {
-            let message = receiver.recv_timeout(INTERRUPT_CHECK_INTERVAL);
+            let message = receiver.recv_timeout(CANCELLATION_CHECK_INTERVAL);
             // Ctrl-C also ends the producer of a pipe, whose partial output must not be committed.
-            interrupt.check_signal()?;
+            check_cancellation()?;
             match message {
                 Ok(chunk) => consume(chunk.as_chunks().0)?,
                 Err(RecvTimeoutError::Timeout) => {}

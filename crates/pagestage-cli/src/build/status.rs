@@ -91,7 +91,7 @@ impl From<&BuildProgress> for ProgressRow {
     fn from(progress: &BuildProgress) -> Self {
         // While the builder writes, neither the final size nor the publish rate is known.
         let has_estimate = progress.phase >= BuildPhase::Uploading
-            && !bool::default()
+            && !progress.is_paused
             && progress.bytes_per_second > 0;
         let remaining_bytes = progress
             .total_bytes
@@ -105,9 +105,9 @@ impl From<&BuildProgress> for ProgressRow {
             elapsed_seconds: Duration::from_millis(progress.elapsed_ms).as_secs_f64(),
             remaining_seconds: has_estimate
                 .then(|| remaining_bytes.div_ceil(progress.bytes_per_second)),
-            paused: bool::default(),
-            priority: 1,
-            rate_cap: None,
+            paused: progress.is_paused,
+            priority: progress.priority,
+            rate_cap: progress.rate_cap,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pagestage_client::TlsConfig;
 use pagestage_cluster::{ClusterError, ConfigFile, Node};
 use pagestage_compute::ComputeConfig;
-
+use pagestage_store::StoreConfig;
 use serde::Deserialize;
 use tracing_subscriber::filter::Targets;
 
@@ -60,9 +60,25 @@ impl MonitoringConfig {
 /// Checks `file` as `node` would at its start.
 pub fn validate_node_config(node: Node, file: &ConfigFile) -> Result<()> {
     match node {
-        Node::Store(_) => todo!(),
+        Node::Store(_) => parse_store_config(file).map(drop),
         Node::Compute(_) => parse_compute_config(file).map(drop),
     }
+}
+
+pub fn parse_store_config(file: &ConfigFile) -> Result<(StoreConfig, MonitoringConfig)> {
+    let (mut config, monitoring): (StoreConfig, MonitoringConfig) =
+        file.deserialize_with_table(MONITORING_TABLE)?;
+    config.validate().map_err(|message| {
+        // `validate` starts each message with the key.
+        file.create_key_error(
+            message.split([' ', ':']).next().unwrap_or_default(),
+            &message,
+        )
+    })?;
+    monitoring.validate(file, config.tls.as_ref())?;
+    file.resolve_path(&mut config.data_directory);
+    file.resolve_tls_paths(config.tls.as_mut());
+    Ok((config, monitoring))
 }
 
 pub fn parse_compute_config(file: &ConfigFile) -> Result<(ComputeConfig, MonitoringConfig)> {

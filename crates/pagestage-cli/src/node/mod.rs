@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use pagestage_cluster::ConfigFile;
 use pagestage_compute::ComputeNode;
-
+use pagestage_store::StoreNode;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -20,7 +20,7 @@ use signal_hook::iterator::Signals;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use self::config::{LogFormat, MonitoringConfig, };
+use self::config::{LogFormat, MonitoringConfig, parse_store_config};
 pub use self::config::{parse_compute_config, validate_node_config};
 use self::monitoring::Monitor;
 use crate::output::Report;
@@ -34,6 +34,26 @@ trait RunningNode: Send + Sync + 'static {
     /// Fails once the node cannot continue without a restart.
     fn check_failure(&self) -> Result<()>;
     fn shutdown(self) -> Result<()>;
+}
+
+impl RunningNode for StoreNode {
+    fn register_metrics(&self, registry: &mut Registry) {
+        StoreNode::register_metrics(self, registry);
+    }
+
+    fn check_readiness(&self) -> Result<(), String> {
+        StoreNode::check_readiness(self)
+    }
+
+    fn check_failure(&self) -> Result<()> {
+        self.get_failure()
+            .map_or(Ok(()), |failure| Err(anyhow!(failure)))
+    }
+
+    fn shutdown(self) -> Result<()> {
+        StoreNode::shutdown(self);
+        Ok(())
+    }
 }
 
 impl RunningNode for ComputeNode {
@@ -54,8 +74,16 @@ impl RunningNode for ComputeNode {
     }
 }
 
-pub fn run_store_node(_config_path: &Path) -> Result<Report> {
-    todo!()
+pub fn run_store_node(config_path: &Path) -> Result<Report> {
+    let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
+    initialize_process(&monitoring)?;
+    tracing::info!(node_id = %config.node_id, listen_address = %config.listen_address, "store node is starting");
+    let monitor = Monitor::start(
+        monitoring.listen_address,
+        config.tls.as_ref(),
+        "recovering its data directory",
+    )?;
+    supervise_node(StoreNode::start(config)?, &monitor)
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {
