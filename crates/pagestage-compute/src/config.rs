@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pagestage::{DatabaseId, LimitsConfig, NodeConfig, PublishConfig, StagingConfig};
+use pagestage::{
+    ClientConfig, DatabaseId, LimitsConfig, LogConfig, NodeConfig, PublishConfig, StagingConfig,
+    UploadConfig,
+};
 use pagestage_buffer::BufferConfig;
-use pagestage_client::ClientConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::ComputeError;
@@ -32,6 +34,12 @@ pub struct ComputeConfig {
     /// The finish protocol.
     #[serde(default)]
     pub publish: PublishConfig,
+    /// The upload of extents.
+    #[serde(default)]
+    pub upload: UploadConfig,
+    /// The node's log.
+    #[serde(default)]
+    pub log: LogConfig,
     /// The buffer pool.
     #[serde(default)]
     pub buffer: BufferConfig,
@@ -56,6 +64,8 @@ impl ComputeConfig {
             limits: LimitsConfig::default(),
             staging: StagingConfig::default(),
             publish: PublishConfig::default(),
+            upload: UploadConfig::default(),
+            log: LogConfig::default(),
             buffer: BufferConfig::default(),
         }
     }
@@ -63,10 +73,14 @@ impl ComputeConfig {
     /// Returns the storage manager's part of the configuration.
     pub fn to_node_config(&self) -> NodeConfig {
         NodeConfig {
+            database: self.database,
+            data_directory: self.node_directory.clone(),
+            store: self.store.clone(),
             limits: self.limits.clone(),
             staging: self.staging.clone(),
             publish: self.publish.clone(),
-            ..NodeConfig::new(self.database, &self.node_directory, self.store.clone())
+            upload: self.upload.clone(),
+            log: self.log.clone(),
         }
     }
 
