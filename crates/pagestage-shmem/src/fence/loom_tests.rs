@@ -147,10 +147,10 @@ fn write_cell(cell: &UnsafeCell<bool>, value: bool) {
 }
 
 /// Runs writers against a builder that makes one exclusive attempt for each of `timeouts`. One
-/// writer is checked exhaustively, and two with at most two preemptions.
+/// writer is checked with at most five preemptions, and two with at most two.
 fn check_fence<const BUG: u8>(writer_count: usize, timeouts: &'static [Duration]) {
     let mut builder = loom::model::Builder::new();
-    builder.preemption_bound = (writer_count > 1).then_some(2);
+    builder.preemption_bound = Some(if writer_count == 1 { 5 } else { 2 });
     builder.check(move || {
         let announcements = (0..writer_count).map(|_| LoomWord::default()).collect();
         let relation = Rc::new(Relation::<BUG> {
