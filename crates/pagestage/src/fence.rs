@@ -120,13 +120,14 @@ impl<'a> SharedFence<'a> {
 /// Successive attempts to take one fence exclusive (F2).
 ///
 /// An attempt blocks new writers, so they cannot starve it. It times out, so a paused writer does
-/// not block the others. The timeout grows, for holders that are only waiting for a CPU, and the
+/// not block the others. The timeout grows, for holders that are waiting for a CPU or disk, and the
 /// pause after it is longer still, so that writers have the fence most of the time.
 pub(crate) struct ExclusiveAttempts<'a> {
     node: &'a Node,
     process: &'a ProcessHandle,
     index: CatalogIndex,
-    failure_count: u32,
+    doubling_count: u32,
+    last_holder_pid: Option<u32>,
 }
 
 /// An exclusive attempt timed out.
@@ -136,7 +137,10 @@ pub(crate) struct FenceBlocked {
 }
 
 impl<'a> ExclusiveAttempts<'a> {
-    const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+    /// The limit while one holder blocks every attempt, as a paused one does.
+    const MAX_DOUBLINGS_FOR_ONE_HOLDER: u32 = 3;
+    /// The limit while the holders change, so that they are slow and not paused.
+    const MAX_DOUBLINGS: u32 = 8;
     const PAUSE_TO_TIMEOUT_RATIO: u32 = 4;
 
     pub fn new(node: &'a Node, process: &'a ProcessHandle, index: CatalogIndex) -> Self {
@@ -144,7 +148,8 @@ impl<'a> ExclusiveAttempts<'a> {
             node,
             process,
             index,
-            failure_count: 0,
+            doubling_count: 0,
+            last_holder_pid: None,
         }
     }
 
@@ -165,14 +170,20 @@ impl<'a> ExclusiveAttempts<'a> {
     }
 
     /// Leaves the fence to writers after a failed attempt.
-    pub fn back_off(&mut self) {
+    pub fn back_off(&mut self, FenceBlocked { holder_pid }: FenceBlocked) {
         hit("manager.fence.timed_out");
         self.node
             .wait_for_stop(self.get_timeout() * Self::PAUSE_TO_TIMEOUT_RATIO);
-        self.failure_count = Self::MAX_TIMEOUT_DOUBLINGS.min(self.failure_count + 1);
+        let is_same_holder = std::mem::replace(&mut self.last_holder_pid, holder_pid) == holder_pid;
+        let limit = if is_same_holder {
+            Self::MAX_DOUBLINGS_FOR_ONE_HOLDER
+        } else {
+            Self::MAX_DOUBLINGS
+        };
+        self.doubling_count = limit.min(self.doubling_count + 1);
     }
 
     fn get_timeout(&self) -> Duration {
-        self.node.config.publish.fence_timeout * (1 << self.failure_count)
+        self.node.config.publish.fence_timeout * (1 << self.doubling_count)
     }
 }

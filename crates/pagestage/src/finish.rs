@@ -93,14 +93,10 @@ fn seal_build(core: &Core, build: &BuildContext) -> Result<()> {
     build.check_running(node)
 }
 
-/// How much step 5 may log.
-#[derive(Clone, Copy)]
-enum Remainder {
-    /// Only what fits a reservation made beforehand, so that the fence spans no wait (F1).
-    AtMost {
-        page_count: usize,
-    },
-    Unbounded,
+/// Log capacity for the remainder and the commit record, so that the fence spans no wait (F1).
+struct RemainderReservation<'a> {
+    page_count: usize,
+    reservation: Reservation<'a>,
 }
 
 /// The result of one exclusive hold.
@@ -117,8 +113,8 @@ struct Publisher<'a> {
     build: &'a BuildContext,
     mode: PublishMode,
     sender: PageSender<'a>,
-    /// Passes and holds left before the remainder becomes unbounded.
-    remaining_attempts: u32,
+    /// Passes over late writes, and holds that found too many, counted against `max_passes`.
+    round_count: u32,
     max_hold_time: Duration,
 }
 
@@ -131,105 +127,116 @@ impl<'a> Publisher<'a> {
             build,
             mode: build.options.publish_mode.unwrap_or(config.mode),
             sender: PageSender::new(core, build)?,
-            remaining_attempts: config.max_passes,
+            round_count: 0,
             max_hold_time: Duration::ZERO,
         })
     }
 
     /// Step 5, repeated until one hold of the fence commits.
     fn commit_remainder(&mut self) -> Result<Lsn> {
-        let mut attempts = ExclusiveAttempts::new(self.node, &self.core.process, self.build.index);
         let mut redo_deadline = None;
         loop {
-            self.build.check_running(self.node)?;
-            let remainder = self.reduce_remainder()?;
-            // An operator's pause takes effect here, where it blocks no evictor.
-            self.sender.wait_for_admission(0)?;
-            let reservation = match remainder {
-                Remainder::AtMost { page_count } => {
-                    Some((page_count, self.sender.reserve_log(page_count + 1)?))
-                }
-                Remainder::Unbounded => None,
-            };
-            self.build.set_phase(BuildPhase::Fencing);
-            hit("manager.finish.before_fence");
-
-            let attempt_time = Instant::now();
-            let outcome = match attempts.try_acquire() {
-                Ok(fence) => self.commit_under_fence(fence, reservation),
-                Err(blocked) => {
-                    drop(reservation);
-                    self.build
-                        .set_wait_reason(blocked.holder_pid.map(|pid| WaitReason::Fence { pid }));
-                    attempts.back_off();
-                    // Passes that only a paused writer made necessary are no sign of divergence.
-                    self.remaining_attempts = self.node.config.publish.max_passes;
-                    continue;
-                }
-            };
-            self.record_hold_time(attempt_time.elapsed());
-            match outcome? {
+            let page_limit = self.reduce_remainder()?;
+            match self.hold_fence(page_limit)? {
                 HoldOutcome::Committed(commit_lsn) => return Ok(commit_lsn),
-                HoldOutcome::RemainderTooLarge => {
-                    self.remaining_attempts = self.remaining_attempts.saturating_sub(1)
-                }
+                HoldOutcome::RemainderTooLarge => self.round_count += 1,
                 HoldOutcome::WriteIncomplete => {
                     let timeout = self.node.config.publish.host_timeout;
-                    self.request_redo(
-                        *redo_deadline.get_or_insert_with(|| Instant::now() + timeout),
-                    )?;
+                    self.request_redo(*redo_deadline.get_or_insert(Instant::now() + timeout))?;
                 }
             }
         }
     }
 
-    /// Logs late writes outside the fence for as long as that leaves fewer of them.
-    fn reduce_remainder(&mut self) -> Result<Remainder> {
+    /// Logs late writes outside the fence for as long as that leaves fewer of them. Returns the
+    /// number of pages to reserve for the remainder, or `None` to log it without a limit.
+    fn reduce_remainder(&mut self) -> Result<Option<usize>> {
+        let config = &self.node.config.publish;
+        if self.mode == PublishMode::Fenced || self.round_count > config.max_passes {
+            return Ok(None);
+        }
         // Half of the log at most, so that the reservation does not wait for an empty log.
-        let max_page_count = (self.node.config.publish.max_fenced_pages as usize)
-            .min(self.node.log.get_capacity(LogClass::Bulk) / 2);
+        let reservable_count = self.node.log.get_capacity(LogClass::Bulk) / 2;
+        let target_count = reservable_count.min(config.max_fenced_pages as usize);
         let mut previous_count = usize::MAX;
-        while self.mode == PublishMode::Streamed && self.remaining_attempts > 0 {
+        loop {
             let unsent = self.sender.list_unsent();
             let unsent_count = unsent.count();
-            if unsent_count <= max_page_count {
-                return Ok(Remainder::AtMost {
-                    page_count: max_page_count,
-                });
+            let is_diverging =
+                unsent_count >= MIN_SIGNIFICANT_PASS_PAGES.max(previous_count / 4 * 3);
+            if is_diverging || self.round_count == config.max_passes {
+                self.round_count = config.max_passes;
+                return Ok((unsent_count <= reservable_count).then_some(reservable_count));
             }
-            if unsent_count >= MIN_SIGNIFICANT_PASS_PAGES && unsent_count > previous_count / 4 * 3 {
-                break;
+            if unsent_count <= target_count {
+                return Ok(Some(target_count));
             }
             self.build.set_phase(BuildPhase::Uploading);
             self.sender.log_paced(unsent)?;
             hit("manager.finish.pass_logged");
             previous_count = unsent_count;
-            self.remaining_attempts -= 1;
+            self.round_count += 1;
         }
-        Ok(Remainder::Unbounded)
     }
 
-    /// `reservation` comes with the number of pages that it has room for.
+    /// Runs [`Self::commit_under_fence`] once. No pass runs between the attempts, because a paused
+    /// writer would make the passes fill the store.
+    fn hold_fence(&mut self, page_limit: Option<usize>) -> Result<HoldOutcome> {
+        let mut attempts = ExclusiveAttempts::new(self.node, &self.core.process, self.build.index);
+        self.build.set_phase(BuildPhase::Fencing);
+        loop {
+            self.build.check_running(self.node)?;
+            // An operator's pause takes effect here, where it blocks no evictor.
+            self.sender.wait_for_admission(0)?;
+            let reserved = page_limit
+                .map(|count| self.reserve_remainder(count))
+                .transpose()?;
+            hit("manager.finish.before_fence");
+            let attempt_time = Instant::now();
+            let blocked = match attempts.try_acquire() {
+                Ok(fence) => {
+                    let outcome = self.commit_under_fence(fence, reserved);
+                    self.record_hold_time(attempt_time.elapsed());
+                    return outcome;
+                }
+                Err(blocked) => blocked,
+            };
+            drop(reserved);
+            self.build
+                .set_wait_reason(blocked.holder_pid.map(|pid| WaitReason::Fence { pid }));
+            attempts.back_off(blocked);
+        }
+    }
+
+    fn reserve_remainder(&self, page_count: usize) -> Result<RemainderReservation<'a>> {
+        let reservation = self.sender.reserve_log(page_count + 1)?;
+        Ok(RemainderReservation {
+            page_count,
+            reservation,
+        })
+    }
+
     fn commit_under_fence(
         &mut self,
         fence: ExclusiveFenceGuard<'_>,
-        reservation: Option<(usize, Reservation<'a>)>,
+        reserved: Option<RemainderReservation<'a>>,
     ) -> Result<HoldOutcome> {
         self.build.set_wait_reason(None);
         hit("manager.finish.fence_acquired");
         let unsent = self.sender.list_unsent();
-        let mut reservation = match reservation {
-            Some((page_count, _)) if unsent.count() > page_count => {
+        let mut reservation = match reserved {
+            Some(reserved) if unsent.count() > reserved.page_count => {
                 return Ok(HoldOutcome::RemainderTooLarge);
             }
-            Some((_, mut reservation)) => self
-                .sender
-                .log_reserved(unsent, &mut reservation)
-                .map(|()| reservation)?,
-            None => self
-                .sender
-                .log_paced(unsent)
-                .and_then(|()| self.sender.reserve_log(1))?,
+            Some(mut reserved) => {
+                self.sender
+                    .log_reserved(unsent, &mut reserved.reservation)?;
+                reserved.reservation
+            }
+            None => {
+                self.sender.log_paced(unsent)?;
+                self.sender.reserve_log(1)?
+            }
         };
         // No live writer is inside the fence, so only a dead one's page lock leaves a page unsent.
         if self.sender.list_unsent().count() > 0 {
@@ -247,6 +254,7 @@ impl<'a> Publisher<'a> {
             &fence,
         )?;
         hit("manager.finish.flipped");
+        drop(fence);
         Ok(HoldOutcome::Committed(commit_lsn))
     }
 

@@ -16,8 +16,7 @@ pub(crate) struct PageLsnTable {
 }
 
 impl PageLsnTable {
-    /// Records that the record at `lsn` changed `blocks`. It needs no fence: if `entry` has been
-    /// reused, a higher bound is still a bound.
+    /// Records that the record at `lsn` changed `blocks`.
     pub fn raise_bound(
         &self,
         entry: &CatalogEntry,

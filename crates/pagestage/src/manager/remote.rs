@@ -1,11 +1,10 @@
 //! Reads from the page store.
 
-use pagestage_client::StoreClient;
+use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
     PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
 };
-use parking_lot::MutexGuard;
 
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::statistics::Statistic;
@@ -34,7 +33,7 @@ impl RemoteReader {
         mut range: PageRange,
         mut at: ReadPoint,
         pages: &mut [&mut Page],
-    ) -> Result<()> {
+    ) -> Result<(), ClientError> {
         if let [page] = pages {
             self.client.read_pages(range, at, *page)?;
             return Ok(());
@@ -70,7 +69,8 @@ impl StorageManager {
     ) -> Result<(Lsn, Option<RelationInfo>)> {
         Ok(self
             .inner
-            .lock_remote_reader()
+            .remote
+            .lock()
             .client
             .lookup_relation(database, number, at)?)
     }
@@ -95,7 +95,7 @@ impl StorageManager {
             first_block,
             block_count: pages.len() as u32,
         };
-        self.inner.lock_remote_reader().read_pages(range, at, pages)
+        Ok(self.inner.remote.lock().read_pages(range, at, pages)?)
     }
 
     /// Returns the outcome of a build, according to the store.
@@ -105,23 +105,11 @@ impl StorageManager {
             let log = &self.inner.node.log;
             let _ = log.wait_until_durable(log.get_last_lsn(), std::time::Duration::from_secs(1));
         }
-        Ok(self
-            .inner
-            .lock_remote_reader()
-            .client
-            .get_build_status(build_id)?)
+        Ok(self.inner.remote.lock().client.get_build_status(build_id)?)
     }
 }
 
 impl Attachment {
-    fn lock_remote_reader(&self) -> MutexGuard<'_, RemoteReader> {
-        let mut reader = self.remote.lock();
-        reader
-            .client
-            .set_timeout(Some(self.node.config.store.timeout));
-        reader
-    }
-
     /// Reads pages of this node's database from a replica that has applied `min_lsn`.
     pub(super) fn read_permanent(
         &self,
@@ -141,14 +129,20 @@ impl Attachment {
             first_block,
             block_count: pages.len() as u32,
         };
-        let mut reader = self.remote.lock();
-        reader.client.set_timeout(None);
-        match reader.read_pages(range, self.get_read_point(min_lsn), pages) {
-            Err(error @ Error::Store(StoreError::EpochEnded { .. })) => {
-                self.node.stop(&error.to_string());
-                self.node.check_not_stopped()
+        loop {
+            let result = self
+                .remote
+                .lock()
+                .read_pages(range, self.get_read_point(min_lsn), pages);
+            match result {
+                // P5: an outage costs time, not an error.
+                Err(ClientError::Timeout { .. }) => {}
+                Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
+                    self.node.stop(&error.to_string())
+                }
+                result => return Ok(result?),
             }
-            result => result,
+            self.check_wait()?;
         }
     }
 

@@ -114,7 +114,7 @@ impl Core {
         let _fence = loop {
             match attempts.try_acquire() {
                 Ok(fence) => break fence,
-                Err(_) => caller.check_wait().map(|()| attempts.back_off())?,
+                Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
             }
         };
         let entry = self.node.catalog.get_entry(index);

@@ -1,0 +1,239 @@
+//! Interleavings and I/O errors forced with fault points. Tests that kill processes are in the
+//! `pagestage-cli` crate.
+
+mod support;
+
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use pagestage_fault::{Action, ArmedFault, FaultController, Rule};
+use rustix::io::Errno;
+use support::*;
+
+/// The points at which a writer is inside the fence.
+const FENCED_WRITE_POINTS: [&str; 5] = [
+    "manager.write.state_rechecked",
+    "manager.write.handle_opened",
+    "manager.write.page_locked",
+    "manager.write.file_written",
+    "manager.write.page_unlocked",
+];
+
+/// Fault points are process-wide, so the tests take turns.
+struct Faults {
+    controller: FaultController,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Faults {
+    fn acquire() -> Self {
+        static TURN: LazyLock<Mutex<()>> = LazyLock::new(|| {
+            pagestage_fault::set_directory(tempfile::tempdir().unwrap().keep());
+            Mutex::new(())
+        });
+        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        Self {
+            controller: FaultController::new(pagestage_fault::get_directory().unwrap()).unwrap(),
+            _turn: turn,
+        }
+    }
+
+    fn arm_once(&self, name: &str, action: Action) -> ArmedFault {
+        assert!(PROCESS_FAULT_POINTS.contains(&name) || SERVICE_FAULT_POINTS.contains(&name));
+        self.controller.arm_point(name, Rule::once(action)).unwrap()
+    }
+
+    /// Starts `run` on a thread, and returns when any thread has paused at `name`.
+    fn run_until<T: Send + 'static>(
+        &self,
+        name: &str,
+        run: impl FnOnce() -> T + Send + 'static,
+    ) -> Paused<T> {
+        let fault = self.arm_once(name, Action::Pause);
+        let thread = thread::spawn(run);
+        fault.wait_for_hit(TIMEOUT).unwrap();
+        Paused { fault, thread }
+    }
+}
+
+impl Drop for Faults {
+    fn drop(&mut self) {
+        std::fs::remove_dir_all(self.controller.directory()).unwrap();
+    }
+}
+
+struct Paused<T> {
+    fault: ArmedFault,
+    thread: JoinHandle<T>,
+}
+
+impl<T> Paused<T> {
+    fn run_to_end(self) -> T {
+        drop(self.fault);
+        self.thread.join().unwrap()
+    }
+}
+
+#[test]
+fn writer_paused_before_the_fence_goes_through_the_log_after_the_commit() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    let (build, evictor) = (node.stage_build(NUMBER, 2), node.attach());
+    let relation = build.relation();
+    let writer = faults.run_until("manager.write.state_read", move || {
+        write_pages(&evictor, relation, 1..2, 2)
+    });
+    build.finish(|_| Ok(())).unwrap();
+    node.assert_cleaned_up(relation);
+    writer.run_to_end().unwrap();
+    node.manager.flush_log().unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1, 2]));
+    node.assert_cleaned_up(relation);
+}
+
+#[test]
+fn writer_paused_inside_the_fence_delays_the_commit_but_no_other_writer() {
+    let faults = Faults::acquire();
+    for mode in BOTH_MODES {
+        let node = TestNode::start(|config| config.publish.mode = mode);
+        for point in FENCED_WRITE_POINTS {
+            let (build, evictor) = (node.stage_build(NUMBER, 3), node.attach());
+            let relation = build.relation();
+            let writer = faults.run_until(point, move || write_pages(&evictor, relation, 1..2, 2));
+            let Paused {
+                fault,
+                thread: finisher,
+            } = faults.run_until("manager.fence.timed_out", || build.finish(|_| Ok(())));
+            drop(fault);
+            write_pages(&node.attach(), relation, 2..3, 3).unwrap();
+            assert!(!finisher.is_finished(), "{point}");
+            writer.run_to_end().unwrap();
+            finisher.join().unwrap().unwrap();
+            assert_eq!(
+                node.read_published(NUMBER, MAIN),
+                Some(vec![1, 2, 3]),
+                "{point}"
+            );
+            node.assert_cleaned_up(relation);
+        }
+    }
+}
+
+#[test]
+fn abort_deletes_nothing_until_a_paused_writer_has_left_the_fence() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    for point in FENCED_WRITE_POINTS {
+        let (build, evictor) = (node.stage_build(NUMBER, 3), node.attach());
+        let relation = build.relation();
+        let writer = faults.run_until(point, move || write_pages(&evictor, relation, 1..2, 2));
+        build.abort().unwrap();
+        assert_eq!(
+            node.manager
+                .wait_for_cleanup(relation, std::time::Duration::ZERO),
+            Ok(false)
+        );
+        assert_eq!(node.list_staged_files().len(), 1);
+        writer.run_to_end().unwrap();
+        node.assert_cleaned_up(relation);
+    }
+}
+
+#[test]
+fn late_writes_override_extents_with_and_without_convergence() {
+    let faults = Faults::acquire();
+    for max_passes in [1, 8] {
+        let node = TestNode::start(|config| {
+            (config.publish.mode, config.publish.max_passes) = (PublishMode::Streamed, max_passes)
+        });
+        for (point, expected_holds) in [
+            ("manager.finish.uploaded", 1),
+            ("manager.finish.before_fence", 2),
+        ] {
+            let build = node.stage_build(NUMBER, 100);
+            let (relation, earlier_holds) =
+                (build.relation(), node.manager.get_statistics().fence_holds);
+            let finisher = faults.run_until(point, || build.finish(|_| Ok(())));
+            write_pages(&node.attach(), relation, 0..50, 2).unwrap();
+            assert_eq!(
+                finisher.run_to_end().unwrap().logged_bytes,
+                convert_to_size(50).0
+            );
+            assert_eq!(
+                node.manager.get_statistics().fence_holds - earlier_holds,
+                expected_holds
+            );
+            assert_eq!(
+                node.read_published(NUMBER, MAIN),
+                Some([[2; 50], [1; 50]].concat())
+            );
+        }
+    }
+}
+
+#[test]
+fn write_error_reaches_the_builder_or_the_reader_and_never_the_evictor() {
+    const EIO: i32 = Errno::IO.raw_os_error();
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    let build = node.stage_build(NUMBER, 2);
+    let local = node
+        .manager
+        .create(RelationNumber(8), RelationKind::LocalOnly)
+        .unwrap();
+    node.manager.zero_extend(local, MAIN, 2).unwrap();
+    for relation in [build.relation(), local] {
+        let _fault = faults.arm_once("manager.segment.write", Action::Error(EIO));
+        assert_eq!(write_pages(&node.attach(), relation, 0..1, 2), Ok(()));
+    }
+    assert_error!(
+        build.finish(|_| Ok(())),
+        Error::BuildAborted {
+            reason: AbortReason::StagingIo,
+            errno: Some(EIO),
+            ..
+        }
+    );
+    assert_error!(
+        read_versions(&node.manager, local, 1..2),
+        Error::LocalRelationFailed {
+            errno: Some(EIO),
+            ..
+        }
+    );
+    node.manager.drop_relation(local).unwrap();
+}
+
+#[test]
+fn eviction_succeeds_at_the_descriptor_limit() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    let (build, evictor) = (node.stage_build(NUMBER, 8), node.attach());
+    // The first open closes the spare descriptor, and the second a cached handle.
+    for blocks in [0..4, 4..8] {
+        let fault = faults.arm_once(
+            "manager.segment.open",
+            Action::Error(Errno::MFILE.raw_os_error()),
+        );
+        write_pages(&evictor, build.relation(), blocks, 2).unwrap();
+        assert_eq!(fault.count_hits(), 1);
+    }
+    build.finish(|_| Ok(())).unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![2; 8]));
+}
+
+#[test]
+fn withheld_batch_is_never_visible_and_stops_the_node() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.publish.mode = PublishMode::Fenced);
+    let build = node.stage_build(NUMBER, 100);
+    let build_id = build.id();
+    let _fault = faults.arm_once("manager.finish.withhold_batch", Action::Trigger);
+    assert_error!(build.finish(|_| Ok(())), Error::CommitOutcomeUnknown { .. });
+    assert_error!(node.manager.check_health(), Error::NodeStopped { .. });
+    assert!(matches!(
+        node.get_outcome(build_id),
+        BuildOutcome::Aborted(_)
+    ));
+    assert_eq!(node.read_published(NUMBER, MAIN), None);
+}
