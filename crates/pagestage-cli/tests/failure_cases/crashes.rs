@@ -1,0 +1,218 @@
+//! SIGKILL at each step of replacing a relation, and of restart cleanup (P1, P2, F3, F5, S7).
+
+use pagestage::{AbortReason, PROCESS_FAULT_POINTS, PublishMode, RelationId, SERVICE_FAULT_POINTS};
+use pagestage_fault::{Action, Rule};
+use pagestage_proto::BuildOutcome;
+use serde_json::Value;
+
+use crate::harness::*;
+
+test_in_both_modes!(
+    killed_builder_leaves_the_old_or_the_new_relation,
+    killed_service_leaves_the_old_or_the_new_relation,
+);
+
+const PAGE_COUNT: u32 = 40;
+
+/// Points that only contention, a failure or a drop reaches.
+const CONDITIONAL_POINTS: &[&str] = &[
+    "manager.cache.resolved",
+    "manager.drop.marked",
+    "manager.fence.blocked",
+    "manager.fence.timed_out",
+    "manager.finish.pass_logged",
+    "manager.finish.write_incomplete",
+];
+const FENCED_POINTS: &[&str] = &[
+    "manager.finish.withhold_batch",
+    "manager.finish.batch_logged",
+];
+const STREAMED_POINTS: &[&str] = &["manager.finish.uploaded", "manager.finish.prepared"];
+const ABORT_POINT: &str = "manager.abort.marked";
+
+fn is_start_point(point: &str) -> bool {
+    point.starts_with("manager.start.")
+}
+
+fn is_reached_by_commit(point: &str, mode: PublishMode) -> bool {
+    let is_of_other_mode = match mode {
+        PublishMode::Fenced => STREAMED_POINTS.contains(&point) || point.starts_with("upload."),
+        PublishMode::Streamed => FENCED_POINTS.contains(&point),
+    };
+    !(is_of_other_mode
+        || is_start_point(point)
+        || point == ABORT_POINT
+        || CONDITIONAL_POINTS.contains(&point))
+}
+
+fn restart_killed_service(cluster: &TestCluster) {
+    cluster.nodes.wait_for_exit(WRITER_NODE, TIMEOUT).unwrap();
+    cluster.nodes.start_node(WRITER_NODE).unwrap();
+    assert!(cluster.list_staged_files().is_empty(), "P2 violated");
+}
+
+/// Replaces one relation repeatedly, and tracks which generation must be live.
+struct Replacements {
+    cluster: TestCluster,
+    live: (RelationId, Version),
+    last_version: Version,
+}
+
+/// What a builder knew when it stopped.
+struct Attempt {
+    relation: Option<RelationId>,
+    has_ended: bool,
+}
+
+impl Replacements {
+    fn start(mode: PublishMode) -> Self {
+        let cluster = TestCluster::start(mode);
+        let live = (cluster.spawn_process().build_relation(1, PAGE_COUNT, 1), 1);
+        cluster.wait_for_empty_staging();
+        Self {
+            cluster,
+            live,
+            last_version: 1,
+        }
+    }
+
+    /// Runs a build up to `end_build` or its first failure, with a kill armed at `point`.
+    fn run_until_killed(&mut self, point: &str, end_build: fn(RelationId) -> Command) -> Attempt {
+        println!("killing at {point}");
+        self.last_version += 1;
+        let mut builder = self.cluster.spawn_process();
+        let kill = self.cluster.arm_point(point, Rule::once(Action::Kill));
+        builder.send_command(Command::Begin(1));
+        let relation = builder.receive_unless_killed().and_then(Result::ok);
+        let has_ended = relation.is_some_and(|relation| {
+            let commands = [
+                Command::Append(relation, PAGE_COUNT, self.last_version),
+                Command::Read(relation),
+                end_build(relation),
+            ];
+            commands.into_iter().all(|command| {
+                builder.send_command(command);
+                matches!(builder.receive_unless_killed::<Value>(), Some(Ok(_)))
+            })
+        });
+        kill.wait_for_hit(TIMEOUT).unwrap();
+        Attempt {
+            relation,
+            has_ended,
+        }
+    }
+
+    /// Checks the store and the node against the attempt's outcome; returns whether it committed.
+    fn check_outcome(&mut self, attempt: &Attempt) -> bool {
+        if let Some(relation) = attempt.relation {
+            match self.cluster.wait_for_outcome(relation) {
+                BuildOutcome::Aborted(reason) => self.cluster.assert_aborted(relation, reason),
+                _ => self.live = (relation, self.last_version),
+            }
+        }
+        let mut reader = self.cluster.spawn_process();
+        wait_until("no build is pinned", || {
+            reader
+                .run_query::<pagestage::Statistics>(Command::GetStatistics)
+                .pinned_cache_entries
+                == 0
+        });
+        self.cluster.wait_for_empty_staging();
+        let (relation, version) = self.live;
+        let expected = [version; PAGE_COUNT as usize];
+        self.cluster.assert_stored(relation, &expected);
+        assert_eq!(
+            reader.run_query::<Vec<Version>>(Command::Read(relation)),
+            expected,
+            "F5 violated"
+        );
+        attempt.relation == Some(relation)
+    }
+}
+
+fn killed_builder_leaves_the_old_or_the_new_relation(mode: PublishMode) {
+    let mut replacements = Replacements::start(mode);
+    for point in PROCESS_FAULT_POINTS
+        .iter()
+        .filter(|point| is_reached_by_commit(point, mode))
+    {
+        let attempt = replacements.run_until_killed(point, Command::Finish);
+        assert_eq!(
+            replacements.check_outcome(&attempt),
+            *point == "manager.finish.reported"
+        );
+    }
+
+    // F3: the flip decides the outcome, even if the builder dies right beside it.
+    for (point, is_committed) in [
+        ("manager.finish.before_commit", false),
+        ("manager.finish.flipped", true),
+    ] {
+        replacements.last_version += 1;
+        let mut builder = replacements.cluster.spawn_process();
+        let relation = builder.stage_build(1, PAGE_COUNT, replacements.last_version);
+        let pause = replacements
+            .cluster
+            .arm_point(point, Rule::once(Action::Pause));
+        builder.send_command(Command::Finish(relation));
+        pause.wait_for_hit(TIMEOUT).unwrap();
+        drop(builder);
+        drop(pause);
+        let attempt = Attempt {
+            relation: Some(relation),
+            has_ended: false,
+        };
+        assert_eq!(
+            replacements.check_outcome(&attempt),
+            is_committed,
+            "F3 violated at {point}"
+        );
+    }
+}
+
+fn killed_service_leaves_the_old_or_the_new_relation(mode: PublishMode) {
+    let mut replacements = Replacements::start(mode);
+    for point in [SERVICE_FAULT_POINTS, pagestage_client::bulk::FAULT_POINTS].concat() {
+        if is_reached_by_commit(point, mode) {
+            let attempt = replacements.run_until_killed(point, Command::Finish);
+            restart_killed_service(&replacements.cluster);
+            let is_durable = attempt.has_ended || point == "manager.finish.durable";
+            assert!(
+                replacements.check_outcome(&attempt) || !is_durable,
+                "P1 violated"
+            );
+        }
+        if point == ABORT_POINT || point.starts_with("manager.delete.") {
+            let attempt = replacements.run_until_killed(point, Command::Abort);
+            restart_killed_service(&replacements.cluster);
+            assert!(!replacements.check_outcome(&attempt), "P2 violated");
+        }
+    }
+}
+
+#[test]
+fn interrupted_restart_cleanup_leaves_no_file() {
+    let cluster = TestCluster::start(PublishMode::default());
+    for point in SERVICE_FAULT_POINTS
+        .iter()
+        .filter(|point| is_start_point(point))
+    {
+        for is_first_segment_deleted in [false, true] {
+            println!("killing at {point}");
+            // The builder outlives the service, with its segment handles open.
+            let mut builder = cluster.spawn_process();
+            let relation = builder.stage_build(1, PAGE_COUNT, 1);
+            cluster.nodes.kill_node(WRITER_NODE).unwrap();
+            assert!(cluster.list_staged_files().len() as u32 >= PAGE_COUNT / SEGMENT_PAGES);
+            if is_first_segment_deleted {
+                std::fs::remove_file(cluster.get_segment_path(relation, 0)).unwrap();
+            }
+
+            let kill = cluster.arm_point(point, Rule::once(Action::Kill));
+            assert!(cluster.nodes.spawn_node(WRITER_NODE, &[]).unwrap());
+            kill.wait_for_hit(TIMEOUT).unwrap();
+            restart_killed_service(&cluster);
+            cluster.assert_aborted(relation, AbortReason::EpochEnded);
+        }
+    }
+}
