@@ -227,7 +227,7 @@ impl<'a> Run<'a> {
             .iter()
             .map(|index| (index.spec.content, index.spec.size.0))
             .collect();
-        let codec = Default::default();
+        let codec = monitor.get_config().upload.codec;
         let roofline = probe_roofline(
             &plan.workload.roofline,
             &plan.nodes[0].directory,
