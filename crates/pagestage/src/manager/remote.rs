@@ -8,7 +8,7 @@ use pagestage_proto::{
 
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::statistics::Statistic;
-use crate::{Error, NodeConfig, Result};
+use crate::{NodeConfig, Result};
 
 /// Bounds the buffer of a scattered read.
 const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
