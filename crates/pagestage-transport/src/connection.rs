@@ -20,6 +20,9 @@ pub const MAX_FRAME_BYTES: usize = 60 << 20;
 
 const HEADER_BYTES: usize = 8;
 
+/// Start of the alert record with which a TLS server answers a plaintext hello.
+const TLS_ALERT_PREFIX: [u8; 2] = [0x15, 0x03];
+
 /// Time that a peer has from the first to the last byte of a frame.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -246,6 +249,9 @@ impl Connection {
 
     /// Returns the checksum and body of the first buffered frame, if it is complete.
     fn peek_frame(&self) -> Result<Option<(u32, &[u8])>, TransportError> {
+        if self.awaits_hello_reply && self.input.as_slice().starts_with(&TLS_ALERT_PREFIX) {
+            return Err(TransportError::ServerRequiresTls);
+        }
         let Some((header, remainder)) = self.input.as_slice().split_first_chunk() else {
             return Ok(None);
         };

@@ -55,6 +55,8 @@ pub enum TransportError {
     TlsConfig(#[from] TlsError),
     #[error("address {0} is not a loopback address, so it requires a [tls] section")]
     TlsRequired(SocketAddr),
+    #[error("the server requires TLS, and the client configuration has no [tls] section")]
+    ServerRequiresTls,
 }
 
 impl TransportError {
@@ -66,7 +68,8 @@ impl TransportError {
             Self::Tls(Error::InvalidCertificate(_))
             | Self::Refused(_)
             | Self::TlsConfig(_)
-            | Self::TlsRequired(_) => true,
+            | Self::TlsRequired(_)
+            | Self::ServerRequiresTls => true,
             _ => false,
         }
     }

@@ -169,7 +169,8 @@ fn missing_and_foreign_certificates_are_refused() {
     let authority = Authority::new();
     let server_tls = authority.issue_certificate(Role::Store(NODE));
     let server = start_echo_server(create_config(Some(server_tls.clone())));
-    connect_to(&server, None, Channel::Foreground).unwrap_err();
+    let result = connect_to(&server, None, Channel::Foreground);
+    assert!(matches!(result, Err(TransportError::ServerRequiresTls)));
 
     let foreign_authority = Authority::new();
     let foreign_tls = TlsConfig {
