@@ -84,6 +84,11 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
         .map(open_file)
         .collect::<StorageResult<_>>()?;
     let version = Version { state, files };
+    // The previous process may have died between the checkpoint's rename and the directory sync.
+    // A power loss would then bring back an older checkpoint whose files are deleted here.
+    File::open(directory)
+        .and_then(|handle| handle.sync_all())
+        .with_path("sync", directory)?;
     remove_unreferenced_files(directory, &version)?;
     Ok(version)
 }
@@ -180,7 +185,7 @@ impl Storage {
         hit("database.checkpoint.rename");
         fs::rename(&temporary_path, self.directory.join(CHECKPOINT_FILE_NAME))
             .with_path("rename", &temporary_path)?;
-        // Log entries and image files are deleted on the strength of this checkpoint, so a power
+        // Log entries and image files that this checkpoint replaces are deleted, so a power
         // loss must not bring back the previous one.
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
         hit("database.checkpoint.done");

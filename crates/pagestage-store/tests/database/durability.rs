@@ -174,6 +174,42 @@ fn compaction_deletes_no_file_that_the_checkpoint_needs() {
 }
 
 #[test]
+fn replica_recovers_from_a_crash_at_each_step_of_compaction() {
+    let is_step = |point: &&&str| point.contains(".checkpoint.") || point.contains(".compaction.");
+    for point in pagestage_store::database::FAULT_POINTS
+        .iter()
+        .filter(is_step)
+    {
+        let mut replica = Replica::new();
+        let relation = replica.create_relation(1, &[1; 8]);
+        replica.database.checkpoint().unwrap();
+        let lsn = replica.append_records([make_write(relation, 1, &[2; 7])]);
+        let pause = replica
+            .environment
+            .faults
+            .arm_point(point, Rule::always(Action::Pause))
+            .unwrap();
+        replica.advance_horizon(lsn);
+
+        // The maintenance thread is paused, so the copy is what SIGKILL would leave.
+        pause.wait_for_hit(TIMEOUT).unwrap();
+        let copy = replica.create_peer();
+        for entry in fs::read_dir(replica.directory.path())
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            fs::copy(entry.path(), copy.directory.path().join(entry.file_name())).unwrap();
+        }
+        drop(pause);
+        assert_eq!(
+            copy.restart_after_power_loss().read_latest(relation, 0..2),
+            Ok(vec![1, 2]),
+            "{point}"
+        );
+    }
+}
+
+#[test]
 fn scrub_finds_a_bad_image_and_a_peer_repairs_it() {
     let mut replica = Replica::new();
     let relation = replica.create_relation(1, &[1, 2, 3]);
