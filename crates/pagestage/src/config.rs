@@ -80,9 +80,9 @@ pub struct StagingConfig {
 #[serde(rename_all = "snake_case")]
 pub enum PublishMode {
     /// Logs every page under the exclusive fence. Evictions of the relation wait meanwhile.
-    #[default]
     Fenced,
     /// Uploads extents outside the fence, and logs only the last late writes under it.
+    #[default]
     Streamed,
 }
 

@@ -69,9 +69,7 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
         page_count,
         pass_count: publisher.sender.pass_count,
         uploaded_bytes: publisher.sender.uploaded_bytes,
-        logged_bytes: build
-            .logged_bytes
-            .load(std::sync::atomic::Ordering::Relaxed),
+        logged_bytes: publisher.sender.logged_bytes,
         fence_hold_time: publisher.max_hold_time,
         publish_time: start_time.elapsed(),
     })

@@ -1,7 +1,6 @@
 //! What the service's threads share about one build: its identity, controls and progress.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::PublishControl;
@@ -28,7 +27,6 @@ pub(crate) struct BuildContext {
     pub builder: ProcessId,
     pub begin_lsn: Lsn,
     pub control: Arc<PublishControl>,
-    pub logged_bytes: AtomicU64,
     begin_time: Instant,
     activity: Mutex<Activity>,
     settings: Mutex<OperatorSettings>,
@@ -91,7 +89,6 @@ impl BuildContext {
             builder,
             begin_lsn,
             control,
-            logged_bytes: AtomicU64::new(0),
             begin_time: Instant::now(),
             settings: Mutex::new(OperatorSettings {
                 is_paused: false,
@@ -148,10 +145,7 @@ impl BuildContext {
     pub(super) fn measure_progress(&self, node: &Node) -> BuildProgress {
         let fork_sizes = node.catalog.get_entry(self.index).get_fork_sizes();
         let total_bytes = fork_sizes.into_iter().flatten().map(convert_to_bytes).sum();
-        let sent_bytes = self
-            .control
-            .get_published_bytes()
-            .max(self.logged_bytes.load(Relaxed));
+        let sent_bytes = self.control.get_published_bytes();
         let control_wait_reason = self.control.get_wait_reason();
         let mut activity = self.activity.lock();
         let phase = activity.phase;

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -37,6 +36,7 @@ pub(crate) struct PageSender<'a> {
     buffer: BytesMut,
     pub pass_count: u32,
     pub uploaded_bytes: u64,
+    pub logged_bytes: u64,
 }
 
 /// Blocks whose current image the store lacks.
@@ -83,6 +83,7 @@ impl<'a> PageSender<'a> {
             buffer: BytesMut::new(),
             pass_count: 0,
             uploaded_bytes: 0,
+            logged_bytes: 0,
         })
     }
 
@@ -181,10 +182,7 @@ impl<'a> PageSender<'a> {
     /// Waits until the operator's controls and the store's credits admit `page_count` pages (R6).
     pub fn wait_for_admission(&mut self, page_count: usize) -> Result<()> {
         let byte_count = convert_to_bytes(page_count as u64);
-        let admitted = match self.extent_hashes {
-            Some(_) => self.pacer.acquire(byte_count),
-            None => self.build.control.wait_for_admission(byte_count),
-        };
+        let admitted = self.pacer.acquire(byte_count);
         admitted.map_err(|error| self.convert_error(error))
     }
 
@@ -214,7 +212,7 @@ impl<'a> PageSender<'a> {
                 relation: self.build.relation,
                 pages,
             });
-            self.build.logged_bytes.fetch_add(byte_count, Relaxed);
+            self.logged_bytes += byte_count;
             self.core
                 .node
                 .statistics
