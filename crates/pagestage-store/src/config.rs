@@ -85,7 +85,7 @@ impl Default for ReplicationConfig {
             node_timeout: Duration::from_mins(2),
             log_file_size: ByteSize::mib(32),
             log_purge_threshold: ByteSize::mib(128),
-            max_retained_log: ByteSize::mib(512),
+            max_retained_log: ByteSize::mib(256),
             max_unapplied_log: ByteSize::mib(32),
             snapshot_rate: ByteSize::mib(128),
             disk_reserve: ByteSize::mib(32),

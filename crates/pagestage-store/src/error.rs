@@ -70,12 +70,14 @@ impl NodeError {
 
     /// Returns whether stored bytes are damaged.
     pub(crate) fn is_corrupt(&self) -> bool {
-        matches!(
-            self,
-            Self::CorruptFile(_)
-                | Self::Log(raft_engine::Error::Corruption(_))
-                | Self::Database(StorageError::Corrupt { .. })
-        )
+        use raft_engine::Error as LogError;
+        match self {
+            Self::Log(LogError::Io(cause)) => cause.kind() == io::ErrorKind::InvalidData,
+            Self::Log(LogError::Corruption(_) | LogError::Codec(_))
+            | Self::CorruptFile(_)
+            | Self::Database(StorageError::Corrupt { .. }) => true,
+            _ => false,
+        }
     }
 }
 

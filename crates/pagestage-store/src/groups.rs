@@ -221,6 +221,9 @@ impl Groups {
     pub(crate) fn reconcile_replicas(&self) {
         let state = self.metadata.get_state();
         let mut metadata_target = self.build_target(state.get_replicas(GroupId::Metadata));
+        if state.members.is_empty() {
+            metadata_target.voters = list_founders(&self.config);
+        }
         metadata_target.learners = state
             .members
             .keys()

@@ -51,7 +51,12 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
         // Frequent reports at the start let the first databases skip their quarantine.
         if tick % TICKS_PER_REPORT == 0 || groups.metadata.get_state().members.is_empty() {
             latency_samples.pop_front();
-            latency_samples.push_back(context.log.get_write_latency());
+            // A full node counts as infinitely slow, so that a replica with space leads instead.
+            latency_samples.push_back(if context.is_low_on_space() {
+                Duration::MAX
+            } else {
+                context.log.get_write_latency()
+            });
             send_reports(
                 service,
                 latency_samples.iter().copied().min().unwrap_or_default(),

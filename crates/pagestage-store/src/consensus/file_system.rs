@@ -1,10 +1,10 @@
 //! File access for `raft-engine`, with the store's policies for full disks and failed syncs.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pagestage_fault::{DurableFile, check_io};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
@@ -31,11 +31,13 @@ pub(super) fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
 #[derive(Clone)]
 pub(super) struct LogFileSystem {
     pub(super) directory: Arc<DataDirectory>,
-    pub(super) lifecycle: Arc<Lifecycle>,
+    lifecycle: Arc<Lifecycle>,
+    sync_failure: Arc<OnceLock<String>>,
 }
 
 pub(super) struct LogFile {
     file: DurableFile,
+    is_writable: bool,
     system: LogFileSystem,
 }
 
@@ -45,12 +47,32 @@ pub(super) struct LogCursor {
 }
 
 impl LogFileSystem {
-    fn open_file(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
-        let file = self
-            .directory
-            .retry_while_full(is_disk_full, || DurableFile::open(path, options))?;
+    pub(super) fn new(directory: Arc<DataDirectory>, lifecycle: Arc<Lifecycle>) -> Self {
+        Self {
+            directory,
+            lifecycle,
+            sync_failure: Arc::default(),
+        }
+    }
+
+    /// Fails if any fsync of the log has failed.
+    pub(super) fn check_syncs(&self) -> io::Result<()> {
+        self.sync_failure
+            .get()
+            .map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
+
+    fn open_file(&self, path: &Path, is_writable: bool, is_new: bool) -> io::Result<LogFile> {
+        self.check_syncs()?;
+        let file = self.directory.retry_while_full(is_disk_full, || {
+            DurableFile::open(
+                path,
+                File::options().read(true).write(is_writable).create(is_new),
+            )
+        })?;
         Ok(LogFile {
             file,
+            is_writable,
             system: self.clone(),
         })
     }
@@ -62,26 +84,20 @@ impl FileSystem for LogFileSystem {
     type Writer = LogCursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.open_file(
-            path.as_ref(),
-            File::options().read(true).write(true).create(true),
-        )
+        self.open_file(path.as_ref(), true, true)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.open_file(
-            path.as_ref(),
-            File::options()
-                .read(true)
-                .write(permission == Permission::ReadWrite),
-        )
+        self.open_file(path.as_ref(), permission == Permission::ReadWrite, false)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.check_syncs()?;
         fs::remove_file(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, source: P, destination: P) -> io::Result<()> {
+        self.check_syncs()?;
         fs::rename(source, destination)
     }
 
@@ -96,6 +112,13 @@ impl FileSystem for LogFileSystem {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if !self.is_writable {
+            // Recovery tries to drop a corrupt last batch of any file, which would leave a hole.
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "a closed log file ends with a corrupt batch",
+            ));
+        }
         self.file.set_len(offset as u64)
     }
 
@@ -103,17 +126,20 @@ impl Handle for LogFile {
         Ok(self.file.as_file().metadata()?.len() as usize)
     }
 
+    /// The engine panics on an error from here, even in its destructor. A failure is therefore
+    /// recorded instead: [`LogFileSystem::check_syncs`] then refuses every acknowledgement, write
+    /// and unlink. The kernel may have dropped the pages, so a later fsync proves nothing (R7).
     fn sync(&self) -> io::Result<()> {
-        let lifecycle = &self.system.lifecycle;
-        // The kernel may have dropped the pages, so a second fsync would prove nothing (R7).
-        if let Some(failure) = lifecycle.get_failure() {
-            return Err(io::Error::other(failure));
+        if self.system.check_syncs().is_ok()
+            && let Err(error) = check_io("store.log.fsync").and_then(|()| self.file.sync_data())
+        {
+            let message = self
+                .system
+                .sync_failure
+                .get_or_init(|| format!("cannot fsync the Raft log: {error}"));
+            self.system.lifecycle.report_failure(message);
         }
-        check_io("store.log.fsync")
-            .and_then(|()| self.file.sync_data())
-            .inspect_err(|error| {
-                lifecycle.report_failure(format!("cannot fsync the Raft log: {error}"))
-            })
+        Ok(())
     }
 }
 
@@ -127,6 +153,7 @@ impl Read for LogCursor {
 
 impl Write for LogCursor {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.handle.system.check_syncs()?;
         self.handle
             .system
             .directory

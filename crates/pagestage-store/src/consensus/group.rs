@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
+use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::{GroupId, ReplicaStatus};
 use pagestage_proto::{StoreError, StoreNodeId, encode};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 
 use super::log_store::{LogWrite, Removal, StoredReplica};
+use super::quarantine::Quarantine;
 use super::recovery::{Origin, apply_entry, recover_log};
 use super::replica::{ApplyBatch, Replica};
 use super::{Context, GroupMessage, LeaderReport, StateMachine, Target};
@@ -44,6 +46,11 @@ impl Group {
         origin: Origin,
     ) -> Result<Arc<Self>, NodeError> {
         let log = recover_log(context, id, &*machine, origin)?;
+        let quarantine = if log.is_complete || is_mutated(Mutation::VoteFromOldDisk) {
+            Quarantine::Released
+        } else {
+            Quarantine::Isolated
+        };
         // The queue is bounded by `max_unapplied_log`.
         let (apply_queue, batches) = crossbeam_channel::unbounded();
         let group = Arc::new(Self {
@@ -55,7 +62,7 @@ impl Group {
                 id,
                 context.clone(),
                 log.storage,
-                log.quarantine,
+                quarantine,
                 apply_queue,
             )?),
             progress: Condvar::new(),
@@ -159,7 +166,7 @@ impl Group {
     }
 
     /// Waits for progress. Only the metadata group serves requests on followers, by forwarding.
-    fn wait_until(
+    pub(super) fn wait_until(
         &self,
         deadline: Instant,
         condition_name: &str,
@@ -285,6 +292,7 @@ impl Group {
             // Its snapshot is small, and also corrects a node whose `members` differ from the
             // founders.
             GroupId::Metadata => 0,
+            GroupId::Database(_) if self.context.is_low_on_space() => 0,
             GroupId::Database(_) => self.context.config.max_retained_log.as_u64(),
         };
         let durable_index = self.machine.get_durable_index();

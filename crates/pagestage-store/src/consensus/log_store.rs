@@ -1,6 +1,7 @@
 //! The node's Raft log: one `raft-engine` instance, so that one fsync serves all groups.
 
 use std::fs::{self, Permissions};
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -122,10 +123,7 @@ impl LogStore {
         lifecycle: &Arc<Lifecycle>,
         metrics: &Metrics,
     ) -> Result<Self, NodeError> {
-        let file_system = LogFileSystem {
-            directory: directory.clone(),
-            lifecycle: lifecycle.clone(),
-        };
+        let file_system = LogFileSystem::new(directory.clone(), lifecycle.clone());
         let open = || open_engine(config, &file_system);
         let engine = Arc::new(open_or_replace(
             &directory.get_log_path(),
@@ -135,6 +133,7 @@ impl LogStore {
 
         let (writes, write_receiver) = crossbeam_channel::unbounded();
         let writer = LogWriter {
+            file_system,
             engine: engine.clone(),
             lifecycle: lifecycle.clone(),
             latency: Arc::default(),
@@ -186,15 +185,17 @@ impl LogStore {
         Ok(encoded.map(|encoded| decode(&encoded)).transpose()?)
     }
 
-    pub(super) fn get_last_index(&self, group: GroupId) -> Option<u64> {
-        self.engine.last_index(to_region_id(group))
+    /// Returns the indexes of the stored entries, if there are any.
+    pub(super) fn get_indexes(&self, group: GroupId) -> Option<RangeInclusive<u64>> {
+        let region = to_region_id(group);
+        Some(self.engine.first_index(region)?..=self.engine.last_index(region)?)
     }
 
     /// Reads a non-empty prefix of `indexes`, of about `max_bytes`.
     pub(super) fn read_entries(
         &self,
         group: GroupId,
-        indexes: std::ops::Range<u64>,
+        indexes: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, NodeError> {
         let mut entries = Vec::new();
@@ -245,6 +246,7 @@ impl LogStore {
 
 /// Group commit: each batch holds the writes that arrived during the previous fsync.
 struct LogWriter {
+    file_system: LogFileSystem,
     engine: Arc<Engine>,
     lifecycle: Arc<Lifecycle>,
     latency: Arc<Mutex<WriteLatency>>,
@@ -275,6 +277,7 @@ impl LogWriter {
         // This fsync precedes every acknowledgement and vote, so that they survive power loss (P5).
         let must_sync = !is_mutated(Mutation::AcknowledgeBeforeFsync);
         let written_bytes = self.engine.write(&mut self.batch, must_sync)?;
+        self.file_system.check_syncs()?;
         self.record_write(written_bytes, start.elapsed());
 
         pagestage_fault::hit("store.log.after_fsync");

@@ -4,7 +4,7 @@
 //! up, and an old one leaves only after that, so the number of complete copies never drops.
 
 use pagestage_proto::StoreNodeId;
-use raft::ProgressState;
+
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::replica::Replica;
@@ -129,8 +129,7 @@ impl Replica {
     pub(super) fn is_caught_up(&self, node: StoreNodeId) -> bool {
         let raft = &self.node.raft;
         let is_replicating = raft.prs().get(to_raft_id(node)).is_some_and(|progress| {
-            progress.state == ProgressState::Replicate
-                && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
+            progress.matched > 0 && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
         });
         let is_eligible = self.peers.get(&node).is_some_and(|peer| peer.is_eligible);
         node == self.context.node_id || (is_replicating && is_eligible && self.is_responsive(node))

@@ -61,7 +61,7 @@ pub(super) enum Body {
         needs_admission: bool,
     },
     Summary(LogSummary),
-    /// The sender's commit position, after a quorum without the receiver confirmed it as leader.
+    /// The sender's last position, after a quorum without the receiver confirmed it as leader.
     Admission(LogPosition),
 }
 

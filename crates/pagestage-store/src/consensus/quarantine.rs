@@ -72,7 +72,7 @@ impl Replica {
         }
     }
 
-    fn get_last_position(&self) -> LogPosition {
+    pub(super) fn get_last_position(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
         LogPosition {
             term: log.last_term(),
@@ -135,10 +135,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_admission(&mut self, commit_position: LogPosition) {
+    pub(super) fn handle_admission(&mut self, position: LogPosition) {
         // In any other state this replica may have been part of the confirming quorum.
         if self.quarantine == Quarantine::Isolated {
-            self.require_position(commit_position.term, commit_position);
+            self.require_position(position.term, position);
         }
     }
 

@@ -207,14 +207,9 @@ impl Replica {
                 .get(&peer)
                 .is_some_and(|peer| peer.incarnation == incarnation) =>
             {
-                // A leader serves reads only once its commit index is an entry of its own term.
-                self.send_body(
-                    peer,
-                    Body::Admission(LogPosition {
-                        term: self.node.raft.term,
-                        index: state.index,
-                    }),
-                );
+                // The commit index would not suffice: a delayed acknowledgement of the peer's
+                // previous incarnation can still commit any entry of this log.
+                self.send_body(peer, Body::Admission(self.get_last_position()));
             }
             _ => {}
         }

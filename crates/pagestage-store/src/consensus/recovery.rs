@@ -1,13 +1,11 @@
 //! Opening a replica: reconciling its log with its state machine, and replaying the log.
 
-use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 use raft::eraftpb::{Entry, EntryType};
 
 use super::log_store::{Removal, StoredReplica};
 use super::message::LogPosition;
-use super::quarantine::Quarantine;
 use super::storage::{Configuration, DurableState, ReplicaStorage};
 use super::{Context, StateMachine};
 use crate::NodeError;
@@ -16,6 +14,8 @@ use crate::database::CommandResult;
 /// Every log starts after this position. A replica that joins later starts before it, so it always
 /// receives a snapshot, and with that the configuration.
 const INITIAL_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+
+const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 /// How a replica starts if the log store has no state for it.
 #[derive(Debug)]
@@ -34,7 +34,8 @@ pub(crate) enum Origin {
 /// A replica's state after its committed entries were applied.
 pub(super) struct RecoveredLog {
     pub(super) storage: ReplicaStorage,
-    pub(super) quarantine: Quarantine,
+    /// The replica provably has forgotten nothing, so it needs no quarantine.
+    pub(super) is_complete: bool,
     /// Entries that the replica's first write must remove.
     pub(super) removal: Option<Removal>,
     /// Committed configuration changes, which the stored configuration may lack.
@@ -71,9 +72,20 @@ pub(super) fn recover_log(
     origin: Origin,
 ) -> Result<RecoveredLog, NodeError> {
     let mut state = DurableState::default();
-    let mut is_trusted = is_mutated(Mutation::VoteFromOldDisk);
+    let mut is_complete = false;
     match (context.log.read_state(group)?, origin) {
-        (Some(StoredReplica::Live(stored_state)), _) => state = stored_state,
+        (Some(StoredReplica::Live(stored)), _) => {
+            match replay_log(context, group, machine, stored.clone()) {
+                // An empty log is the oldest possible disk, which the quarantine makes safe (R7).
+                Err(error)
+                    if error.is_corrupt() && stored.configuration.voters != [context.node_id] =>
+                {
+                    tracing::error!(%group, %error, "discarding the log; the leader will send a snapshot");
+                    (state.term, state.vote) = (stored.term, stored.vote);
+                }
+                result => return result,
+            }
+        }
         (
             None,
             Origin::Founder {
@@ -81,6 +93,7 @@ pub(super) fn recover_log(
                 is_new_group,
             },
         ) => {
+            is_complete = is_new_group;
             voters.sort();
             state.term = INITIAL_POSITION.term;
             state.reset_log(
@@ -91,34 +104,41 @@ pub(super) fn recover_log(
                     learners: Vec::new(),
                 },
             );
-            is_trusted |= is_new_group;
         }
         (Some(StoredReplica::Removed(_)), _) | (None, Origin::Joiner) => {}
     }
-
-    let mut last_index = context
-        .log
-        .get_last_index(group)
-        .unwrap_or(0)
-        .max(state.compacted.index);
-    let mut removal = None;
-    if machine.get_applied_index().max(INITIAL_POSITION.index) < state.compacted.index {
-        tracing::warn!(%group, "the checkpoint is older than the log's first entry; waiting for a snapshot");
-        state.reset_log(LogPosition::default(), Configuration::default());
-        (last_index, removal) = (0, Some(Removal::All));
-    }
-    let quarantine = if is_trusted {
-        Quarantine::Released
-    } else {
-        Quarantine::Isolated
-    };
-    let (storage, configuration_changes) = replay_log(context, group, machine, state, last_index)?;
     Ok(RecoveredLog {
-        storage,
-        quarantine,
-        removal,
-        configuration_changes,
+        storage: ReplicaStorage::new(state),
+        is_complete,
+        removal: context.log.get_indexes(group).map(|_| Removal::All),
+        configuration_changes: Vec::new(),
     })
+}
+
+/// Returns the log's last index, if the checkpoint and the entries cover everything up to it.
+fn check_continuity(
+    context: &Context,
+    group: GroupId,
+    checkpoint_index: u64,
+    state: &DurableState,
+) -> Result<u64, NodeError> {
+    let compacted_index = state.compacted.index;
+    let indexes = context
+        .log
+        .get_indexes(group)
+        .unwrap_or(compacted_index + 1..=compacted_index);
+    if checkpoint_index.max(INITIAL_POSITION.index) >= compacted_index
+        && *indexes.start() <= compacted_index + 1
+        && *indexes.end() >= state.commit_index
+    {
+        return Ok(*indexes.end());
+    }
+    let detail = format!(
+        "{group} has a checkpoint at index {checkpoint_index} and entries {indexes:?}, but was \
+         compacted to index {compacted_index} and committed to index {}",
+        state.commit_index
+    );
+    Err(raft_engine::Error::Corruption(detail).into())
 }
 
 /// Applies the committed entries, and loads the others into the cache.
@@ -126,38 +146,37 @@ fn replay_log(
     context: &Context,
     group: GroupId,
     machine: &dyn StateMachine,
-    mut state: DurableState,
-    last_index: u64,
-) -> Result<(ReplicaStorage, Vec<Entry>), NodeError> {
-    let mut uncommitted_entries = Vec::new();
-    let mut configuration_changes = Vec::new();
-    let replayed_index = machine
-        .get_applied_index()
+    state: DurableState,
+) -> Result<RecoveredLog, NodeError> {
+    let checkpoint_index = machine.get_applied_index();
+    let last_index = check_continuity(context, group, checkpoint_index, &state)?;
+    let mut next_index = checkpoint_index
         .min(state.applied_index)
-        .max(state.compacted.index);
-    for index in replayed_index + 1..=last_index {
-        let entry = match context.log.read_entries(group, index..index + 1, 0) {
-            Ok(mut entries) => entries.swap_remove(0),
-            // A shorter log is an older disk, which the quarantine makes safe (R7).
-            Err(error) if error.is_corrupt() && state.configuration.voters.len() > 1 => {
-                tracing::error!(%group, index, %error, "discarding the log from a corrupt entry on");
-                state.truncate_log(index - 1);
-                break;
+        .max(state.compacted.index)
+        + 1;
+    let mut log = RecoveredLog {
+        storage: ReplicaStorage::new(state),
+        is_complete: false,
+        removal: None,
+        configuration_changes: Vec::new(),
+    };
+    while next_index <= last_index {
+        for entry in
+            context
+                .log
+                .read_entries(group, next_index..last_index + 1, REPLAY_BATCH_BYTES)?
+        {
+            next_index += 1;
+            if entry.index > log.storage.state.commit_index {
+                log.storage.append_entries(&[entry]);
+                continue;
             }
-            Err(error) => return Err(error),
-        };
-        if index > state.commit_index {
-            uncommitted_entries.push(entry);
-            continue;
-        }
-        pagestage_fault::hit("store.recovery.replay");
-        apply_entry(context, machine, &entry)?;
-        if entry.entry_type == EntryType::EntryConfChange {
-            configuration_changes.push(entry);
+            pagestage_fault::hit("store.recovery.replay");
+            apply_entry(context, machine, &entry)?;
+            if entry.entry_type == EntryType::EntryConfChange {
+                log.configuration_changes.push(entry);
+            }
         }
     }
-    let commit_index = state.commit_index;
-    let mut storage = ReplicaStorage::new(state, commit_index);
-    storage.append_entries(&uncommitted_entries);
-    Ok((storage, configuration_changes))
+    Ok(log)
 }

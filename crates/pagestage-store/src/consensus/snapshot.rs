@@ -22,6 +22,7 @@ use crate::NodeError;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Time that the receiver has to sync the installed state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -52,6 +53,9 @@ pub(super) fn start_snapshot_transfer(replica: &mut Replica, receiver: StoreNode
             }
         };
         release_slot(&group.context);
+        if status == SnapshotStatus::Failure {
+            group.context.lifecycle.sleep(RETRY_DELAY);
+        }
         group.update_replica(|replica| replica.node.report_snapshot(to_raft_id(receiver), status));
     };
     if context
@@ -107,8 +111,16 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
     let context = &*group.context;
     let mut connection = context.network.connect(receiver)?;
     // The change that added the receiver must be applied, or the snapshot would predate it.
+    // This must not need a quorum, because every follower may be waiting for a snapshot.
+    let is_applied =
+        |replica: &mut Replica| replica.get_applied_index() >= replica.get_configuration().index;
     group
-        .wait_for_read_barrier(Instant::now() + CHUNK_TIMEOUT)
+        .wait_until(
+            Instant::now() + CHUNK_TIMEOUT,
+            "its apply thread",
+            is_applied,
+        )
+        .map(drop)
         .map_err(io::Error::other)?;
     let (index, write_state) = group.machine.take_snapshot();
     let message = build_snapshot_message(&mut group.replica.lock(), receiver, index)

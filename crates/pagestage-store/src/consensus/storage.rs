@@ -76,13 +76,6 @@ impl DurableState {
         self.term_starts.clear();
     }
 
-    /// Forgets the entries after `last_index`.
-    pub(super) fn truncate_log(&mut self, last_index: u64) {
-        self.commit_index = self.commit_index.min(last_index);
-        self.applied_index = self.applied_index.min(last_index);
-        self.term_starts.retain(|start| start.index <= last_index);
-    }
-
     fn get_term(&self, index: u64) -> u64 {
         self.term_starts
             .iter()
@@ -122,11 +115,11 @@ pub(super) struct ReplicaStorage {
 }
 
 impl ReplicaStorage {
-    /// Creates the storage of a log that ends at `last_index` and is applied up to there.
-    pub(super) fn new(state: DurableState, last_index: u64) -> Self {
+    /// Creates the storage of a log that ends at its commit index and is applied up to there.
+    pub(super) fn new(state: DurableState) -> Self {
         Self {
+            last_index: state.commit_index,
             state,
-            last_index,
             ..Self::default()
         }
     }

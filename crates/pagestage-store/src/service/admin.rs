@@ -101,7 +101,7 @@ impl Service {
             node: groups.config.node_id,
             unready_reason: groups.check_readiness().err(),
             is_drained: self.is_drained(),
-            is_full: self.bulk.is_full() || self.is_log_full(),
+            is_full: self.bulk.is_full() || groups.context.is_low_on_space(),
             disk_total_bytes: space.total_bytes,
             disk_available_bytes: space.available_bytes,
             raft_log_bytes: groups.context.log.get_used_bytes(),

@@ -92,7 +92,7 @@ impl Service {
         let deadline = arrival_time + REQUEST_TIMEOUT;
         let replica = self.groups.route_request(request.database, deadline)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
-        if self.is_log_full() && has_record(|record| record.count_pages() > 0) {
+        if self.groups.context.is_low_on_space() && has_record(|record| record.count_pages() > 0) {
             replica.group.check_leadership()?;
             return Err(StoreError::StoreFull);
         }
@@ -121,12 +121,6 @@ impl Service {
                     queue.waker.wake();
                 }
             })
-    }
-
-    /// Returns whether the remaining space is kept for records without page images (R5).
-    pub(super) fn is_log_full(&self) -> bool {
-        self.groups.context.directory.get_space().available_bytes
-            < self.groups.config.replication.min_free_space.as_u64()
     }
 
     fn record_append_latency(&self, completion: &Completion) {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
-use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaStatus};
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole, ReplicaStatus};
 use pagestage_proto::{
-    BlockNumber, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange,
-    ReadPoint, Record, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
+    BlockNumber, ClusterMap, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage,
+    PageRange, ReadPoint, Record, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
+    WriterId,
 };
 use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -181,4 +182,38 @@ impl Writer {
             }
         }
     }
+}
+
+/// Waits until each group has a leader among `nodes`, and exactly its placement's replicas, all
+/// caught up and on `nodes`. Returns the cluster map.
+#[track_caller]
+pub fn wait_for_full_replication(cluster: &TestCluster, nodes: &[usize]) -> ClusterMap {
+    let mut client = create_client(cluster);
+    wait_until(|| {
+        let map = client.get_cluster_map().unwrap();
+        let statuses: Vec<_> = nodes
+            .iter()
+            .map(|node| cluster.get_node(*node).get_status())
+            .collect();
+        let replicas = statuses.iter().flat_map(|status| &status.replicas);
+        let complete_groups = replicas.clone().filter(|replica| {
+            replica.role == ReplicaRole::Leader
+                && replica.lagging_peers.is_empty()
+                && replica.voters.len() == 3
+                && replica
+                    .voters
+                    .iter()
+                    .all(|voter| nodes.contains(&(voter.0 as usize)))
+        });
+        let is_complete = complete_groups.count() == map.placements.len() + 1
+            && replicas.count() == 3 * map.placements.len() + nodes.len()
+            && statuses
+                .iter()
+                .all(|status| status.unready_reason.is_none());
+        if is_complete {
+            Ok(map)
+        } else {
+            Err((map, statuses))
+        }
+    })
 }

@@ -1,0 +1,126 @@
+//! Measures a three-node store in one process: start time, commit latency, log throughput and
+//! failover time. Run it with `cargo run --release --example measure_replication`.
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use pagestage_client::{ClientConfig, LogAppender, StoreClient};
+use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Fork, Generation, PAGE_SIZE, PageImage, Record, RelationId,
+    RelationNumber, Visibility, WriterId,
+};
+use pagestage_store::testing::{TestCluster, wait_until};
+
+const DATABASE: DatabaseId = DatabaseId(0);
+const TIMEOUT: Duration = Duration::from_secs(30);
+const SAMPLE_COUNT: usize = 2000;
+const STREAM_MIB: usize = 512;
+const PAGES_PER_MIB: usize = (1 << 20) / PAGE_SIZE;
+const MAX_IN_FLIGHT_BATCHES: usize = 8;
+
+fn measure_latency<T, E>(name: &str, mut operation: impl FnMut() -> Result<T, E>) -> Result<(), E> {
+    let mut samples = Vec::new();
+    for _ in 0..SAMPLE_COUNT {
+        let start = Instant::now();
+        operation()?;
+        samples.push(start.elapsed());
+    }
+    samples.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| samples[(SAMPLE_COUNT - 1) * percent / 100]);
+    println!("{name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
+    Ok(())
+}
+
+/// Waits until all nodes are ready and node 0, the preferred leader, leads the database.
+fn wait_for_preferred_leader(cluster: &TestCluster) {
+    cluster.wait_until_ready();
+    wait_until(|| {
+        let replicas = cluster.get_node(0).get_status().replicas;
+        let expected = (GroupId::Database(DATABASE), ReplicaRole::Leader);
+        replicas
+            .iter()
+            .any(|replica| {
+                (replica.group, replica.role) == expected && replica.lagging_peers.is_empty()
+            })
+            .then_some(())
+            .ok_or(replicas)
+    });
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let start = Instant::now();
+    let mut cluster = TestCluster::start(3);
+    let mut client = StoreClient::new(&ClientConfig::new(
+        cluster.cluster_id(),
+        cluster.list_addresses(),
+    ))?;
+    let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false)?;
+    println!("first start and attach: {:.0?}", start.elapsed());
+
+    let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+    let relation = RelationId {
+        number: RelationNumber(1),
+        generation: Generation::new(epoch, 1),
+    };
+    appender.append_records(
+        vec![Record::CreateRelation {
+            relation,
+            visibility: Visibility::Public,
+        }],
+        TIMEOUT,
+    )?;
+    let image = PageImage::new(rand::random_iter::<u8>().take(PAGE_SIZE).collect());
+    let build_records = |page_count| {
+        vec![Record::WritePages {
+            relation,
+            fork: Fork::MAIN,
+            first_block: BlockNumber(0),
+            images: vec![image.clone(); page_count],
+        }]
+    };
+
+    measure_latency("linearizable read", || client.get_latest_lsn(DATABASE))?;
+    measure_latency("one-page commit, new log file", || {
+        appender.append_records(build_records(1), TIMEOUT)
+    })?;
+
+    let start = Instant::now();
+    for _ in 0..STREAM_MIB {
+        appender.submit_records(build_records(PAGES_PER_MIB));
+        while appender.count_in_flight_batches() >= MAX_IN_FLIGHT_BATCHES {
+            appender.wait_for_progress(TIMEOUT, None)?;
+        }
+    }
+    appender.append_records(Vec::new(), TIMEOUT)?;
+    println!(
+        "log throughput: {:.0} MiB/s",
+        STREAM_MIB as f64 / start.elapsed().as_secs_f64()
+    );
+
+    // After a purge, these appends move the log into a reused file.
+    std::thread::sleep(Duration::from_secs(2));
+    for _ in 0..33 {
+        appender.append_records(build_records(PAGES_PER_MIB), TIMEOUT)?;
+    }
+    measure_latency("one-page commit, reused log file", || {
+        appender.append_records(build_records(1), TIMEOUT)
+    })?;
+
+    for is_graceful in [false, true] {
+        wait_for_preferred_leader(&cluster);
+        let (start, leader) = (Instant::now(), cluster.take_node(0));
+        if is_graceful {
+            leader.shutdown()
+        } else {
+            drop(leader)
+        }
+        appender.append_records(build_records(1), TIMEOUT)?;
+        println!(
+            "failover, is_graceful={is_graceful}: {:.0?}",
+            start.elapsed()
+        );
+        cluster.start_node(0);
+    }
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! Adding, draining, removing and losing nodes (R7, R8).
+
+use std::fs;
+use std::time::Duration;
+
+use pagestage_proto::admin::AdminRequest;
+use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
+use pagestage_store::testing::{TestCluster, wait_until};
+
+use crate::harness::*;
+
+fn add_node(cluster: &mut TestCluster) {
+    let address = cluster.start_new_node(|_| {});
+    assert!(
+        cluster
+            .get_node(address.id.0 as usize)
+            .check_readiness()
+            .is_err()
+    );
+    send_admin_request(cluster, address.id.0 - 1, AdminRequest::AddNode(address)).unwrap();
+}
+
+#[test]
+fn every_founding_node_is_replaced_while_appends_continue() {
+    let mut cluster = TestCluster::start(3);
+    let mut writers: Vec<_> = (0..3)
+        .map(|index| Writer::attach(&cluster, DatabaseId(index)))
+        .collect();
+    for node in 0..3 {
+        let node_id = StoreNodeId(node as u32);
+        for premature_request in [
+            AdminRequest::DrainNode(node_id),
+            AdminRequest::RemoveNode(node_id),
+        ] {
+            let refusal = get_refusal(send_admin_request(
+                &cluster,
+                node_id.0 + 1,
+                premature_request,
+            ));
+            assert!(
+                matches!(refusal, StoreError::InvalidRequest { .. }),
+                "{refusal}"
+            );
+        }
+        add_node(&mut cluster);
+        send_admin_request(&cluster, node_id.0 + 1, AdminRequest::DrainNode(node_id)).unwrap();
+        let databases_directory = cluster
+            .get_config_mut(node)
+            .data_directory
+            .join("databases");
+        wait_until(|| {
+            for writer in &mut writers {
+                writer.append_pages(1);
+            }
+            let status = cluster.get_node(node).get_status();
+            let is_empty = fs::read_dir(&databases_directory).unwrap().count() == 0;
+            if status.is_drained && is_empty {
+                Ok(())
+            } else {
+                Err(status)
+            }
+        });
+        send_admin_request(&cluster, node_id.0 + 1, AdminRequest::RemoveNode(node_id)).unwrap();
+        for writer in &mut writers {
+            writer.client.get_cluster_map().unwrap();
+        }
+        cluster.stop_node(node);
+    }
+    assert_eq!(
+        wait_for_full_replication(&cluster, &[3, 4, 5])
+            .placements
+            .len(),
+        3
+    );
+    writers
+        .iter_mut()
+        .for_each(|writer| writer.verify_replicas(3..6));
+}
+
+#[test]
+fn the_replicas_of_a_lost_node_are_rebuilt_and_it_can_return() {
+    let mut cluster = TestCluster::start_with_config(4, |config| {
+        config.replication.node_timeout = Duration::from_secs(3)
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(100);
+    writer.verify_replicas(0..3);
+    cluster.stop_node(0);
+    wait_for_full_replication(&cluster, &[1, 2, 3]);
+    writer.append_pages(100);
+
+    cluster.start_node(0);
+    wait_for_full_replication(&cluster, &[0, 1, 2, 3]);
+    writer.verify_replicas(1..4);
+}
+
+#[test]
+fn a_single_node_grows_to_three_copies() {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(100);
+    add_node(&mut cluster);
+    add_node(&mut cluster);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    writer.client.get_cluster_map().unwrap();
+    cluster.stop_node(0);
+    writer.verify_replicas(1..3);
+}

@@ -1,0 +1,208 @@
+//! Restarts with current, old, empty and damaged disks (R7).
+
+use std::fs;
+use std::time::Duration;
+
+use pagestage_client::ClientError;
+use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
+use pagestage_store::testing::{TestCluster, wait_until};
+
+use crate::harness::*;
+
+/// Several election timeouts, in which a stalled group must not answer.
+const STALL_DURATION: Duration = Duration::from_secs(3);
+
+fn assert_stalled(cluster: &TestCluster) {
+    let mut client = create_client(cluster);
+    client.set_timeout(Some(STALL_DURATION));
+    let result = client.get_latest_lsn(DATABASE);
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn appends_continue_while_each_node_restarts() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    for node in 0..3 {
+        writer.submit_pages(100);
+        cluster.stop_node(node);
+        writer.append_pages(100);
+        cluster.start_node(node);
+        cluster.wait_until_ready();
+    }
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn a_database_is_created_while_a_node_is_down() {
+    let mut cluster = TestCluster::start(3);
+    for node in 1..3 {
+        wait_until(|| {
+            let members = cluster.get_node(node).get_status().members;
+            members
+                .iter()
+                .all(|member| member.is_reachable)
+                .then_some(())
+                .ok_or(members)
+        });
+    }
+    cluster.stop_node(0);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    cluster.start_node(0);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn an_old_disk_does_not_elect_a_leader_without_acknowledged_entries() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    writer.verify_replicas(0..3);
+    let directory = cluster.get_config_mut(1).data_directory.clone();
+    let backup_directory = directory.with_extension("backup");
+    cluster.stop_node(1);
+    copy_directory(&directory, &backup_directory);
+    cluster.start_node(1);
+    cluster.wait_until_ready();
+
+    // Only nodes 0 and 1 acknowledge these pages, and node 1 then loses them.
+    cluster.stop_node(2);
+    writer.append_pages(10);
+    cluster.stop_node(0);
+    cluster.stop_node(1);
+    copy_directory(&backup_directory, &directory);
+    cluster.start_node(1);
+    cluster.start_node(2);
+    assert_stalled(&cluster);
+    wait_for_replica(&cluster, 1, GROUP, |replica| {
+        replica.missing_peers == [StoreNodeId(0)]
+    });
+
+    cluster.start_node(0);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn an_operator_ends_the_stall_of_one_dead_node_and_one_restart() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    writer.verify_replicas(0..3);
+    cluster.stop_node(2);
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    assert_stalled(&cluster);
+    for group in [GroupId::Metadata, GROUP] {
+        let status = wait_for_replica(&cluster, 1, group, |replica| {
+            replica.missing_peers == [StoreNodeId(2)]
+        });
+        assert_eq!(status.role, ReplicaRole::Quarantined);
+    }
+    writer.client.set_timeout(Some(Duration::from_millis(200)));
+    assert!(matches!(
+        writer.read_page(1, 0),
+        Err(ClientError::Timeout { .. })
+    ));
+    writer.client.set_timeout(Some(TIMEOUT));
+
+    let response = send_admin_request(&cluster, 1, AdminRequest::OverrideQuarantine).unwrap();
+    assert_eq!(
+        response,
+        AdminResponse::Overridden(vec![GroupId::Metadata, GROUP])
+    );
+    writer.append_pages(10);
+    writer.verify_replicas(0..2);
+}
+
+#[test]
+fn a_restart_of_all_nodes_tolerates_any_one_empty_disk() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    for emptied_node in 0..3 {
+        // The newest pages then have exactly one surviving copy.
+        cluster.stop_node((emptied_node + 1) % 3);
+        writer.append_pages(10);
+        cluster.stop_node((emptied_node + 2) % 3);
+        cluster.stop_node(emptied_node);
+        fs::remove_dir_all(&cluster.get_config_mut(emptied_node).data_directory).unwrap();
+        (0..3).for_each(|node| cluster.start_node(node));
+        wait_for_full_replication(&cluster, &[0, 1, 2]);
+        writer.verify_replicas(0..3);
+    }
+}
+
+#[test]
+fn a_replica_behind_the_compacted_log_receives_a_snapshot() {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    writer.verify_replicas(0..3);
+    cluster.stop_node(2);
+    writer.append_pages(1000);
+    for node in 0..2 {
+        wait_for_replica(&cluster, node, GROUP, |replica| replica.first_index > 500);
+        wait_until(|| {
+            let log_bytes = cluster.get_node(node).get_status().raft_log_bytes;
+            if log_bytes < 1 << 20 {
+                Ok(())
+            } else {
+                Err(log_bytes)
+            }
+        });
+    }
+    cluster.start_node(2);
+    writer.append_pages(100);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn a_node_rebuilds_missing_and_corrupt_parts_of_its_directory() {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let directory = cluster.get_config_mut(0).data_directory.clone();
+    let remove_part = |name: &str| fs::remove_dir_all(directory.join(name)).unwrap();
+    let corrupt_part = |name: &str| {
+        for entry in fs::read_dir(directory.join(name))
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            let mut contents = fs::read(entry.path()).unwrap();
+            contents
+                .iter_mut()
+                .skip(100)
+                .step_by(5000)
+                .for_each(|byte| *byte ^= 1);
+            fs::write(entry.path(), contents).unwrap();
+        }
+    };
+    for damage_part in [&remove_part as &dyn Fn(&str), &corrupt_part] {
+        for name in ["log", "databases/0"] {
+            let last_lsn = writer.append_pages(50);
+            wait_for_replica(&cluster, 0, GROUP, |replica| {
+                replica.first_index + 20 > last_lsn.0
+            });
+            cluster.stop_node(0);
+            damage_part(name);
+            cluster.start_node(0);
+            writer.append_pages(1);
+            // A read fails on a corrupt image until a peer's copy has replaced it.
+            let read_all_pages = |writer: &mut Writer| {
+                (0..last_lsn.0 as u32)
+                    .map(|block| writer.read_page(0, block).map(drop))
+                    .collect::<Vec<_>>()
+            };
+            wait_until(|| {
+                read_all_pages(&mut writer)
+                    .into_iter()
+                    .collect::<Result<(), _>>()
+            });
+            writer.verify_replicas(0..3);
+            wait_for_full_replication(&cluster, &[0, 1, 2]);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Failed writes and syncs of the Raft log. Fault points are global to a process, so the cases run
+//! one after another in their own test binary.
+
+#[expect(dead_code, reason = "the cluster tests use the rest")]
+#[path = "cluster/harness.rs"]
+mod harness;
+
+use std::fs;
+use std::time::Duration;
+
+use harness::*;
+use pagestage_client::ClientError;
+use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
+use pagestage_proto::admin::ReplicaRole;
+use pagestage_store::testing::{TestCluster, wait_until};
+use rustix::io::Errno;
+
+fn assert_unacknowledged(writer: &mut Writer) {
+    let result = writer
+        .appender
+        .append_records(Vec::new(), Duration::from_millis(300));
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "{result:?}"
+    );
+}
+
+fn simulate_power_loss(cluster: &mut TestCluster, faults: &FaultController, node: usize) {
+    cluster.stop_node(node);
+    discard_unsynced_writes(
+        faults.directory(),
+        &cluster.get_config_mut(node).data_directory,
+        PowerLoss::DiscardAll,
+    )
+    .unwrap();
+}
+
+fn check_acknowledged_pages_survive_power_loss(faults: &FaultController) {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(50);
+    (0..3).for_each(|node| simulate_power_loss(&mut cluster, faults, node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    writer.verify_replicas(0..3);
+}
+
+fn check_failed_fsync_stops_the_node(faults: &FaultController) {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let durable_lsn = writer.append_pages(5);
+    let _fault = faults
+        .arm_point(
+            "store.log.fsync",
+            Rule::once(Action::Error(Errno::IO.raw_os_error())),
+        )
+        .unwrap();
+    writer.submit_pages(5);
+    assert_unacknowledged(&mut writer);
+    let failure = wait_until(|| {
+        cluster
+            .get_node(0)
+            .get_failure()
+            .ok_or("the node is running")
+    });
+    assert!(failure.contains("fsync"), "{failure}");
+
+    simulate_power_loss(&mut cluster, faults, 0);
+    cluster.start_node(0);
+    assert_eq!(writer.client.get_latest_lsn(DATABASE).unwrap(), durable_lsn);
+    writer.append_pages(5);
+    writer.verify_replicas([0]);
+}
+
+fn check_full_disks_serve_reads_and_recover(faults: &FaultController) {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let durable_lsn = writer.append_pages(5);
+    let reserve_path = cluster.get_config_mut(0).data_directory.join("reserve");
+    wait_until(|| {
+        (fs::metadata(&reserve_path).unwrap().len() > 0)
+            .then_some(())
+            .ok_or("the reserve is not allocated")
+    });
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    writer.verify_replicas(0..3);
+
+    let fault = faults
+        .arm_point(
+            "store.log.write",
+            Rule::always(Action::Error(Errno::NOSPC.raw_os_error())),
+        )
+        .unwrap();
+    writer.submit_pages(5);
+    assert_unacknowledged(&mut writer);
+    assert_eq!(writer.client.get_latest_lsn(DATABASE).unwrap(), durable_lsn);
+    drop(fault);
+    writer.append_pages(5);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn disk_faults_lose_no_acknowledged_page() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = FaultController::new(directory.path()).unwrap();
+    pagestage_fault::set_directory(directory.path().to_owned());
+    check_acknowledged_pages_survive_power_loss(&faults);
+    check_failed_fsync_stops_the_node(&faults);
+    check_full_disks_serve_reads_and_recover(&faults);
+}
