@@ -29,4 +29,19 @@ which is what step 5 of `finish` needs.
 - A thread cannot wait on a futex and a socket together, and an eventfd cannot reach processes that
   share only memory. The log writer sleeps on the futex while nothing is in flight. Otherwise it polls
   the socket, and a second thread forwards futex wake-ups to it.
-- The limit of 16 batches in flight and the 1 MiB batch size were not tuned by measurement.
+
+## Batches in flight
+
+Durable one-page writes per second, in closed loops against three in-process store nodes on one disk.
+Three alternating runs of one second each, on a shared, loaded machine (32 cores, load average 100).
+
+| Limit | 8 writers | 64 writers |
+|---|---|---|
+| 1 | 1,126, 1,347, 1,061 | 6,094, 4,678, 5,464 |
+| 2 | 2,348, 1,482, 1,209 | 8,487, 6,152, 6,772 |
+| 4 | 1,936, 1,166, 1,200 | 9,523, 6,223, 4,022 |
+| 16 | 1,744, 1,136, 1,361 | 7,489, 4,427, 5,064 |
+
+With 64 writers a limit of 2 beat both 1 and 16 in every run, but the runs of one limit differ by as
+much. The limit stays 16 for now: it also caps the build data in flight, at 1 MiB per batch, and these
+runs had neither builds nor network latency. Repeat them on an idle machine, with a publish running.
