@@ -103,7 +103,7 @@ impl IndexGeneration {
     pub fn record_commit(&self, commit_lsn: Lsn) {
         self.get_versions()
             .iter()
-            .for_each(|versions| versions.reset(versions.get_latest()));
+            .for_each(|versions| versions.reset(versions.get_completed()));
         self.state.commit_lsn.store(commit_lsn.0, SeqCst);
         self.set_stage(IndexStage::Live);
     }

@@ -20,6 +20,8 @@ shared_struct! {
         started: AtomicU32,
         /// The oldest version that a new read can return.
         completed: AtomicU32,
+        /// The oldest version that the store can return at its latest LSN.
+        durable: AtomicU32,
         /// For an index page, the version at the commit LSN.
         committed: AtomicU32,
     }
@@ -27,8 +29,18 @@ shared_struct! {
 
 impl PageVersions {
     /// Returns the version of the last completed write.
-    pub fn get_latest(&self) -> u32 {
+    pub fn get_completed(&self) -> u32 {
         self.completed.load(SeqCst)
+    }
+
+    /// Returns the version of the last started write.
+    pub fn get_started(&self) -> u32 {
+        self.started.load(SeqCst)
+    }
+
+    /// Returns the version of the last write that was acknowledged as durable.
+    pub fn get_durable(&self) -> u32 {
+        self.durable.load(SeqCst)
     }
 
     /// Returns the version at the build's commit LSN.
@@ -38,7 +50,12 @@ impl PageVersions {
 
     /// Sets all versions. No other process may be using the page.
     pub(super) fn reset(&self, version: u32) {
-        for field in [&self.started, &self.completed, &self.committed] {
+        for field in [
+            &self.started,
+            &self.completed,
+            &self.durable,
+            &self.committed,
+        ] {
             field.store(version, Relaxed);
         }
     }
@@ -108,10 +125,10 @@ impl TrackedRelation<'_> {
         pages: &mut [Page],
     ) -> Result<()> {
         let versions = &self.versions[first_block as usize..][..pages.len()];
-        let oldest_versions: Vec<u32> = versions.iter().map(PageVersions::get_latest).collect();
+        let oldest_versions: Vec<u32> = versions.iter().map(PageVersions::get_completed).collect();
         pool.read_pages(self.get_page_id(first_block), pages)?;
         for (offset, page) in pages.iter().enumerate() {
-            let valid_versions = oldest_versions[offset]..=versions[offset].started.load(SeqCst);
+            let valid_versions = oldest_versions[offset]..=versions[offset].get_started();
             self.check_page(
                 Promise::P5,
                 first_block + offset as u32,
@@ -133,6 +150,17 @@ impl TrackedRelation<'_> {
             old_version + 1
         })?;
         versions.completed.fetch_max(new_version, SeqCst);
+        Ok(())
+    }
+
+    /// Like [`Self::update_page`], but also logs the page and waits until the log is durable.
+    pub fn update_page_durably(&self, pool: &BufferPool, block: u32) -> Result<()> {
+        let versions = &self.versions[block as usize];
+        self.update_page(pool, block)?;
+        let flushed_version = versions.get_completed();
+        pool.flush_page(self.get_page_id(block))?;
+        pool.storage().flush_log()?;
+        versions.durable.fetch_max(flushed_version, SeqCst);
         Ok(())
     }
 

@@ -210,7 +210,7 @@ impl<'a> PatternWriter<'a> {
     fn select_written_block(&mut self, new_block: u32, skew: f64) -> u32 {
         let block = sample_rank(&mut self.rng, new_block + 1, skew);
         // Another process may be about to initialize an unwritten block.
-        if self.index.versions[block as usize].get_latest() == 0 {
+        if self.index.versions[block as usize].get_completed() == 0 {
             new_block
         } else {
             block

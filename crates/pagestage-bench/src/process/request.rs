@@ -158,6 +158,13 @@ impl<'a> RequestRunner<'a> {
                     StoreError::RelationNotFound { .. } | StoreError::HistoryReclaimed { .. },
                 ),
             ) if generation.get_stage() != IndexStage::Live => Ok(None),
+            // Only a build's commit LSN stays readable beyond the retention period.
+            Err(Error::Store(StoreError::HistoryReclaimed { .. }))
+                if self.model.plan.is_logged()
+                    && matches!(request_type, RequestType::ForeignIndexRead) =>
+            {
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }
@@ -243,9 +250,7 @@ impl<'a> RequestRunner<'a> {
     }
 
     fn write_durably(&self, relation: TrackedRelation<'_>, block: u32) -> Result<RequestClass> {
-        relation.update_page(self.pool, block)?;
-        self.pool.flush_page(relation.get_page_id(block))?;
-        self.pool.storage().flush_log()?;
+        relation.update_page_durably(self.pool, block)?;
         Ok(RequestClass::DurableWrite)
     }
 }

@@ -34,6 +34,7 @@ pub struct Report {
     /// Pages read from the store and compared, not counting those of foreground requests.
     pub verified_page_count: u64,
     /// Committed index bytes over the time during which any of those builds was publishing.
+    /// In logged mode that is the whole build.
     pub publish_rate: f64,
     pub roofline_fraction: f64,
     /// `None` without foreground load.

@@ -59,7 +59,10 @@ impl Report {
                 format_number(build.write_seconds, 3),
                 format_number(build.publish_seconds, 3),
                 format_number(build.total_seconds, 3),
-                build.publish_rate.map_or("aborted".to_owned(), format_rate),
+                match build.abort_reason {
+                    Some(_) => "aborted".to_owned(),
+                    None => build.publish_rate.map_or("-".to_owned(), format_rate),
+                },
                 format_number(build.fence_hold_ms, 3),
             ]
         });

@@ -32,50 +32,23 @@ impl Run<'_> {
             .iter()
             .map(|attempt| self.summarize_attempt(attempt))
             .collect();
-        let commits = || {
-            attempts
-                .iter()
-                .filter(|observed| observed.attempt.outcome.is_ok())
-        };
-        let index_bytes: u64 = builds
-            .iter()
-            .filter(|build| build.is_committed())
-            .map(BuildSummary::get_index_bytes)
-            .sum();
-        let publish_seconds = measure_union(
-            commits()
-                .map(|observed| observed.attempt.publish_started..observed.ended)
-                .collect(),
-        )
-        .as_secs_f64();
+        let committed_builds = builds.iter().filter(|build| build.is_committed());
+        let index_bytes: u64 = committed_builds.map(BuildSummary::get_index_bytes).sum();
+        let publish_seconds = self.measure_publish_time(&attempts).as_secs_f64();
         eprintln!(
             "cycle {cycle}: published {:.0} MB in {publish_seconds:.3} s",
             index_bytes as f64 / 1e6
         );
 
-        let last_end = attempts
-            .iter()
-            .map(|observed| observed.ended)
-            .max()
-            .unwrap_or_else(Timestamp::now);
+        let last_end = attempts.iter().map(|observed| observed.ended).max();
+        let last_end = last_end.unwrap_or_else(Timestamp::now);
         let span = last_end..last_end + schedule.post_commit;
         sleep_until(span.end);
         self.check_staged_files_deleted(&attempts)?;
         let (resources, final_bytes) = self.measure_usage(load);
         // The last cycle's indexes are verified after the load has stopped.
         if cycle + 1 < schedule.cycles {
-            let generations = commits().filter_map(|observed| {
-                self.model.indexes[observed.index_id].find_generation(IndexStage::Live)
-            });
-            let relations: Vec<_> = generations
-                .map(|live| {
-                    (
-                        live.get_relation(self.model),
-                        Expectation::Committed(live.get_commit_lsn()),
-                    )
-                })
-                .collect();
-            observations.verified_page_count += verify_relations(self.target, &relations)?;
+            observations.verified_page_count += self.verify_commits(&attempts)?;
             if load.has_queries() {
                 // Requests that queued behind the verification must not count against the next cycle.
                 std::thread::sleep(schedule.warm_up);
@@ -83,23 +56,19 @@ impl Run<'_> {
         }
 
         let bytes = final_bytes.subtract(&initial_bytes);
-        let written_bytes = bytes
-            .store_written
-            .filter(|_| index_bytes > 0)
-            .map(|store| store + bytes.compute_written);
+        let store_written = bytes.store_written.filter(|_| index_bytes > 0);
         observations.cycles.push(CycleSummary {
             cycle,
             index_bytes,
             publish_seconds,
-            disk_bytes_per_index_byte: written_bytes
-                .map(|written| written as f64 / index_bytes as f64),
+            disk_bytes_per_index_byte: store_written
+                .map(|written| (written + bytes.compute_written) as f64 / index_bytes as f64),
             bytes,
             resources,
         });
-        observations
-            .intervals
-            .extend(attempts.iter().flat_map(ObservedAttempt::list_intervals));
-        observations.intervals.push(Interval {
+        let intervals = &mut observations.intervals;
+        intervals.extend(attempts.iter().flat_map(ObservedAttempt::list_intervals));
+        intervals.push(Interval {
             kind: IntervalKind::PostCommit,
             cycle,
             span,
@@ -107,6 +76,39 @@ impl Run<'_> {
         observations.builds.extend(builds);
         observations.faults.extend(faults);
         Ok(())
+    }
+
+    /// Returns the time during which any committed attempt was sending its pages to the store.
+    fn measure_publish_time(&self, attempts: &[ObservedAttempt]) -> Duration {
+        let spans = filter_commits(attempts).map(|observed| {
+            // A logged build sends pages from its first eviction on.
+            if self.model.plan.is_logged() {
+                observed.attempt.started..observed.ended
+            } else {
+                observed.attempt.publish_started..observed.ended
+            }
+        });
+        measure_union(spans.collect())
+    }
+
+    /// Verifies the indexes that `attempts` committed. Returns the number of pages.
+    fn verify_commits(&self, attempts: &[ObservedAttempt]) -> Result<u64> {
+        let model = self.model;
+        let relations: Vec<_> = filter_commits(attempts)
+            .filter_map(|observed| {
+                model.indexes[observed.index_id].find_generation(IndexStage::Live)
+            })
+            .map(|live| {
+                // Only a build's commit LSN stays readable beyond the retention period.
+                let expectation = if model.plan.is_logged() {
+                    Expectation::Latest
+                } else {
+                    Expectation::Committed(live.get_commit_lsn())
+                };
+                (live.get_relation(model), expectation)
+            })
+            .collect();
+        verify_relations(self.target, &relations)
     }
 
     /// Returns the current resource usage, and the cumulative transferred bytes.
@@ -175,7 +177,7 @@ impl Run<'_> {
             write_seconds,
             publish_seconds,
             total_seconds: write_seconds + publish_seconds,
-            publish_rate: commit
+            publish_rate: report
                 .map(|_| f64::from(page_count) * PAGE_SIZE as f64 / publish_seconds),
             fence_hold_ms: report.map(|report| report.fence_hold_time.as_secs_f64() * 1e3),
             pass_count: report.map(|report| report.pass_count),
@@ -184,6 +186,12 @@ impl Run<'_> {
             builder_memory_bytes: attempt.private_memory_bytes,
         }
     }
+}
+
+fn filter_commits(attempts: &[ObservedAttempt]) -> impl Iterator<Item = &ObservedAttempt> {
+    attempts
+        .iter()
+        .filter(|observed| observed.attempt.outcome.is_ok())
 }
 
 /// Returns the time that at least one of `spans` covers.

@@ -179,7 +179,7 @@ fn verify_final_state(target: &Target, model: &Model) -> Result<u64> {
         let is_modified = relation
             .versions
             .iter()
-            .any(|versions| versions.get_latest() != versions.get_committed());
+            .any(|versions| versions.get_completed() != versions.get_committed());
         if !model.plan.is_logged() {
             relations.push((
                 relation,

@@ -12,7 +12,7 @@ use pagestage_proto::{
 };
 
 use super::target::Target;
-use crate::model::{IndexStage, Model, Promise, TrackedRelation};
+use crate::model::{IndexStage, Model, PageVersions, Promise, TrackedRelation};
 use crate::parallel::{count_cores, map_in_threads};
 use crate::plan::IndexPlan;
 
@@ -21,7 +21,7 @@ use crate::plan::IndexPlan;
 pub enum Expectation {
     /// What the builder wrote, read at its commit LSN (P1).
     Committed(Lsn),
-    /// The last acknowledged write of each page (P5). No writer may be running.
+    /// The last acknowledged write of each page, or a concurrent one (P5).
     Latest,
 }
 
@@ -44,6 +44,8 @@ fn verify_blocks(
         block_count: blocks.len() as u32,
     };
     let buffer = &mut buffer[..blocks.len() * PAGE_SIZE];
+    let versions = &relation.versions[blocks.start as usize..][..blocks.len()];
+    let durable_versions: Vec<_> = versions.iter().map(PageVersions::get_durable).collect();
     match client.read_pages(range, read_point, buffer) {
         Err(ClientError::Store(error)) => {
             relation.record_violation(promise, format!("cannot read blocks {blocks:?}: {error}"));
@@ -51,13 +53,13 @@ fn verify_blocks(
         }
         result => result?,
     };
-    for (block, page) in blocks.zip(buffer.as_chunks().0) {
-        let versions = &relation.versions[block as usize];
-        let version = match expectation {
-            Expectation::Committed(_) => versions.get_committed(),
-            Expectation::Latest => versions.get_latest(),
+    for (offset, page) in buffer.as_chunks().0.iter().enumerate() {
+        let versions = &versions[offset];
+        let valid_versions = match expectation {
+            Expectation::Committed(_) => versions.get_committed()..=versions.get_committed(),
+            Expectation::Latest => durable_versions[offset]..=versions.get_started(),
         };
-        relation.check_page(promise, block, version..=version, page);
+        relation.check_page(promise, blocks.start + offset as u32, valid_versions, page);
     }
     Ok(())
 }
