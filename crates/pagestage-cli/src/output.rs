@@ -10,8 +10,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pagestage_proto::PAGE_SIZE;
 use serde::Serialize;
 
-const PROGRESS_TEMPLATE: &str =
-    "{msg:<10} [{bar:30}] {binary_bytes}/{binary_total_bytes}  {binary_bytes_per_sec}  {eta} left";
+const PROGRESS_TEMPLATE: &str = "{prefix:<10} [{bar:20}] {binary_bytes}/{binary_total_bytes}  {binary_bytes_per_sec}  {eta} left  {wide_msg}";
 
 /// The result of a command, in both output formats.
 pub struct Report {
@@ -97,7 +96,7 @@ pub fn create_progress_bar(label: &'static str, total_size: ByteSize) -> Progres
     let style = ProgressStyle::with_template(PROGRESS_TEMPLATE).expect("the template is valid");
     let progress_bar = ProgressBar::new(total_size.0)
         .with_style(style.progress_chars("=> "))
-        .with_message(label)
+        .with_prefix(label)
         .with_finish(ProgressFinish::AndClear);
     if !progress_bar.is_hidden() {
         progress_bar.enable_steady_tick(Duration::from_millis(200));

@@ -19,14 +19,23 @@ pub fn apply_control(selector: &BuildSelector, control: BuildControl) -> Result<
     let config = load_client_config(&selector.cluster.path)?;
     let mut client = StoreClient::new(&config)?;
     let start_time = Instant::now();
+    let mut was_accepted = false;
     loop {
         match client.control_build(build_id, control) {
-            Ok(()) | Err(ClientError::Store(StoreError::BuildEnded(_))) => {}
+            Ok(()) => was_accepted = true,
+            Err(ClientError::Store(StoreError::BuildEnded(_))) => {}
             Err(error) => return Err(error.into()),
         }
         let status = client.get_build_status(build_id)?;
         match status.outcome {
             _ if is_applied(control, &status) => return Ok(create_build_report(&status)),
+            // A control that speeds the build up can let it commit before its next progress report.
+            BuildOutcome::Committed { .. }
+                if was_accepted
+                    && !matches!(control, BuildControl::Abort | BuildControl::SetPaused(true)) =>
+            {
+                return Ok(create_build_report(&status));
+            }
             BuildOutcome::Committed { commit_lsn, .. } => {
                 bail!("build {build_id} has already committed, at LSN {commit_lsn}")
             }
@@ -50,8 +59,6 @@ fn is_applied(control: BuildControl, status: &BuildStatus) -> bool {
         (BuildControl::SetPaused(is_paused), Some(progress)) => progress.is_paused == is_paused,
         (BuildControl::SetPriority(priority), Some(progress)) => progress.priority == priority,
         (BuildControl::SetRateCap(rate_cap), Some(progress)) => progress.rate_cap == rate_cap,
-        (BuildControl::SetPaused(true), None) => false,
-        // A control that speeds the build up can let it commit before its next progress report.
-        (_, None) => matches!(status.outcome, BuildOutcome::Committed { .. }),
+        (_, None) => false,
     }
 }

@@ -1,7 +1,7 @@
 //! `build import`.
 
-use std::path::PathBuf;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -15,7 +15,7 @@ use pagestage_proto::{
 use serde_json::json;
 
 use super::input::{CHUNK_PAGE_COUNT, InputFile, Stripe, count_known_pages, split_into_stripes};
-use super::status::get_phase_name;
+use super::status::{format_detail, get_phase_name};
 use crate::cluster_directory::ClusterDirectory;
 use crate::interrupt::InterruptFlag;
 use crate::output::{
@@ -25,6 +25,7 @@ use crate::parallel::run_tasks;
 
 const MAX_WORKER_COUNT: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -208,39 +209,56 @@ impl Stager<'_> {
     }
 }
 
-/// Finishes `build`, and shows its progress on a terminal.
+/// Finishes `build`, and shows its progress meanwhile.
 fn publish_build(node: &Attachment, build: Build) -> pagestage::Result<BuildReport> {
     let (node_directory, build_id) = (&node.config().node_directory, build.id());
-    let progress_bar = create_progress_bar("flushing", ByteSize(0));
     std::thread::scope(|scope| {
-        let (_stop_on_drop, stop_receiver) = mpsc::channel::<()>();
-        if !progress_bar.is_hidden()
-            && let Ok(observer) = attach(node_directory)
-        {
-            scope.spawn(move || {
-                while stop_receiver.recv_timeout(PROGRESS_INTERVAL)
-                    == Err(RecvTimeoutError::Timeout)
-                {
-                    show_progress(&observer, build_id, &progress_bar);
-                }
-            });
-        }
+        let (_stop_on_drop, stop_receiver) = mpsc::channel();
+        scope.spawn(move || show_progress(node_directory, build_id, &stop_receiver));
         // The pages bypassed the buffer pool, so there is nothing to flush.
         build.finish(|_| Ok(()))
     })
 }
 
-fn show_progress(observer: &Attachment, build_id: BuildId, progress_bar: &ProgressBar) {
-    let builds = observer.storage().list_builds().unwrap_or_default();
-    if let Some(progress) = builds.iter().find(|progress| progress.build == build_id) {
-        progress_bar.set_message(if progress.is_paused {
-            "paused"
-        } else {
-            get_phase_name(progress.phase)
-        });
+/// Draws a progress bar on a terminal, and otherwise prints an occasional line.
+/// An error ends only the display.
+fn show_progress(
+    node_directory: &Path,
+    build_id: BuildId,
+    stop_receiver: &Receiver<()>,
+) -> Result<()> {
+    let wait_for_tick =
+        || stop_receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout);
+    if !wait_for_tick() {
+        return Ok(());
+    }
+    let observer = attach(node_directory)?;
+    let progress_bar = create_progress_bar("flushing", ByteSize(0));
+    let mut last_line_time = Instant::now();
+    while let Some(progress) = observer
+        .storage()
+        .list_builds()?
+        .iter()
+        .find(|progress| progress.build == build_id)
+    {
+        let (phase, detail) = (get_phase_name(progress.phase), format_detail(progress));
+        if progress_bar.is_hidden() && last_line_time.elapsed() >= PROGRESS_LINE_INTERVAL {
+            let (published_size, total_size) = (
+                ByteSize(progress.published_bytes),
+                ByteSize(progress.total_bytes),
+            );
+            print_message(format!("{phase}  {published_size}/{total_size}  {detail}").trim_end());
+            last_line_time = Instant::now();
+        }
+        progress_bar.set_prefix(phase);
+        progress_bar.set_message(detail);
         progress_bar.set_length(progress.total_bytes);
         progress_bar.set_position(progress.published_bytes);
+        if !wait_for_tick() {
+            break;
+        }
     }
+    Ok(())
 }
 
 fn create_report(report: &BuildReport, total_time: Duration) -> Report {

@@ -3,6 +3,7 @@
 mod control;
 mod import;
 mod input;
+mod list;
 mod status;
 
 use anyhow::Result;
@@ -87,12 +88,12 @@ pub fn run_command(command: BuildCommand, json_output: bool) -> Result<Report> {
             cluster,
             database,
             watch: false,
-        } => return status::list_builds(&cluster, database),
+        } => return list::list_builds(&cluster, database),
         BuildCommand::List {
             cluster,
             database,
             watch: true,
-        } => return status::watch_builds(&cluster, database, json_output),
+        } => return list::watch_builds(&cluster, database, json_output),
         BuildCommand::Status { selector, wait } => {
             return status::get_build_status(&selector, wait);
         }

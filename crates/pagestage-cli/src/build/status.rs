@@ -1,36 +1,25 @@
-//! `build list` and `build status`.
+//! `build status`, and the text and JSON forms of a build.
 
-use std::cmp::Reverse;
-use std::io::Write;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytesize::ByteSize;
-use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-use pagestage_client::StoreClient;
 use pagestage_proto::{
     AbortReason, BuildOutcome, BuildPhase, BuildProgress, BuildStatus, DatabaseId, Lsn,
     RelationNumber, WaitReason,
 };
 use serde::Serialize;
-use serde_json::json;
 
 use super::BuildSelector;
-use crate::cluster_directory::{ClusterDirectory, list_databases};
-use crate::interrupt::InterruptFlag;
-use crate::output::{Report, convert_pages_to_bytes, format_optional, format_table, print_message};
-use crate::parallel::map_concurrently;
+use crate::output::{Report, convert_pages_to_bytes, format_optional, format_table};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A database without a leader must not freeze the live view of the others for long.
-const WATCH_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_WATCHED_ENDED_BUILDS: usize = 10;
-const PROGRESS_BAR_WIDTH: usize = 20;
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROGRESS_BAR_WIDTH: usize = 10;
 
 /// The JSON form of a build's status.
 #[derive(Default, Serialize)]
-struct BuildRow {
-    build_id: String,
+pub struct BuildRow {
+    pub build_id: String,
     database: DatabaseId,
     relation: Option<RelationNumber>,
     outcome: &'static str,
@@ -113,7 +102,7 @@ impl From<&BuildProgress> for ProgressRow {
 }
 
 impl BuildRow {
-    fn is_running(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         self.commit_lsn.is_none() && self.abort_reason.is_none()
     }
 
@@ -179,6 +168,11 @@ impl ProgressRow {
     }
 }
 
+/// Describes what delays a build, and the controls that apply to it.
+pub fn format_detail(progress: &BuildProgress) -> String {
+    ProgressRow::from(progress).format_detail()
+}
+
 pub fn get_phase_name(phase: BuildPhase) -> &'static str {
     match phase {
         BuildPhase::Writing => "writing",
@@ -190,7 +184,7 @@ pub fn get_phase_name(phase: BuildPhase) -> &'static str {
     }
 }
 
-fn format_builds(rows: &[BuildRow]) -> String {
+pub fn format_builds(rows: &[BuildRow]) -> String {
     if rows.is_empty() {
         return "No builds.".to_owned();
     }
@@ -228,134 +222,5 @@ pub fn get_build_status(selector: &BuildSelector, should_wait: bool) -> Result<R
             }
             _ => return Ok(create_build_report(&status)),
         }
-    }
-}
-
-/// The builds of the databases that answered: running ones first, and then the newest first.
-struct BuildList {
-    rows: Vec<BuildRow>,
-    errors: Vec<String>,
-}
-
-/// Lists the builds of all databases concurrently, over connections that persist between calls.
-struct BuildLister {
-    selected_database: Option<DatabaseId>,
-    /// Never empty.
-    clients: Vec<StoreClient>,
-}
-
-impl BuildLister {
-    fn fetch_builds(&mut self) -> Result<BuildList> {
-        let databases = list_databases(&mut self.clients[0], self.selected_database)?;
-        self.clients
-            .resize(databases.len().max(1), self.clients[0].clone());
-        let results = map_concurrently(
-            self.clients.iter_mut().zip(databases),
-            |(client, database)| {
-                client.list_builds(database).map_err(|error| {
-                    format!("cannot list the builds of database {database}: {error}")
-                })
-            },
-        );
-        let mut builds: Vec<&BuildStatus> = results.iter().flatten().flatten().collect();
-        builds.sort_by_key(|status| {
-            (
-                status.outcome != BuildOutcome::Running,
-                status.build.database,
-                Reverse(status.build.generation),
-            )
-        });
-        Ok(BuildList {
-            rows: builds.into_iter().map(BuildRow::from).collect(),
-            errors: results
-                .iter()
-                .filter_map(|result| result.as_ref().err().cloned())
-                .collect(),
-        })
-    }
-}
-
-pub fn list_builds(
-    cluster: &ClusterDirectory,
-    selected_database: Option<DatabaseId>,
-) -> Result<Report> {
-    let BuildList { rows, errors } = BuildLister {
-        selected_database,
-        clients: vec![cluster.create_client()?],
-    }
-    .fetch_builds()?;
-    ensure!(errors.is_empty() || !rows.is_empty(), errors.join("\n"));
-    for error in &errors {
-        print_message(&format!("error: {error}"));
-    }
-    Ok(Report {
-        is_success: errors.is_empty(),
-        ..Report::new(
-            format_builds(&rows),
-            json!({"builds": rows, "errors": errors}),
-        )
-    })
-}
-
-/// Redraws the list on a terminal, and otherwise prints it after each change.
-pub fn watch_builds(
-    cluster: &ClusterDirectory,
-    selected_database: Option<DatabaseId>,
-    json_output: bool,
-) -> Result<Report> {
-    ensure!(
-        !json_output,
-        "--watch cannot be combined with --json, which prints one object"
-    );
-    let interrupt = InterruptFlag::install()?;
-    let mut client = cluster.create_client()?;
-    client.set_timeout(Some(WATCH_REQUEST_TIMEOUT));
-    let mut lister = BuildLister {
-        selected_database,
-        clients: vec![client],
-    };
-    let display = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout())
-        .with_style(ProgressStyle::with_template("{msg}")?);
-    let mut history = WatchHistory::default();
-    let mut previous_text = String::new();
-    while !interrupt.is_set() {
-        let text = match lister.fetch_builds() {
-            Ok(list) => [
-                vec![format_builds(&history.select_rows(list.rows))],
-                list.errors,
-            ]
-            .concat()
-            .join("\n"),
-            Err(error) => format!("{error:#}"),
-        };
-        if !display.is_hidden() {
-            display.set_message(text.clone());
-        } else if text != previous_text && writeln!(std::io::stdout(), "{text}\n").is_err() {
-            break;
-        }
-        previous_text = text;
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    display.abandon();
-    Ok(Report::new("", json!({})))
-}
-
-/// The builds that the live view has seen running, most recently seen first.
-#[derive(Default)]
-struct WatchHistory(Vec<String>);
-
-impl WatchHistory {
-    /// Keeps the running builds, and the last few that ended while the view was open.
-    fn select_rows(&mut self, mut rows: Vec<BuildRow>) -> Vec<BuildRow> {
-        let running_ids: Vec<String> = rows
-            .iter()
-            .filter(|row| row.is_running())
-            .map(|row| row.build_id.clone())
-            .collect();
-        self.0.retain(|build_id| !running_ids.contains(build_id));
-        self.0.truncate(MAX_WATCHED_ENDED_BUILDS);
-        self.0.splice(..0, running_ids);
-        rows.retain(|row| self.0.contains(&row.build_id));
-        rows
     }
 }

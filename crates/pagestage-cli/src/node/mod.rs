@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use pagestage_cluster::ConfigFile;
 use pagestage_compute::ComputeNode;
 use pagestage_store::StoreNode;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -25,6 +26,7 @@ pub use self::config::{parse_compute_config, validate_node_config};
 use self::monitoring::Monitor;
 use crate::output::Report;
 
+const METRIC_PREFIX: &str = "pagestage";
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the process needs from either kind of node.
@@ -83,7 +85,11 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
         config.tls.as_ref(),
         "recovering its data directory",
     )?;
-    supervise_node(StoreNode::start(config)?, &monitor)
+    supervise_node(
+        StoreNode::start(config)?,
+        &monitor,
+        Registry::with_prefix(METRIC_PREFIX),
+    )
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {
@@ -95,7 +101,13 @@ pub fn run_compute_node(config_path: &Path) -> Result<Report> {
         config.store.tls.as_ref(),
         "attaching to the store",
     )?;
-    supervise_node(ComputeNode::start(config)?, &monitor)
+    let mut registry = Registry::with_prefix(METRIC_PREFIX);
+    registry.register(
+        "staging_quota_bytes",
+        "The value of staging.quota",
+        ConstGauge::new(config.staging.quota.0 as i64),
+    );
+    supervise_node(ComputeNode::start(config)?, &monitor, registry)
 }
 
 fn initialize_process(config: &MonitoringConfig) -> Result<()> {
@@ -138,9 +150,12 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
 /// Runs `node` until it fails, or until SIGTERM or SIGINT arrives.
 ///
 /// Before this call those signals end the process at once, as a node is safe to kill at any time.
-fn supervise_node<N: RunningNode>(node: N, monitor: &Monitor) -> Result<Report> {
+fn supervise_node<N: RunningNode>(
+    node: N,
+    monitor: &Monitor,
+    mut registry: Registry,
+) -> Result<Report> {
     let signals = forward_signals()?;
-    let mut registry = Registry::with_prefix("pagestage");
     node.register_metrics(&mut registry);
     let node = Arc::new(RwLock::new(Some(node)));
     let monitored_node = Arc::clone(&node);

@@ -216,3 +216,54 @@ impl Write for DeadlineStream {
         self.stream.flush()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagestage_cluster::CertificateAuthority;
+    use pagestage_proto::{ClusterId, DatabaseId};
+    use pagestage_transport::Role;
+
+    use super::*;
+
+    fn request_health(monitor: &Monitor, client_tls: &TlsConfig) -> io::Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let socket = TcpStream::connect(listener.local_addr()?)?;
+        let connection = rustls::ClientConnection::new(
+            client_tls.load_client_config().unwrap(),
+            "localhost".try_into().unwrap(),
+        );
+        let mut stream = rustls::StreamOwned::new(connection.unwrap(), socket);
+        std::thread::scope(|scope| {
+            scope.spawn(|| monitor.serve_connection(listener.accept()?.0));
+            stream.write_all(b"GET /health HTTP/1.1\r\n\r\n")?;
+            io::read_to_string(stream)
+        })
+    }
+
+    #[test]
+    fn https_endpoint_requires_a_certificate_of_the_cluster() {
+        let directory = tempfile::tempdir().unwrap();
+        let issue_certificate = |authority_name: &str, role| {
+            let directory = directory.path().join(authority_name);
+            let authority = CertificateAuthority::open_or_create(&directory, ClusterId(1)).unwrap();
+            authority
+                .issue_certificate(role, Some("localhost"), &directory)
+                .unwrap()
+        };
+        let node_tls = issue_certificate("cluster", Role::Writer(DatabaseId(0)));
+        let monitor = Monitor {
+            startup_reason: "starting",
+            tls: Some(node_tls.load_server_config().unwrap()),
+            started_node: OnceLock::new(),
+        };
+        let response =
+            request_health(&monitor, &issue_certificate("cluster", Role::Reader)).unwrap();
+        assert!(response.contains(r#""reason":"starting""#), "{response}");
+
+        let foreign_tls = TlsConfig {
+            ca_certificate: node_tls.ca_certificate,
+            ..issue_certificate("foreign", Role::Reader)
+        };
+        request_health(&monitor, &foreign_tls).unwrap_err();
+    }
+}

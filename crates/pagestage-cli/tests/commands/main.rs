@@ -1,0 +1,11 @@
+//! Tests of the command line, against real node processes.
+
+mod builds;
+mod cluster;
+mod configuration;
+mod demo;
+mod harness;
+mod membership;
+mod monitoring;
+mod relations;
+mod tls;

@@ -1,0 +1,63 @@
+//! Changes of the store's membership.
+
+use pagestage_cluster::Node;
+
+use crate::harness::{TestCluster, generate_pages, wait_until};
+
+#[test]
+fn added_node_takes_over_from_a_drained_one() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 1024);
+    cluster.import_pages(7, &pages);
+    cluster
+        .run_command("cluster drain-node store-0")
+        .assert_exit_code(1);
+
+    cluster.run_json("cluster up --store-nodes 4");
+    cluster
+        .run_command("cluster remove-node store-0")
+        .assert_error(1, "drain");
+    cluster
+        .run_command("cluster drain-node store-9")
+        .assert_exit_code(1);
+    assert_eq!(
+        cluster.run_json("cluster drain-node store-0")["state"],
+        "drained"
+    );
+    cluster.run_json("cluster remove-node store-0");
+    cluster.run_json("cluster up");
+    assert_eq!(cluster.get_pid(Node::Store(0)), None);
+    let status = cluster.wait_for_status(|status| status["healthy"] == true);
+    let names: Vec<_> = status["nodes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|node| &node["name"])
+        .collect();
+    assert_eq!(names, ["store-1", "store-2", "store-3", "compute-0"]);
+
+    cluster.kill_node(Node::Store(1)).unwrap();
+    cluster.assert_contents(7, &pages);
+}
+
+#[test]
+fn status_names_the_missing_peer_and_the_override_restores_service() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 5);
+    cluster.import_pages(7, &pages);
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    cluster.kill_node(Node::Store(2)).unwrap();
+    cluster.kill_node(Node::Store(1)).unwrap();
+    cluster.spawn_node(Node::Store(1), &[]).unwrap();
+    let expected_problem = "database 0 has no leader; store-1 has restarted and waits for store-2";
+    wait_until(expected_problem, || {
+        cluster
+            .run_command("cluster status")
+            .get_text()
+            .contains(expected_problem)
+    });
+
+    let report = cluster.run_json("cluster override-quarantine store-1 --disk-is-current");
+    assert!(report["groups"].to_string().contains("database 0"));
+    cluster.assert_contents(7, &pages);
+}

@@ -1,0 +1,67 @@
+//! The metrics and health endpoints.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use pagestage_cluster::{Node, fetch_health, fetch_metrics};
+
+use crate::harness::{TestCluster, generate_pages, wait_until};
+
+/// Returns the response, which is empty if the node closed the connection.
+fn send_request(address: SocketAddr, request: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let mut response = String::new();
+    let _ = stream
+        .write_all(request.as_bytes())
+        .and_then(|()| stream.read_to_string(&mut response));
+    response
+}
+
+#[test]
+fn node_is_ready_only_with_its_peers_and_survives_invalid_requests() {
+    let cluster = TestCluster::create_with(|_| {});
+    let address = cluster.get_monitoring_address(Node::Store(0));
+    cluster.spawn_node(Node::Store(0), &[]).unwrap();
+    wait_until("the node answers", || fetch_health(address).is_ok());
+    assert!(send_request(address, "GET /ready HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 503"));
+    assert!(send_request(address, "GET /other HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
+    for request in [
+        "\0\0\0\0",
+        "GET /ready",
+        &format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(10_000)),
+    ] {
+        assert_eq!(send_request(address, request), "");
+    }
+    cluster.up().unwrap();
+    wait_until("the node is ready", || {
+        send_request(address, "GET /ready?x HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 200")
+    });
+}
+
+#[test]
+fn alert_rules_and_documentation_name_only_existing_metrics() {
+    let cluster = TestCluster::start();
+    cluster.import_pages(7, &generate_pages(1, 500));
+    let _running_import = cluster.start_import(8, &generate_pages(2, 500));
+    let metrics = [Node::Store(0), Node::Compute(0)]
+        .map(|node| fetch_metrics(cluster.get_monitoring_address(node)).unwrap())
+        .concat();
+    for path in [
+        "../../deploy/prometheus/alerts.yml",
+        "../../docs/operations.md",
+    ] {
+        let text = std::fs::read_to_string(path).unwrap();
+        let names: Vec<&str> = text
+            .split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+            .filter(|word| word.starts_with("pagestage_"))
+            .collect();
+        assert!(!names.is_empty(), "{path} names no metric");
+        for name in names {
+            let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
+            assert!(
+                metrics.contains(&format!("# TYPE {family} ")),
+                "{path} names {name}, which no node exports"
+            );
+        }
+    }
+}

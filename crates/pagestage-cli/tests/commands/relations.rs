@@ -1,0 +1,198 @@
+//! Import, export, list, verify and drop.
+
+use std::fs;
+
+use pagestage_cluster::Node;
+use pagestage_proto::PAGE_SIZE;
+
+use crate::harness::{TestCluster, generate_pages, list_paths};
+
+#[test]
+fn export_returns_the_concatenated_inputs_from_the_store_alone() {
+    let cluster = TestCluster::start_with(|options| {
+        options.compute_overrides = toml::toml! { staging.segment_size = "3 MiB" }
+    });
+    let inputs = [
+        generate_pages(1, 2100),
+        Vec::new(),
+        vec![0; 300 * PAGE_SIZE],
+        generate_pages(2, 1),
+    ];
+    for (file_name, pages) in ["a", "b", "c", "d"].into_iter().zip(&inputs) {
+        cluster.write_file(file_name, pages);
+    }
+    let report = cluster.run_json("build import --cluster . --database 0 --relation 7 a b c d");
+    assert_eq!(report["page_count"], 2401);
+    assert!(
+        report["build_id"].is_string()
+            && report["commit_lsn"].is_u64()
+            && report["publish_seconds"].is_f64()
+    );
+    cluster.wait_for_empty_staging();
+
+    cluster.kill_node(Node::Compute(0)).unwrap();
+    cluster.assert_contents(7, &inputs.concat());
+    let piped_output = cluster
+        .run_command("relation export --database 0 --relation 7 --output -")
+        .assert_success();
+    assert!(piped_output.stdout == inputs.concat());
+    cluster
+        .run_command("build import --database 0 --relation 8 a")
+        .assert_error(1, "no compute node is running");
+}
+
+#[test]
+fn replace_and_drop_keep_history_readable() {
+    let cluster = TestCluster::start();
+    let (old_pages, new_pages) = (generate_pages(1, 40), generate_pages(2, 3));
+    let old_lsn = cluster.import_pages(7, &old_pages)["commit_lsn"]
+        .as_u64()
+        .unwrap();
+    let old_digest =
+        cluster.run_json("relation verify --database 0 --relation 7")["digest"].clone();
+    let new_lsn = cluster.import_pages(7, &new_pages)["commit_lsn"]
+        .as_u64()
+        .unwrap();
+    cluster.assert_contents(7, &new_pages);
+
+    let listing = cluster.run_json("relation list");
+    assert_eq!(listing["relations"].as_array().unwrap().len(), 1);
+    assert_eq!(listing["relations"][0]["page_count"], 3);
+    assert_eq!(listing["relations"][0]["created_lsn"], new_lsn);
+    assert_ne!(
+        cluster.run_json("relation verify --database 0 --relation 7")["digest"],
+        old_digest
+    );
+
+    cluster.run_json("relation drop --database 0 --relation 7");
+    assert_eq!(
+        cluster.run_command("relation list --database 0").get_text(),
+        "No relations.\n"
+    );
+    for command in ["drop", "verify", "export --output output"] {
+        cluster
+            .run_command(&format!("relation {command} --database 0 --relation 7"))
+            .assert_error(3, "relation 7 does not exist");
+    }
+
+    let export_at = |lsn| {
+        cluster.run_command(&format!(
+            "relation export --database 0 --relation 7 --lsn {lsn} --output -"
+        ))
+    };
+    export_at(old_lsn - 1).assert_exit_code(3);
+    assert!(export_at(new_lsn - 1).assert_success().stdout == old_pages);
+    assert!(export_at(new_lsn).assert_success().stdout == new_pages);
+    export_at(1_000_000).assert_error(1, "past the end of the log");
+
+    let verification = cluster.run_json(&format!(
+        "relation verify --database 0 --relation 7 --lsn {old_lsn} --all-replicas"
+    ));
+    assert_eq!(verification["digest"], old_digest);
+    assert_eq!(
+        verification["compared_replicas"].as_array().unwrap().len(),
+        3
+    );
+}
+
+#[test]
+fn invalid_imports_name_the_cause_and_keep_the_live_relation() {
+    let cluster = TestCluster::start_with(|options| {
+        options.compute_overrides = toml::toml! { staging.quota = "16 MiB" }
+    });
+    let pages = generate_pages(1, 5);
+    cluster.import_pages(7, &pages);
+    cluster.write_file("partial", vec![1; PAGE_SIZE + 1]);
+    cluster.write_file("empty", []);
+    fs::File::create(cluster.get_path("large"))
+        .unwrap()
+        .set_len(64 << 20)
+        .unwrap();
+
+    for (arguments, expected_message) in [
+        ("--database 0 input", "pass --replace"),
+        (
+            "--database 0 --replace input partial",
+            "partial has 8193 bytes",
+        ),
+        (
+            "--database 0 --replace input missing",
+            "cannot read missing",
+        ),
+        ("--database 0 --replace logs", "logs is a directory"),
+        ("--database 0 --replace empty", "the input is empty"),
+        ("--database 0 --replace -", "the input is empty"),
+        ("--database 0 --replace large", "staging.quota"),
+        ("--database 9 input", "compute node of database 9"),
+    ] {
+        let output = cluster
+            .run_command(&format!("build import --json --relation 7 {arguments}"))
+            .assert_error(1, expected_message);
+        assert!(
+            output.parse_json()["error"]
+                .as_str()
+                .unwrap()
+                .contains(expected_message)
+        );
+    }
+    let (mut import, _) = cluster.start_import(7, &[1; PAGE_SIZE + 1]);
+    import.close_stdin();
+    import.wait_for_exit().assert_error(1, "8193 bytes");
+
+    cluster.assert_contents(7, &pages);
+    cluster.wait_for_empty_staging();
+}
+
+#[test]
+fn failed_export_leaves_the_output_file_untouched() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 5);
+    cluster.import_pages(7, &pages);
+    cluster.write_file("output", "previous");
+    for (arguments, expected_exit_code, expected_message) in [
+        (
+            "--database 0 --relation 8 --output output",
+            3,
+            "relation 8 does not exist",
+        ),
+        (
+            "--database 9 --relation 7 --output output",
+            3,
+            "database 9 does not exist",
+        ),
+        (
+            "--database 0 --relation 7 --fork 9 --output output",
+            1,
+            "no fork 9",
+        ),
+        (
+            "--database 0 --relation 7 --output missing/output",
+            1,
+            "cannot write missing/output",
+        ),
+        (
+            "--database 0 --relation 7 --output logs",
+            1,
+            "cannot write logs",
+        ),
+        (
+            "--database 0 --relation 7 --output - --json",
+            1,
+            "standard output",
+        ),
+    ] {
+        cluster
+            .run_command(&format!("relation export {arguments}"))
+            .assert_error(expected_exit_code, expected_message);
+    }
+    assert_eq!(cluster.read_file("output"), b"previous");
+    assert!(
+        !list_paths(cluster.get_directory())
+            .iter()
+            .any(|path| path.to_string_lossy().contains(".pagestage-export-"))
+    );
+
+    std::os::unix::fs::symlink("output", cluster.get_path("link")).unwrap();
+    cluster.run_json("relation export --database 0 --relation 7 --output link");
+    assert!(cluster.read_file("output") == pages);
+}

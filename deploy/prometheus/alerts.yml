@@ -1,0 +1,103 @@
+groups:
+  - name: pagestage
+    rules:
+      - alert: PagestageNodeDown
+        expr: up{job="pagestage"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} does not answer.'
+
+      - alert: PagestageGroupHasNoLeader
+        expr: pagestage_store_leaderless_replicas > 0 or pagestage_store_quarantined_replicas > 0
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} has replicas that do not serve. `pagestage cluster status` names the missing peer.'
+
+      - alert: PagestageUnderReplicated
+        expr: pagestage_store_under_replicated_groups > 0 or pagestage_bulk_under_replicated_extents > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'Databases that {{ $labels.instance }} leads have fewer than three current copies.'
+
+      - alert: PagestageStoreFull
+        expr: pagestage_store_full == 1 or pagestage_bulk_is_full == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} refuses new pages. Drop relations or add a store node.'
+
+      - alert: PagestageStoreDiskLow
+        expr: pagestage_store_disk_available_bytes / pagestage_store_disk_total_bytes < 0.15
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} has less than 15% free disk space.'
+
+      - alert: PagestageCorruptData
+        expr: pagestage_store_corrupt_images > 0 or increase(pagestage_bulk_damaged_extents_total[1h]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} found data that fails its checksum. Check its disk.'
+
+      - alert: PagestageSlowFsync
+        expr: histogram_quantile(0.99, rate(pagestage_store_log_write_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The p99 of log writes on {{ $labels.instance }} is above 100 ms.'
+
+      - alert: PagestageReclamationBacklog
+        expr: pagestage_bulk_reclaim_backlog_bytes > 0
+        for: 2h
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} has not finished deleting old extents for 2 hours.'
+
+      - alert: PagestageStagingQuotaLow
+        expr: pagestage_staging_reserved_bytes / pagestage_staging_quota_bytes > 0.9
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} uses more than 90% of staging.quota.'
+
+      - alert: PagestagePublishStalled
+        expr: changes(max by (instance, build) (pagestage_build_published_bytes{phase!="writing", wait_reason!="paused"})[5m:30s]) == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'Build {{ $labels.build }} makes no progress. `pagestage build list` shows what it waits for.'
+
+      - alert: PagestageFenceBlocked
+        expr: max by (instance, build) (pagestage_build_fence_blocker_pid) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'Process {{ printf "%.0f" $value }} on {{ $labels.instance }} blocks build {{ $labels.build }}.'
+
+      - alert: PagestageBuildAborted
+        expr: increase(pagestage_aborted_builds_total[15m]) > 0
+        labels:
+          severity: info
+        annotations:
+          summary: 'A build on {{ $labels.instance }} aborted. `pagestage build list` shows why.'
+
+      - alert: PagestageEvictionErrors
+        expr: increase(pagestage_buffer_eviction_errors_total[15m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: 'Evictions on {{ $labels.instance }} failed.'
