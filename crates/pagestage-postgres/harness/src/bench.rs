@@ -1,0 +1,233 @@
+//! Compares index build time and foreground latency of four server configurations.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use crate::dataset::{self, IndexKind, NeighborQuery};
+use crate::{Pgbench, RunDirectory, Server, Testbed, retry_until_ok, run_command};
+
+/// Traffic runs this long before each build, to measure the latency without one.
+const CONTROL_INTERVAL: Duration = Duration::from_secs(2);
+const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RECALL: f64 = 0.7;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+enum Configuration {
+    /// Without the extension, on local disk.
+    Stock,
+    /// Like `stock`, with two synchronous standbys.
+    Standbys,
+    /// In the store, with `pagestage.staging = off`.
+    StagingOff,
+    /// In the store, with default settings.
+    Staged,
+}
+
+#[derive(clap::Args)]
+pub struct BenchOptions {
+    /// Indexes to build [default: all].
+    #[arg(long, value_delimiter = ',')]
+    indexes: Vec<IndexKind>,
+    /// Configurations to compare [default: all].
+    #[arg(long, value_delimiter = ',')]
+    configurations: Vec<Configuration>,
+    /// Rows of the spatial table.
+    #[arg(long, default_value_t = 2_000_000)]
+    places: u32,
+    /// Rows of the vector table.
+    #[arg(long, default_value_t = 100_000)]
+    embeddings: u32,
+    #[arg(long, default_value = "32MB")]
+    shared_buffers: String,
+    /// pgbench transactions per second.
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Builds of each index in each configuration. The configurations alternate.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    repeats: u32,
+}
+
+/// The running servers of one configuration.
+struct Deployment {
+    primary: Server,
+    _directory: RunDirectory,
+}
+
+struct Sample {
+    seconds: f64,
+    index_megabytes: f64,
+    wal_megabytes: f64,
+    control_p99_ms: f64,
+    build_p99_ms: f64,
+}
+
+pub fn run_bench(options: &BenchOptions) -> Result<()> {
+    let mut deployments = Vec::new();
+    for &configuration in select_values(&options.configurations) {
+        eprintln!("Loading the tables of {}", format_value(configuration));
+        deployments.push((configuration, start_deployment(configuration, options)?));
+    }
+    let queries = dataset::prepare_neighbor_queries(&mut deployments[0].1.primary.connect()?)?;
+    let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
+    for &index in select_values(&options.indexes) {
+        for (configuration, deployment) in (0..options.repeats).flat_map(|_| &deployments) {
+            let sample = measure_build(&deployment.primary, index, &queries, options.rate)?;
+            eprintln!(
+                "{} on {}: {:.2} s",
+                format_value(index),
+                format_value(*configuration),
+                sample.seconds
+            );
+            samples
+                .entry((index, *configuration))
+                .or_default()
+                .push(sample);
+        }
+    }
+    print_report(&samples);
+    Ok(())
+}
+
+fn select_values<T: ValueEnum>(selection: &[T]) -> &[T] {
+    if selection.is_empty() {
+        T::value_variants()
+    } else {
+        selection
+    }
+}
+
+fn format_value(value: impl ValueEnum) -> String {
+    value
+        .to_possible_value()
+        .map(|value| value.get_name().to_owned())
+        .unwrap_or_default()
+}
+
+fn start_deployment(configuration: Configuration, options: &BenchOptions) -> Result<Deployment> {
+    let settings = format!(
+        "shared_buffers = {}\nautovacuum = off",
+        options.shared_buffers
+    );
+    let (primary, directory) = match configuration {
+        Configuration::Stock | Configuration::Standbys => {
+            let directory = RunDirectory::create()?;
+            let mut server = Server::initialize(directory.get_path().join("server"))?;
+            server.append_settings(&settings)?;
+            server.start()?;
+            (server, directory)
+        }
+        Configuration::StagingOff | Configuration::Staged => {
+            let is_staged = configuration == Configuration::Staged;
+            let mut testbed =
+                Testbed::create(&format!("{settings}\npagestage.staging = {is_staged}"))?;
+            testbed.start_server()?;
+            (testbed.server, testbed.directory)
+        }
+    };
+    dataset::create_tables(&mut primary.connect()?, options.places, options.embeddings)?;
+    Pgbench::create_tables(&primary, 10)?;
+    if configuration == Configuration::Standbys {
+        add_standbys(&primary, &directory)?;
+    }
+    Ok(Deployment {
+        primary,
+        _directory: directory,
+    })
+}
+
+fn add_standbys(primary: &Server, directory: &RunDirectory) -> Result<()> {
+    primary.append_settings("synchronous_standby_names = 'ANY 2 (*)'")?;
+    primary
+        .connect()?
+        .run_statement("SELECT pg_reload_conf()")?;
+    for name in ["standby_1", "standby_2"] {
+        let mut standby = Server::new(directory.get_path().join(name))?;
+        let arguments = [
+            "--write-recovery-conf",
+            "--checkpoint=fast",
+            "--create-slot",
+            "--slot",
+            name,
+            "--pgdata",
+        ];
+        run_command(
+            primary
+                .create_client_command("pg_basebackup")
+                .args(arguments)
+                .arg(standby.get_data_directory()),
+        )?;
+        standby.start()?;
+    }
+    retry_until_ok(|| {
+        let standby_count = primary
+            .connect()?
+            .count_rows("pg_stat_replication WHERE sync_state = 'quorum'")?;
+        ensure!(
+            standby_count == 2,
+            "only {standby_count} standbys are synchronous"
+        );
+        Ok(())
+    })
+}
+
+fn measure_build(
+    server: &Server,
+    index: IndexKind,
+    queries: &[NeighborQuery],
+    rate: u32,
+) -> Result<Sample> {
+    let mut session = server.connect()?;
+    session.run_script("VACUUM pgbench_branches, pgbench_tellers; CHECKPOINT")?;
+    let pgbench = Pgbench::start(server, rate)?;
+    let control_start = SystemTime::now() + WARM_UP_INTERVAL;
+    std::thread::sleep(WARM_UP_INTERVAL + CONTROL_INTERVAL);
+    let wal_start = session.get_wal_position()?;
+    let build = index.create_index(&mut session)?;
+    let wal_bytes = session.get_wal_position()? - wal_start;
+    let traffic = pgbench.stop()?;
+    if index.is_approximate() {
+        let recall = index.measure_recall(&mut session, queries)?;
+        ensure!(
+            recall >= MIN_RECALL,
+            "recall {recall} of {index:?} is below {MIN_RECALL}"
+        );
+    } else {
+        index.compare_with_table(&mut session)?;
+    }
+    index.drop_index(&mut session)?;
+    Ok(Sample {
+        seconds: build.seconds,
+        index_megabytes: build.index_bytes as f64 / 1e6,
+        wal_megabytes: wal_bytes as f64 / 1e6,
+        control_p99_ms: traffic.compute_p99_ms(&(control_start..build.interval.start)),
+        build_p99_ms: traffic.compute_p99_ms(&build.interval),
+    })
+}
+
+/// Prints a Markdown table of medians, with the worst run in parentheses.
+fn print_report(samples: &BTreeMap<(IndexKind, Configuration), Vec<Sample>>) {
+    println!(
+        "| Index | Configuration | Size, MB | Build, s | p99 before, ms | p99 during, ms | WAL, MB |"
+    );
+    println!("|---|---|---|---|---|---|---|");
+    for (&(index, configuration), samples) in samples {
+        let summarize_field = |get_field: fn(&Sample) -> f64| {
+            let mut values: Vec<_> = samples.iter().map(get_field).collect();
+            values.sort_by(f64::total_cmp);
+            (values[values.len() / 2], values[values.len() - 1])
+        };
+        let (seconds, worst_seconds) = summarize_field(|sample| sample.seconds);
+        let (p99, worst_p99) = summarize_field(|sample| sample.build_p99_ms);
+        println!(
+            "| {} | {} | {:.0} | {seconds:.2} ({worst_seconds:.2}) | {:.1} | {p99:.1} ({worst_p99:.1}) | {:.0} |",
+            format_value(index),
+            format_value(configuration),
+            summarize_field(|sample| sample.index_megabytes).0,
+            summarize_field(|sample| sample.control_p99_ms).0,
+            summarize_field(|sample| sample.wal_megabytes).0,
+        );
+    }
+}

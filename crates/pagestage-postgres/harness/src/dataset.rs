@@ -1,0 +1,179 @@
+//! Spatial and vector tables, their indexes, and checks of those indexes.
+
+use std::ops::Range;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+
+use crate::Session;
+
+/// Creates `places` (clustered points with tags and names) and `embeddings` (clustered vectors of
+/// 128 dimensions). The contents depend only on the row counts.
+pub fn create_tables(session: &mut Session, place_count: u32, embedding_count: u32) -> Result<()> {
+    session.run_script(&format!(
+        "CREATE EXTENSION postgis; CREATE EXTENSION vector; SELECT setseed(0.5);
+         CREATE TABLE places AS
+         SELECT id, md5(id::text) AS name,
+                ST_Point(170 * sin(city) + random_normal(), 80 * cos(city * 7) + random_normal())
+                    ::geometry(Point) AS location,
+                ARRAY[city, random(0, 9999), random(0, {place_count})] AS tags
+         FROM (SELECT id, (random() ^ 3 * 1000)::int AS city
+               FROM generate_series(1, {place_count}) AS id) AS source;
+         CREATE TABLE embeddings AS
+         SELECT id, ARRAY(SELECT sin(topic * axis) + detail * cos(axis * axis) + random_normal(0, 0.5)
+                          FROM generate_series(1, 128) AS axis)::vector(128) AS embedding
+         FROM (SELECT id, random(1, 50) AS topic, random_normal() AS detail
+               FROM generate_series(1, {embedding_count}) AS id) AS source;
+         VACUUM (FREEZE, ANALYZE) places, embeddings"
+    ))
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum IndexKind {
+    Btree,
+    GistSorted,
+    GistBuffered,
+    Spgist,
+    Gin,
+    Hnsw,
+    /// HNSW with a graph that does not fit `maintenance_work_mem`.
+    HnswSpilled,
+    Ivfflat,
+}
+
+/// Measurements of one statement that builds an index.
+pub struct BuildMeasurement {
+    pub interval: Range<SystemTime>,
+    pub seconds: f64,
+    pub index_bytes: i64,
+}
+
+impl IndexKind {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Btree => "places_btree",
+            Self::GistSorted => "places_gist_sorted",
+            Self::GistBuffered => "places_gist_buffered",
+            Self::Spgist => "places_spgist",
+            Self::Gin => "places_gin",
+            Self::Hnsw => "embeddings_hnsw",
+            Self::HnswSpilled => "embeddings_hnsw_spilled",
+            Self::Ivfflat => "embeddings_ivfflat",
+        }
+    }
+
+    fn get_definition(self) -> &'static str {
+        match self {
+            Self::Btree => "places (name)",
+            Self::GistSorted => "places USING gist (location)",
+            Self::GistBuffered => "places USING gist (location) WITH (buffering = on)",
+            Self::Spgist => "places USING spgist (location)",
+            Self::Gin => "places USING gin (tags)",
+            Self::Hnsw | Self::HnswSpilled => "embeddings USING hnsw (embedding vector_l2_ops)",
+            Self::Ivfflat => "embeddings USING ivfflat (embedding vector_l2_ops)",
+        }
+    }
+
+    pub fn is_approximate(self) -> bool {
+        matches!(self, Self::Hnsw | Self::HnswSpilled | Self::Ivfflat)
+    }
+
+    pub fn create_index(self, session: &mut Session) -> Result<BuildMeasurement> {
+        self.measure_build(
+            session,
+            &format!(
+                "CREATE INDEX {} ON {}",
+                self.get_name(),
+                self.get_definition()
+            ),
+        )
+    }
+
+    /// Rebuilds the index while the old one keeps serving queries.
+    pub fn rebuild_index(self, session: &mut Session) -> Result<BuildMeasurement> {
+        self.measure_build(
+            session,
+            &format!("REINDEX INDEX CONCURRENTLY {}", self.get_name()),
+        )
+    }
+
+    pub fn drop_index(self, session: &mut Session) -> Result<()> {
+        session.run_statement(&format!("DROP INDEX {}", self.get_name()))
+    }
+
+    fn measure_build(self, session: &mut Session, statement: &str) -> Result<BuildMeasurement> {
+        let memory = if self == Self::HnswSpilled {
+            "4MB"
+        } else {
+            "256MB"
+        };
+        session.run_statement(&format!("SET maintenance_work_mem = '{memory}'"))?;
+        let start_time = SystemTime::now();
+        session.run_statement(statement)?;
+        let duration = start_time.elapsed()?;
+        Ok(BuildMeasurement {
+            interval: start_time..start_time + duration,
+            seconds: duration.as_secs_f64(),
+            index_bytes: session
+                .query_value(&format!("SELECT pg_relation_size('{}')", self.get_name()))?,
+        })
+    }
+
+    /// Compares an exact index with sequential scans, for a narrow and a wide predicate. Returns
+    /// the number of rows compared.
+    pub fn compare_with_table(self, session: &mut Session) -> Result<usize> {
+        let predicates = match self {
+            Self::Btree => ["name BETWEEN '7a' AND '7b'", "name > ''"],
+            Self::Gin => [
+                "tags @> '{3}'",
+                "tags && ARRAY(SELECT generate_series(0, 199))",
+            ],
+            _ => [
+                "location && ST_MakeEnvelope(-1, 79, 0, 80)",
+                "location && ST_MakeEnvelope(-360, -360, 360, 360)",
+            ],
+        };
+        let mut total_row_count = 0;
+        for predicate in predicates {
+            let row_count =
+                session.compare_scans(self.get_name(), &format!("places WHERE {predicate}"))?;
+            ensure!(row_count > 0, "no row satisfies {predicate}");
+            total_row_count += row_count;
+        }
+        Ok(total_row_count)
+    }
+
+    /// Returns the share of the 10 exact nearest neighbors that an approximate index finds.
+    pub fn measure_recall(self, session: &mut Session, queries: &[NeighborQuery]) -> Result<f64> {
+        session.run_statement("SET ivfflat.probes = 5")?;
+        let mut found_count = 0;
+        for query in queries {
+            let actual: Vec<i32> = session.query_with_index(self.get_name(), &query.text)?;
+            found_count += query
+                .expected
+                .iter()
+                .filter(|id| actual.contains(id))
+                .count();
+        }
+        Ok(found_count as f64 / (queries.len() * 10) as f64)
+    }
+}
+
+/// A nearest-neighbor query with its exact result.
+pub struct NeighborQuery {
+    text: String,
+    expected: Vec<i32>,
+}
+
+pub fn prepare_neighbor_queries(session: &mut Session) -> Result<Vec<NeighborQuery>> {
+    let vectors: Vec<String> =
+        session.query_column("SELECT embedding::text FROM embeddings WHERE id <= 50")?;
+    let prepare_query = |vector| {
+        let text = format!("SELECT id FROM embeddings ORDER BY embedding <-> '{vector}' LIMIT 10");
+        Ok(NeighborQuery {
+            expected: session.query_without_index(&text)?,
+            text,
+        })
+    };
+    vectors.into_iter().map(prepare_query).collect()
+}

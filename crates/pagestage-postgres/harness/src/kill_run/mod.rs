@@ -1,0 +1,184 @@
+//! Seeded kills of server processes and store nodes during builds, commits and checkpoints.
+//!
+//! Each round runs the workload, injects one fault, recovers, and compares the database with what
+//! the clients were told. The seed fixes the faults and the statements, but not their interleaving.
+
+mod workload;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use pagestage_cluster::Node;
+use pagestage_fault::Action;
+use rand::prelude::*;
+
+use self::workload::Workload;
+use crate::{TIMEOUT, Testbed, send_signal};
+
+/// Points at which the process that arrives is killed, after which the postmaster resets.
+const CRASH_POINTS: &[&str] = &[
+    "postgres.create.created",
+    "postgres.build.pages_written",
+    "postgres.build.published",
+    "postgres.commit.recorded",
+    "postgres.commit.exposed",
+    "postgres.unlink.started",
+    "postgres.checkpoint.buffers_written",
+    "postgres.resolve.flushed",
+    "postgres.pairing.file_written",
+    "postgres.checkpoint.store_synced",
+    "manager.write.file_written",
+    "manager.finish.sealed",
+    "manager.finish.uploaded",
+    "manager.finish.prepared",
+    "manager.finish.before_commit",
+    "manager.finish.flipped",
+    "manager.finish.durable",
+    "manager.delete.before_unlink",
+];
+
+#[derive(clap::Args)]
+pub struct KillOptions {
+    /// Number of faults to inject.
+    #[arg(long)]
+    pub kills: u32,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    CrashPoint(&'static str),
+    Postmaster,
+    Service,
+    Server,
+    StoreNode(usize),
+    Store,
+    ServerAndStore,
+    /// Kills the server, and again while it recovers.
+    ServerDuringRecovery,
+}
+
+impl Fault {
+    fn choose(rng: &mut StdRng) -> Self {
+        match rng.random_range(0..16) {
+            0 => Self::Postmaster,
+            1 => Self::Service,
+            2 => Self::Server,
+            3 | 4 => Self::StoreNode(rng.random_range(0..3)),
+            5 => Self::Store,
+            6 => Self::ServerAndStore,
+            7 => Self::ServerDuringRecovery,
+            _ => Self::CrashPoint(CRASH_POINTS[rng.random_range(0..CRASH_POINTS.len())]),
+        }
+    }
+
+    fn kills_server(self) -> bool {
+        !matches!(self, Self::StoreNode(_) | Self::Store)
+    }
+}
+
+pub fn run_kills(options: &KillOptions) -> Result<()> {
+    let mut testbed = Testbed::start("")?;
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let mut workload = Workload::create(&testbed.server)?;
+    let mut fault_counts = BTreeMap::new();
+    for round in 1..=options.kills {
+        let fault = Fault::choose(&mut rng);
+        eprintln!("kill {round} of {}: {fault:?}", options.kills);
+        run_round(&mut testbed, &mut workload, fault, &mut rng).with_context(|| {
+            format!(
+                "kill {round} ({fault:?}) of seed {}; {}",
+                options.seed,
+                testbed.server.read_log_tail()
+            )
+        })?;
+        *fault_counts.entry(fault).or_insert(0) += 1;
+    }
+    for (fault, fault_count) in fault_counts {
+        println!("{fault_count:>5} {fault:?}");
+    }
+    println!(
+        "No violation after {} kills, with {}",
+        options.kills,
+        workload.format_totals()
+    );
+    Ok(())
+}
+
+fn run_round(
+    testbed: &mut Testbed,
+    workload: &mut Workload,
+    fault: Fault,
+    rng: &mut StdRng,
+) -> Result<()> {
+    let (delay, seed) = (
+        Duration::from_millis(rng.random_range(50..1000)),
+        rng.random(),
+    );
+    let reset_count = testbed.server.count_resets();
+    let sessions = workload.connect_sessions(&testbed.server)?;
+    let is_stopped = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let clients =
+            scope.spawn(|| workload.run_clients(sessions, seed, &is_stopped, fault.kills_server()));
+        thread::sleep(delay);
+        let injected = inject_fault(testbed, fault, reset_count);
+        is_stopped.store(true, Ordering::Relaxed);
+        if injected.is_err() {
+            // Otherwise the clients could wait for the store forever.
+            let _ = testbed.server.kill();
+        }
+        injected.and(clients.join().expect("the clients do not panic"))
+    })?;
+    ensure!(
+        fault.kills_server() || testbed.server.count_resets() == reset_count,
+        "a store fault reset the server"
+    );
+    workload.verify_database(&mut testbed.connect()?)?;
+    testbed.check_consistency()
+}
+
+/// Returns when the store and the server serve again.
+fn inject_fault(testbed: &mut Testbed, fault: Fault, reset_count: usize) -> Result<()> {
+    match fault {
+        Fault::CrashPoint(name) => {
+            testbed
+                .arm_point(name, Action::Kill)?
+                .wait_for_hit(TIMEOUT)?;
+            return testbed.server.wait_for_reset(reset_count + 1);
+        }
+        Fault::Service => {
+            send_signal(
+                testbed.server.find_process("pagestage service")?,
+                Signal::SIGKILL,
+            )?;
+            return testbed.server.wait_for_reset(reset_count + 1);
+        }
+        Fault::Postmaster => testbed.server.kill_postmaster()?,
+        Fault::Server => testbed.server.kill()?,
+        Fault::StoreNode(index) => testbed.cluster.kill_node(Node::Store(index))?,
+        Fault::Store => testbed.cluster.kill_all_nodes()?,
+        Fault::ServerAndStore => {
+            testbed.cluster.kill_all_nodes()?;
+            testbed.server.kill()?;
+        }
+        Fault::ServerDuringRecovery => {
+            testbed.server.kill()?;
+            let pause = testbed.arm_point("postgres.checkpoint.buffers_written", Action::Pause)?;
+            testbed.server.spawn_postmaster()?;
+            pause.wait_for_hit(TIMEOUT)?;
+            testbed.server.kill()?;
+        }
+    }
+    // The server may start before the store does.
+    if fault.kills_server() {
+        testbed.server.spawn_postmaster()?;
+    }
+    testbed.cluster.up()?;
+    testbed.server.wait_until_ready()
+}

@@ -1,0 +1,37 @@
+//! Runs the patched PostgreSQL server on a local store cluster, for tests, the demo and benchmarks.
+//!
+//! The `postgres/run-*` scripts build the programs that this crate starts.
+
+pub mod bench;
+pub mod dataset;
+pub mod demo;
+pub mod kill_run;
+mod pgbench;
+mod run_directory;
+mod server;
+mod session;
+mod testbed;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+pub use pgbench::{Pgbench, TrafficReport};
+pub use run_directory::{RunDirectory, create_command, get_build_directory, run_command};
+pub use server::{Server, send_signal};
+pub use session::Session;
+pub use testbed::{DATABASE, Testbed};
+
+/// Bounds every wait for an event that must occur. It is not a performance limit.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Repeats `attempt` until it succeeds. After [`TIMEOUT`], returns its last error.
+pub fn retry_until_ok<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            result => return result,
+        }
+    }
+}

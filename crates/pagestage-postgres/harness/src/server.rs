@@ -1,0 +1,265 @@
+//! One PostgreSQL server. It listens only on a Unix socket in its private directory.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nix::sys::signal::{self, Signal};
+use nix::unistd::Pid;
+use pagestage_fault::FaultController;
+
+use crate::{Session, create_command, retry_until_ok, run_command};
+
+pub struct Server {
+    directory: PathBuf,
+    postmaster: Option<Child>,
+}
+
+impl Server {
+    /// Returns a stopped server in `directory`, whose data directory the caller creates.
+    pub fn new(directory: PathBuf) -> Result<Self> {
+        fs::create_dir_all(&directory)?;
+        Ok(Self {
+            directory,
+            postmaster: None,
+        })
+    }
+
+    /// Returns a stopped server with a new data directory.
+    pub fn initialize(directory: PathBuf) -> Result<Self> {
+        let server = Self::new(directory)?;
+        run_command(
+            create_command("initdb")
+                .args([
+                    "--username=postgres",
+                    "--no-locale",
+                    "--encoding=UTF8",
+                    "--no-sync",
+                ])
+                .arg(server.get_data_directory()),
+        )?;
+        server.append_settings("listen_addresses = ''\nmax_prepared_transactions = 8")?;
+        Ok(server)
+    }
+
+    /// Returns the directory of the socket, the log and the data directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Appends lines to `postgresql.conf`, for the next start.
+    pub fn append_settings(&self, settings: &str) -> Result<()> {
+        let mut file = File::options()
+            .append(true)
+            .open(self.get_data_directory().join("postgresql.conf"))?;
+        Ok(writeln!(file, "{settings}")?)
+    }
+
+    /// Enables fault points from the next start on, and returns their controller.
+    pub fn enable_faults(&self) -> Result<FaultController> {
+        Ok(FaultController::new(self.directory.join("faults"))?)
+    }
+
+    /// Starts the postmaster and does not wait for it.
+    pub fn spawn_postmaster(&mut self) -> Result<()> {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.directory.join("log"))?;
+        let mut command = create_command("postgres");
+        command
+            .arg("-D")
+            .arg(self.get_data_directory())
+            .arg("-k")
+            .arg(&self.directory);
+        if self.directory.join("faults").exists() {
+            command.env(
+                pagestage_fault::DIRECTORY_VARIABLE,
+                self.directory.join("faults"),
+            );
+        }
+        self.postmaster = Some(
+            command
+                .stdout(log.try_clone()?)
+                .stderr(log)
+                .process_group(0)
+                .spawn()?,
+        );
+        Ok(())
+    }
+
+    /// Starts the server and waits until it accepts connections. A failure includes its log.
+    pub fn start(&mut self) -> Result<()> {
+        self.spawn_postmaster()?;
+        self.wait_until_ready()
+    }
+
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let result = retry_until_ok(|| match self.postmaster.as_mut().map(Child::try_wait) {
+            Some(Ok(None)) => self.connect().map(|_| Ok(())),
+            status => Ok(Err(anyhow!("the postmaster has exited: {status:?}"))),
+        });
+        result.flatten().with_context(|| self.read_log_tail())
+    }
+
+    /// Performs a fast shutdown.
+    pub fn stop(&mut self) -> Result<()> {
+        send_signal(self.get_pid()?, Signal::SIGINT)?;
+        let mut postmaster = self.postmaster.take().context("the server is stopped")?;
+        let status = retry_until_ok(|| postmaster.try_wait()?.context("the server does not stop"))?;
+        ensure!(
+            status.success(),
+            "the shutdown failed ({status}):\n{}",
+            self.read_log_tail()
+        );
+        Ok(())
+    }
+
+    /// Sends SIGKILL to every process of the server, and waits until they have exited.
+    pub fn kill(&mut self) -> Result<()> {
+        // A stopped postmaster neither starts nor reaps processes, so the list stays exact.
+        let postmaster_pid = self.get_pid()?;
+        send_signal(postmaster_pid, Signal::SIGSTOP)?;
+        wait_for_state(postmaster_pid, 'T')?;
+        self.list_children()?
+            .into_iter()
+            .try_for_each(|pid| send_signal(pid, Signal::SIGKILL))?;
+        self.kill_postmaster()
+    }
+
+    /// Sends SIGKILL to the postmaster alone, and waits until its children have exited too.
+    pub fn kill_postmaster(&mut self) -> Result<()> {
+        let postmaster_pid = self.get_pid()?;
+        send_signal(postmaster_pid, Signal::SIGSTOP)?;
+        wait_for_state(postmaster_pid, 'T')?;
+        let children = self.list_children()?;
+        let mut postmaster = self.postmaster.take().context("the server is stopped")?;
+        postmaster.kill()?;
+        postmaster.wait()?;
+        children
+            .into_iter()
+            .try_for_each(|pid| wait_for_state(pid, 'Z'))
+    }
+
+    pub fn kill_and_restart(&mut self) -> Result<()> {
+        self.kill()?;
+        self.start()
+    }
+
+    fn get_pid(&self) -> Result<u32> {
+        Ok(self
+            .postmaster
+            .as_ref()
+            .context("the server is stopped")?
+            .id())
+    }
+
+    fn list_children(&self) -> Result<Vec<u32>> {
+        let pid = self.get_pid()?;
+        let all_pids = fs::read_dir("/proc")?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        Ok(all_pids
+            .filter(|&child| {
+                read_process_status(child).is_some_and(|status| status.parent_pid == pid)
+            })
+            .collect())
+    }
+
+    /// Returns the pid of the child process whose title contains `title`.
+    pub fn find_process(&self, title: &str) -> Result<u32> {
+        let has_title = |pid: &u32| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|text| text.contains(title))
+        };
+        self.list_children()?
+            .into_iter()
+            .find(has_title)
+            .with_context(|| format!("no process has the title {title:?}"))
+    }
+
+    /// Returns how often the postmaster has reset the server after a crash.
+    pub fn count_resets(&self) -> usize {
+        self.read_log().matches("reinitializing").count()
+    }
+
+    /// Waits until the server has recovered from its `reset_count`-th reset.
+    pub fn wait_for_reset(&mut self, reset_count: usize) -> Result<()> {
+        retry_until_ok(|| {
+            (self.count_resets() >= reset_count)
+                .then_some(())
+                .context("the server was not reset")
+        })?;
+        self.wait_until_ready()
+    }
+
+    pub fn connect(&self) -> Result<Session> {
+        self.connect_to("postgres")
+    }
+
+    pub fn connect_to(&self, database: &str) -> Result<Session> {
+        Session::connect(&self.directory, database)
+    }
+
+    /// Returns a command for a client program that connects to this server.
+    pub fn create_client_command(&self, name: &str) -> Command {
+        let mut command = create_command(name);
+        command
+            .env("PGHOST", &self.directory)
+            .env("PGUSER", "postgres")
+            .current_dir(&self.directory);
+        command
+    }
+
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.directory.join("log")).unwrap_or_default())
+            .into_owned()
+    }
+
+    pub fn read_log_tail(&self) -> String {
+        let log = self.read_log();
+        let start = log
+            .rmatch_indices('\n')
+            .nth(40)
+            .map_or(0, |(index, _)| index + 1);
+        format!("the server log ends with:\n{}", &log[start..])
+    }
+}
+
+pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+    signal::kill(Pid::from_raw(pid as i32), signal)
+        .with_context(|| format!("cannot send {signal} to process {pid}"))
+}
+
+struct ProcessStatus {
+    state: char,
+    parent_pid: u32,
+    thread_count: u32,
+}
+
+fn read_process_status(pid: u32) -> Option<ProcessStatus> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').collect();
+    Some(ProcessStatus {
+        state: fields.first()?.parse().ok()?,
+        parent_pid: fields.get(1)?.parse().ok()?,
+        thread_count: fields.get(17)?.parse().ok()?,
+    })
+}
+
+/// Waits until process `pid` is gone, or has one thread and the `/proc` state `expected`.
+fn wait_for_state(pid: u32, expected: char) -> Result<()> {
+    retry_until_ok(|| {
+        let has_state = read_process_status(pid)
+            .is_none_or(|status| status.state == expected && status.thread_count == 1);
+        has_state
+            .then_some(())
+            .with_context(|| format!("process {pid} did not reach state {expected}"))
+    })
+}

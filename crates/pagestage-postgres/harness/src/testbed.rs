@@ -1,0 +1,162 @@
+//! A store cluster with a PostgreSQL server whose default tablespace is in the store.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use anyhow::{Result, ensure};
+use pagestage_cluster::{ClusterOptions, LocalCluster};
+use pagestage_fault::{Action, ArmedFault, Rule};
+use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
+
+use crate::run_directory::get_program;
+use crate::{RunDirectory, Server, Session, retry_until_ok};
+
+/// The store database that the server writes.
+pub const DATABASE: DatabaseId = DatabaseId(0);
+
+/// Small enough that every test evicts pages and spans several segment files.
+const TEST_SETTINGS: &str = "
+    shared_buffers = 2MB
+    pagestage.segment_size = 256kB
+    pagestage.cache_entries = 32
+    pagestage.staging_quota = 4GB
+    pagestage.staging_min_free_space = 0";
+
+pub struct Testbed {
+    pub server: Server,
+    pub cluster: LocalCluster,
+    pub directory: RunDirectory,
+}
+
+impl Testbed {
+    /// Starts a testbed with tiny limits and fault points, and the additional `settings`.
+    pub fn start(settings: &str) -> Result<Self> {
+        let mut testbed = Self::create(&format!("{TEST_SETTINGS}\n{settings}"))?;
+        testbed.server.enable_faults()?;
+        testbed.start_server()?;
+        Ok(testbed)
+    }
+
+    /// Starts the store, and creates a stopped server with `settings`.
+    pub fn create(settings: &str) -> Result<Self> {
+        let directory = RunDirectory::create()?;
+        let options = ClusterOptions {
+            compute_node_count: 0,
+            ..ClusterOptions::new(get_program("pagestage"))
+        };
+        let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;
+        cluster.up()?;
+        let server = Server::initialize(directory.get_path().join("server"))?;
+        let testbed = Self {
+            server,
+            cluster,
+            directory,
+        };
+        testbed
+            .server
+            .append_settings(&format!("{}\n{settings}", testbed.format_store_settings()))?;
+        Ok(testbed)
+    }
+
+    /// Returns the settings that connect a server to this store.
+    pub fn format_store_settings(&self) -> String {
+        format!(
+            "shared_preload_libraries = pagestage\npagestage.cluster = '{}'",
+            self.cluster.get_directory().display()
+        )
+    }
+
+    /// Starts the server for the first time, and creates the tablespace.
+    pub fn start_server(&mut self) -> Result<()> {
+        self.server.start()?;
+        let location = self.server.get_directory().join("tablespace");
+        fs::create_dir(&location)?;
+        self.connect()?.run_script(&format!(
+            "CREATE EXTENSION pagestage; CREATE EXTENSION amcheck;
+             CREATE TABLESPACE pagestage LOCATION '{}';
+             ALTER DATABASE postgres SET default_tablespace = pagestage",
+            location.display()
+        ))
+    }
+
+    pub fn connect(&self) -> Result<Session> {
+        self.server.connect()
+    }
+
+    /// Makes the next server process that reaches the fault point `name` run `action`.
+    pub fn arm_point(&self, name: &str, action: Action) -> Result<ArmedFault> {
+        Ok(self
+            .server
+            .enable_faults()?
+            .arm_point(name, Rule::once(action))?)
+    }
+
+    /// Returns the main fork's block count for each relation number that other nodes see.
+    pub fn list_visible_relations(&self) -> Result<BTreeMap<u64, u32>> {
+        let (_, relations) = self
+            .cluster
+            .create_client()?
+            .list_relations(DATABASE, ReadPoint::Latest)?;
+        Ok(relations
+            .iter()
+            .map(|info| (info.relation.number.0, info.fork_sizes[0].unwrap_or(0)))
+            .collect())
+    }
+
+    /// Checks that the store holds the logged relations of the database `postgres` and nothing
+    /// else, hidden or not (P2). No transaction may be writing.
+    pub fn check_store_matches_catalog(&self) -> Result<()> {
+        let mut session = self.connect()?;
+        let relations = "pg_class WHERE reltablespace = (SELECT oid FROM pg_tablespace WHERE spcname = 'pagestage') AND relfilenode <> 0";
+        // Drops and extensions reach the store asynchronously.
+        retry_until_ok(|| {
+            let mut visible = self.list_visible_relations()?;
+            let rows = session.query_rows(&format!(
+                "SELECT relname::text, pagestage_relation_number(oid)::bigint,
+                        pg_relation_size(oid) / {PAGE_SIZE},
+                        oid IN (SELECT indexrelid FROM pg_index WHERE NOT indisready)
+                 FROM {relations} AND relpersistence = 'p'"
+            ))?;
+            for row in rows {
+                let (name, number, expected, is_unfinished): (String, i64, i64, bool) =
+                    (row.get(0), row.get(1), row.get(2), row.get(3));
+                let actual = visible.remove(&(number as u64)).map(i64::from);
+                // A concurrent build that failed after its upload stays hidden.
+                ensure!(
+                    actual == Some(expected) || (is_unfinished && actual.is_none()),
+                    "{name} has {expected} blocks, but {actual:?} in the store"
+                );
+            }
+            ensure!(
+                visible.is_empty(),
+                "the store has relations that the catalog lacks: {visible:?}"
+            );
+            let orphans: Vec<i64> = session.query_column(&format!(
+                "SELECT relation_number::bigint FROM pagestage_relations
+                 EXCEPT SELECT pagestage_relation_number(oid)::bigint FROM {relations}"
+            ))?;
+            ensure!(
+                orphans.is_empty(),
+                "hidden relations {orphans:?} are not in the catalog"
+            );
+            Ok(())
+        })
+    }
+
+    /// Waits until no staged file is left (P2).
+    pub fn wait_for_empty_staging(&self) -> Result<()> {
+        let directory = self.server.get_data_directory().join("pagestage/staging");
+        retry_until_ok(|| {
+            let entries: Vec<_> = fs::read_dir(&directory)?.collect();
+            ensure!(entries.is_empty(), "staged files remain: {entries:?}");
+            Ok(())
+        })
+    }
+
+    /// Runs amcheck, and checks that neither the store nor staging holds anything extra.
+    pub fn check_consistency(&self) -> Result<()> {
+        self.connect()?.run_amcheck()?;
+        self.check_store_matches_catalog()?;
+        self.wait_for_empty_staging()
+    }
+}

@@ -1,0 +1,85 @@
+//! Tests of the extension in a real server on a real store cluster. Run `postgres/run-tests`.
+
+mod builds;
+mod commands;
+mod load;
+mod outages;
+mod recovery;
+mod refusals;
+mod regression;
+mod transactions;
+
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result, ensure};
+use pagestage_postgres_harness::{Session, Testbed, retry_until_ok};
+use postgres::error::SqlState;
+
+/// Rows of the table `items`. An index on `name` is larger than the tests' shared buffers.
+const ITEM_COUNT: i64 = 60_000;
+
+fn format_insert(table: &str, first_id: i64, last_id: i64) -> String {
+    format!(
+        "INSERT INTO {table} SELECT id, md5(id::text) FROM generate_series({first_id}, {last_id}) AS id"
+    )
+}
+
+/// Starts a testbed with the table `items (id, name)`. Autovacuum is off, so that only the test
+/// writes to the store.
+fn start_with_items(settings: &str) -> Result<(Testbed, Session)> {
+    let testbed = Testbed::start(&format!("autovacuum = off\n{settings}"))?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "CREATE TABLE items (id int, name text STORAGE PLAIN); {}; VACUUM ANALYZE items",
+        format_insert("items", 1, ITEM_COUNT)
+    ))?;
+    Ok((testbed, session))
+}
+
+/// Waits until the SQL expression `condition` is true.
+fn wait_until(session: &mut Session, condition: &str) -> Result<()> {
+    retry_until_ok(|| {
+        ensure!(
+            session.query_value::<bool>(&format!("SELECT {condition}"))?,
+            "expected {condition}"
+        );
+        Ok(())
+    })
+}
+
+/// A script that runs in its own session and thread.
+struct BackgroundScript {
+    pid: i32,
+    thread: JoinHandle<Result<()>>,
+}
+
+impl BackgroundScript {
+    fn start(testbed: &Testbed, script: &str) -> Result<Self> {
+        Self::start_in(testbed.connect()?, script)
+    }
+
+    fn start_in(mut session: Session, script: &str) -> Result<Self> {
+        let pid = session.query_value("SELECT pg_backend_pid()")?;
+        let script = script.to_owned();
+        Ok(Self {
+            pid,
+            thread: thread::spawn(move || session.run_script(&script)),
+        })
+    }
+
+    fn join(self) -> Result<()> {
+        retry_until_ok(|| self.thread.is_finished().then_some(()).context("timeout"))
+            .expect("the script ends");
+        self.thread.join().expect("the script does not panic")
+    }
+
+    /// Waits for the script to fail with a server error, and returns the error's code.
+    fn join_error(self) -> Result<SqlState> {
+        let error = self.join().err().context("expected the script to fail")?;
+        error
+            .downcast_ref()
+            .and_then(postgres::Error::code)
+            .cloned()
+            .ok_or(error)
+    }
+}

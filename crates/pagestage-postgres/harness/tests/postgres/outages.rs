@@ -1,0 +1,114 @@
+//! Statements wait through a store outage, and can be cancelled meanwhile.
+
+use super::*;
+
+#[test]
+fn statements_wait_cancellably_and_then_continue() -> Result<()> {
+    let (testbed, mut session) = start_with_items("pagestage.log_capacity = 1MB")?;
+    session.run_script("CREATE TABLE local TABLESPACE pg_default AS TABLE items; CREATE TABLE target (LIKE items); CHECKPOINT")?;
+    testbed.cluster.kill_all_nodes()?;
+
+    session.run_statement("SET statement_timeout = '1s'")?;
+    let statements = [
+        "SELECT count(*) FROM items",
+        "CREATE INDEX ON local (name)",
+        "CREATE INDEX ON local (name) WHERE id < 100",
+        "CREATE TABLE copy AS TABLE local",
+        // The node's log is full from here on.
+        "CREATE TABLE empty (id int)",
+    ];
+    for statement in statements {
+        let error = session.expect_error(statement)?;
+        assert_eq!(
+            error.message(),
+            "canceling statement due to statement timeout",
+            "{statement}"
+        );
+    }
+    session.run_statement("RESET statement_timeout")?;
+
+    let [terminated, reader, writer] = [
+        "TABLE items",
+        "TABLE items",
+        "INSERT INTO target TABLE local",
+    ]
+    .map(|script| BackgroundScript::start(&testbed, script));
+    let terminated = terminated?;
+    wait_until(
+        &mut session,
+        &format!(
+            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {} AND query = 'TABLE items')",
+            terminated.pid
+        ),
+    )?;
+    session.run_statement(&format!("SELECT pg_terminate_backend({})", terminated.pid))?;
+    assert!(terminated.join().is_err());
+
+    testbed.cluster.up()?;
+    reader?.join()?;
+    writer?.join()?;
+    assert_eq!(session.count_rows("target")?, ITEM_COUNT);
+    assert_eq!(testbed.server.count_resets(), 0);
+    // The checkpoint drops what the aborted transactions could not.
+    session.run_statement("CHECKPOINT")?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn checkpoint_does_not_complete_before_the_store_has_its_writes() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session.run_statement("CHECKPOINT")?;
+    testbed.cluster.kill_all_nodes()?;
+    session.run_script("DELETE FROM items WHERE id <= 1000; SET statement_timeout = '2s'")?;
+    assert_eq!(
+        *session.expect_error("CHECKPOINT")?.code(),
+        SqlState::QUERY_CANCELED
+    );
+    testbed.server.kill()?;
+    testbed.cluster.up()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT - 1000);
+    Ok(())
+}
+
+#[test]
+fn cancel_during_a_blocked_truncation_does_not_crash_the_server() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_script("CREATE TABLE filler (LIKE items); DELETE FROM items WHERE id > 1000")?;
+    let pause = testbed.arm_point("postgres.truncate.started", pagestage_fault::Action::Pause)?;
+    let vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    testbed.cluster.kill_all_nodes()?;
+    session.run_statement("SET statement_timeout = '1s'")?;
+    // The first statement fills the node's log. The second waits while the truncation does.
+    session.expect_error(&format_insert("filler", 1, ITEM_COUNT))?;
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", vacuum.pid))?;
+    drop(pause);
+    session.expect_error("CREATE TABLE empty (id int)")?;
+    assert!(!vacuum.thread.is_finished());
+    testbed.cluster.up()?;
+    assert_eq!(vacuum.join_error()?, SqlState::QUERY_CANCELED);
+    assert_eq!(testbed.server.count_resets(), 0);
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("items")?, 1000);
+    assert!(session.query_value::<i64>("SELECT pg_relation_size('items')")? < 100_000);
+    testbed.check_consistency()
+}
+
+#[test]
+fn server_that_waits_for_the_store_can_be_stopped() -> Result<()> {
+    let mut testbed = Testbed::start("")?;
+    testbed
+        .connect()?
+        .run_statement("CREATE UNLOGGED TABLE saved AS SELECT 1")?;
+    testbed.server.stop()?;
+    testbed.cluster.kill_all_nodes()?;
+    testbed.server.spawn_postmaster()?;
+    retry_until_ok(|| testbed.server.find_process("pagestage service"))?;
+    testbed.server.stop()?;
+    testbed.cluster.up()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("saved")?, 1);
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! Redo on top of pages that are not in the WAL.
+
+use pagestage_fault::Action;
+use pagestage_postgres_harness::TIMEOUT;
+use pagestage_postgres_harness::kill_run::{KillOptions, run_kills};
+
+use super::*;
+
+#[test]
+fn redo_of_a_truncation_keeps_an_index_rebuilt_in_the_same_storage() -> Result<()> {
+    let mut testbed = Testbed::start("")?;
+    for (table, row_count) in [("emptied", 0), ("refilled", 5000)] {
+        testbed.connect()?.run_script(&format!(
+            "BEGIN; CREATE TABLE {table} (id int, name text); {};
+             CREATE INDEX {table}_name ON {table} (name); TRUNCATE {table}; {}; COMMIT",
+            format_insert(table, 1, ITEM_COUNT),
+            format_insert(table, 1, row_count),
+        ))?;
+        testbed.server.kill_and_restart()?;
+        assert_eq!(
+            testbed.connect()?.compare_scans(
+                &format!("{table}_name"),
+                &format!("{table} WHERE name > ''")
+            )? as i64,
+            row_count
+        );
+    }
+    testbed.check_consistency()
+}
+
+#[test]
+fn inserts_after_a_build_in_the_same_transaction_survive_a_crash() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session.run_script(&format!(
+        "BEGIN; CREATE INDEX items_name ON items (name); {}; COMMIT",
+        format_insert("items", -999, 0)
+    ))?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(
+        testbed
+            .connect()?
+            .compare_scans("items_name", "items WHERE name > ''")? as i64,
+        ITEM_COUNT + 1000
+    );
+    testbed.check_consistency()
+}
+
+#[test]
+fn redo_writes_to_relations_that_the_store_has_already_dropped() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_script("CREATE INDEX ON items (name); CHECKPOINT; UPDATE items SET name = reverse(name) WHERE id % 50 = 0; DROP TABLE items")?;
+    testbed.check_consistency()?;
+    testbed.server.kill_and_restart()?;
+    assert!(testbed.list_visible_relations()?.is_empty());
+    testbed.check_consistency()
+}
+
+#[test]
+fn recovery_waits_for_an_unavailable_store() -> Result<()> {
+    let (mut testbed, mut session) =
+        start_with_items("full_page_writes = off\nshared_buffers = 64MB")?;
+    session.run_script("CHECKPOINT; DELETE FROM items WHERE id % 2 = 0")?;
+    testbed.server.kill()?;
+    let pause = testbed.arm_point("manager.read.state_read", Action::Pause)?;
+    testbed.cluster.kill_all_nodes()?;
+    testbed.server.spawn_postmaster()?;
+    retry_until_ok(|| {
+        testbed
+            .server
+            .read_log()
+            .find("automatic recovery in progress")
+            .context("recovery has not started")
+    })?;
+    assert!(testbed.connect().is_err());
+    assert_eq!(pause.count_hits(), 0);
+    // A second outage begins at the first read.
+    testbed.cluster.up()?;
+    pause.wait_for_hit(TIMEOUT)?;
+    testbed.cluster.kill_all_nodes()?;
+    drop(pause);
+    testbed.cluster.up()?;
+    testbed.server.wait_until_ready()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT / 2);
+    testbed.check_consistency()
+}
+
+#[test]
+fn extended_pages_that_were_never_written_read_as_zeros() -> Result<()> {
+    let (mut testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\nwal_buffers = 16MB\nwal_writer_delay = 10s")?;
+    session.run_statement("CHECKPOINT")?;
+    let old_size: i64 = session.query_value("SELECT pg_relation_size('items')")?;
+    // The store learns the new size, but neither the pages nor their WAL records leave memory.
+    session.run_script(&format!("BEGIN; {}", format_insert("items", 1, 2000)))?;
+    testbed.check_store_matches_catalog()?;
+    testbed.server.kill_and_restart()?;
+    let mut session = testbed.connect()?;
+    assert!(session.query_value::<i64>("SELECT pg_relation_size('items')")? > old_size);
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    testbed.check_consistency()
+}
+
+#[test]
+fn seeded_kills_lose_nothing() -> Result<()> {
+    run_kills(&KillOptions { kills: 20, seed: 1 })
+}

@@ -1,0 +1,250 @@
+//! Stages index builds, keeps their pages out of the WAL, and publishes them.
+//!
+//! The server has already created the index's storage when the build starts. The build replaces
+//! that empty generation (F5), which remains after an abort: a failed concurrent build leaves an
+//! invalid index whose storage must exist.
+
+use std::cell::{Cell, RefCell};
+
+use pagestage::{Build, BuildOptions, BuildWorker, Persistence, StorageManager};
+use pagestage_proto::{BuildId, RelationId, RelationNumber, Visibility};
+use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
+use pgrx::prelude::*;
+
+use crate::build_table::{BuildEntry, EntryGuard};
+use crate::error::{Error, OrRaise, Result};
+use crate::intent::IntentKind;
+use crate::{node, relation, settings, tablespace, transaction};
+
+/// A build of this process. A resource owner holds it, so that any abort releases it.
+struct StagedBuild {
+    number: RelationNumber,
+    /// `None` once `finish` has consumed it.
+    build: Option<Build>,
+    owner: pg_sys::ResourceOwner,
+    _entry: EntryGuard<'static>,
+}
+
+thread_local! {
+    /// An index expression can start another build, so builds nest.
+    static BUILD_DEPTH: Cell<u32> = const { Cell::new(0) };
+    /// This parallel worker's membership in its leader's build.
+    static WORKER: RefCell<Option<BuildWorker>> = const { RefCell::new(None) };
+}
+
+impl Drop for StagedBuild {
+    fn drop(&mut self) {
+        BUILD_DEPTH.set(BUILD_DEPTH.get() - 1);
+    }
+}
+
+struct ResourceKind(pg_sys::ResourceOwnerDesc);
+
+// SAFETY: its only data pointer refers to a string literal.
+unsafe impl Sync for ResourceKind {}
+
+static RESOURCE_KIND: ResourceKind = ResourceKind(pg_sys::ResourceOwnerDesc {
+    name: c"pagestage build".as_ptr(),
+    // After buffer pins, which would block the discard, and before the lock on the index.
+    release_phase: pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_BEFORE_LOCKS,
+    release_priority: u32::MAX,
+    ReleaseResource: Some(abort_build),
+    DebugPrint: None,
+});
+
+static mut PREVIOUS_BUILD_HOOK: pg_sys::ambuild_function = None;
+
+pub fn install_hooks() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe {
+        PREVIOUS_BUILD_HOOK = pg_sys::ambuild_hook;
+        pg_sys::ambuild_hook = Some(build_index);
+        pg_sys::skip_wal_hook = Some(should_skip_wal);
+    }
+}
+
+/// Has no `pg_guard`, which would strip the constraint name and the context from the access
+/// method's errors. They `longjmp` past this frame, so it holds no value with a destructor.
+unsafe extern "C-unwind" fn build_index(
+    table: Relation,
+    index: Relation,
+    info: *mut IndexInfo,
+) -> *mut IndexBuildResult {
+    // SAFETY: the arguments are those of `ambuild`, which every index access method has.
+    unsafe {
+        let run_build = PREVIOUS_BUILD_HOOK
+            .or((*(*index).rd_indam).ambuild)
+            .unwrap_unchecked();
+        let staged = begin_build(index);
+        let result = run_build(table, index, info);
+        if !staged.is_null() {
+            finish_build(staged, index);
+        }
+        result
+    }
+}
+
+/// Returns null if the build is not staged.
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_build(index: Relation) -> *mut StagedBuild {
+    // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
+    // entry, because `stage_index` acquires no resource.
+    unsafe {
+        let owner = pg_sys::CurrentResourceOwner;
+        pg_sys::ResourceOwnerEnlarge(owner);
+        let Some(staged) = stage_index((*index).rd_locator, (*index).rd_id, owner).or_raise()
+        else {
+            return std::ptr::null_mut();
+        };
+        let staged = Box::into_raw(Box::new(staged));
+        pg_sys::ResourceOwnerRemember(owner, staged.into(), &RESOURCE_KIND.0);
+        staged
+    }
+}
+
+fn stage_index(
+    locator: RelFileLocator,
+    index_oid: pg_sys::Oid,
+    owner: pg_sys::ResourceOwner,
+) -> Result<Option<StagedBuild>> {
+    let number = relation::get_number(locator);
+    // Redo of a truncation would empty an index that is rebuilt in the same storage without WAL.
+    // Such an index belongs to an empty table, so logging it costs a page or two.
+    if !tablespace::is_owned(locator.spcOid)
+        || !settings::STAGING.get()
+        || transaction::has_truncated(number)
+    {
+        return Ok(None);
+    }
+    let manager = node::get_manager()?;
+    let existing = relation::resolve_number(&manager, number)?;
+    if existing.persistence != Persistence::Permanent || existing.fork_sizes[0] != Some(0) {
+        return Ok(None);
+    }
+    if existing.visibility == Visibility::Public {
+        // A concurrent build: an earlier transaction created the storage.
+        transaction::expose_at_commit(IntentKind::Build, number)?;
+    }
+    let options = BuildOptions {
+        replace: true,
+        visibility: Visibility::Provisional,
+        publish_mode: Some(settings::get_publish_mode()),
+        ..BuildOptions::default()
+    };
+    let build = manager.begin_build(number, options)?;
+    let entry = BuildEntry {
+        generation: build.relation().generation,
+        builder_pid: std::process::id(),
+        index_oid,
+    };
+    let entry = node::get_node().builds.insert_entry(number, entry)?;
+    BUILD_DEPTH.set(BUILD_DEPTH.get() + 1);
+    Ok(Some(StagedBuild {
+        number,
+        build: Some(build),
+        owner,
+        _entry: entry,
+    }))
+}
+
+/// Returns when the index is durable in the store. Only then can WAL records refer to its pages.
+#[pg_guard]
+unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relation) {
+    pagestage_fault::hit("postgres.build.pages_written");
+    // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
+    // owner after an error. `index` is open.
+    let report = unsafe {
+        let build = (*staged).build.take().expect("a build finishes once");
+        let report = build
+            .finish(|_| {
+                pg_sys::FlushRelationBuffers(index);
+                Ok(())
+            })
+            .map_err(explain_finish_error)
+            .or_raise();
+        pg_sys::ResourceOwnerForget((*staged).owner, staged.into(), &RESOURCE_KIND.0);
+        drop(Box::from_raw(staged));
+        report
+    };
+    debug1!(
+        "pagestage: build {} published {} pages in {:?}",
+        report.build_id,
+        report.page_count,
+        report.publish_time
+    );
+    pagestage_fault::hit("postgres.build.published");
+}
+
+/// Replaces an unknown commit outcome by its cause, a cancel request or a stopped node. The
+/// outcome does not matter: the build is provisional, and the error aborts its transaction.
+fn explain_finish_error(error: pagestage::Error) -> Error {
+    if matches!(error, pagestage::Error::CommitOutcomeUnknown { .. })
+        && let Err(cause) = node::get_manager().and_then(|manager| Ok(manager.check_health()?))
+    {
+        return cause;
+    }
+    error.into()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn abort_build(staged: Datum) {
+    // SAFETY: the resource owner passes the pointer from `begin_build`, once.
+    let mut staged = unsafe { Box::from_raw(staged.cast_mut_ptr::<StagedBuild>()) };
+    if let Some(build) = staged.build.take() {
+        build
+            .abort()
+            .or_warn("The next server start removes the staged files.");
+    }
+    // Once the table entry is gone, an eviction would write to the empty generation (F4).
+    relation::discard_buffers(staged.number);
+}
+
+/// Called for every block of every WAL record, in a critical section. It cannot panic.
+unsafe extern "C-unwind" fn should_skip_wal(locator: *const RelFileLocator) -> bool {
+    // SAFETY: the server passes a valid locator.
+    let locator = unsafe { *locator };
+    tablespace::is_owned(locator.spcOid) && is_participant(relation::get_number(locator))
+}
+
+/// Returns whether this process, or its parallel leader, is staging the relation.
+pub fn is_participant(number: RelationNumber) -> bool {
+    // SAFETY: reads a process-local variable.
+    let own_pid = (BUILD_DEPTH.get() > 0).then_some(unsafe { pg_sys::MyProcPid } as u32);
+    own_pid.or_else(get_leader_pid).is_some_and(|pid| {
+        node::get_node()
+            .builds
+            .find_entry(number)
+            .is_some_and(|entry| entry.builder_pid == pid)
+    })
+}
+
+/// Returns the pid of the leader if this process is a parallel worker.
+fn get_leader_pid() -> Option<u32> {
+    // SAFETY: a `PGPROC` is in shared memory, and a leader's is not reused while it has workers.
+    unsafe {
+        let leader = pg_sys::MyProc.as_ref()?.lockGroupLeader;
+        (!leader.is_null() && leader != pg_sys::MyProc).then(|| (*leader).pid as u32)
+    }
+}
+
+/// Joins the build of `relation` if this process is a parallel worker of its builder. Workers do
+/// not run the build hook, so they join at their first read or extension.
+pub fn join_as_worker(manager: &StorageManager, relation: RelationId) -> Result<()> {
+    if get_leader_pid().is_some()
+        && WORKER.with_borrow(Option::is_none)
+        && is_participant(relation.number)
+    {
+        let build_id = BuildId {
+            database: manager.get_database(),
+            generation: relation.generation,
+        };
+        WORKER.set(Some(manager.join_build(build_id)?));
+        pagestage_fault::hit("postgres.build.worker_joined");
+    }
+    Ok(())
+}
+
+/// Returns this process's membership in a build. Dropping it without `leave` aborts the build.
+pub fn take_worker() -> Option<BuildWorker> {
+    WORKER.take()
+}

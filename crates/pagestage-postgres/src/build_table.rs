@@ -1,0 +1,83 @@
+//! The shared table of staged index builds.
+//!
+//! PostgreSQL's buffers carry no generation. An entry lasts until its build has committed or its
+//! buffers are discarded, so it outlives an aborted build in the storage manager.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use pagestage_proto::{Generation, RelationNumber};
+use pagestage_shmem::{Shared, shared_struct};
+use pgrx::pg_sys::Oid;
+
+shared_struct! {
+    pub struct BuildSlot {
+        /// Nonzero while the other fields are valid.
+        number: AtomicU64,
+        generation: AtomicU64,
+        /// Nonzero while the slot is taken.
+        builder_pid: AtomicU32,
+        index_oid: AtomicU32,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct BuildEntry {
+    pub generation: Generation,
+    pub builder_pid: u32,
+    pub index_oid: Oid,
+}
+
+pub struct BuildTable {
+    slots: Shared<[BuildSlot]>,
+}
+
+/// Removes its entry when dropped.
+pub struct EntryGuard<'table>(&'table BuildSlot);
+
+impl BuildTable {
+    pub fn new(slots: Shared<[BuildSlot]>) -> Self {
+        Self { slots }
+    }
+
+    pub fn insert_entry(
+        &self,
+        number: RelationNumber,
+        entry: BuildEntry,
+    ) -> pagestage::Result<EntryGuard<'_>> {
+        let slot = self
+            .slots
+            .iter()
+            .find(|slot| {
+                slot.builder_pid
+                    .compare_exchange(0, entry.builder_pid, Ordering::SeqCst, Ordering::SeqCst)
+                    .is_ok()
+            })
+            .ok_or(pagestage::Error::TooManyBuilds {
+                max_builds: self.slots.len() as u32,
+            })?;
+        slot.generation.store(entry.generation.0, Ordering::SeqCst);
+        slot.index_oid
+            .store(entry.index_oid.to_u32(), Ordering::SeqCst);
+        slot.number.store(number.0, Ordering::SeqCst);
+        Ok(EntryGuard(slot))
+    }
+
+    pub fn find_entry(&self, number: RelationNumber) -> Option<BuildEntry> {
+        let has_number = |slot: &BuildSlot| slot.number.load(Ordering::SeqCst) == number.0;
+        let slot = self.slots.iter().find(|slot| has_number(slot))?;
+        let entry = BuildEntry {
+            generation: Generation(slot.generation.load(Ordering::SeqCst)),
+            builder_pid: slot.builder_pid.load(Ordering::SeqCst),
+            index_oid: slot.index_oid.load(Ordering::SeqCst).into(),
+        };
+        // Another relation's build may have taken the slot while the fields were read.
+        has_number(slot).then_some(entry)
+    }
+}
+
+impl Drop for EntryGuard<'_> {
+    fn drop(&mut self) {
+        self.0.number.store(0, Ordering::SeqCst);
+        self.0.builder_pid.store(0, Ordering::SeqCst);
+    }
+}

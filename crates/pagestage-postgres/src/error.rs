@@ -1,0 +1,150 @@
+//! Errors of the extension, and their conversion to server errors.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use pagestage::ErrorKind;
+use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
+use pgrx::PgSqlErrorCode::*;
+use pgrx::prelude::*;
+
+use crate::interrupt;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Manager(#[from] pagestage::Error),
+    #[error("could not {operation} {path:?}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("the library must be loaded via shared_preload_libraries")]
+    NotPreloaded,
+    #[error("invalid value for {name}: {detail}")]
+    InvalidSetting { name: &'static str, detail: String },
+    #[error("{0} is damaged or has an unknown format version")]
+    UnknownFormat(String),
+    #[error(
+        "file {0:?} requests a standby, archive recovery or a backup restore; none is supported, \
+         because WAL and base backups do not contain all pages of the store"
+    )]
+    UnsupportedRecovery(&'static str),
+    #[error("the store is not accessible in single-user mode")]
+    SingleUserMode,
+    #[error("the service process could not start; its error is earlier in the server log")]
+    ServiceFailed,
+    #[error("relation {0} does not exist in the store")]
+    RelationNotFound(RelationNumber),
+    #[error(
+        "tablespace {0} already uses the store, and a server can have only one such tablespace"
+    )]
+    SecondTablespace(u32),
+    #[error("store database {0} holds another server's relations; change pagestage.database")]
+    ForeignDatabase(DatabaseId),
+    #[error(
+        "the data directory (sequence number {local_sequence}) and store database {database} \
+         (sequence number {store_sequence}) are from different points in time"
+    )]
+    SequenceMismatch {
+        database: DatabaseId,
+        local_sequence: u64,
+        store_sequence: u64,
+    },
+}
+
+impl Error {
+    /// Raises the error in the server, which aborts the transaction.
+    pub fn raise(self) -> ! {
+        if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
+            interrupt::raise_pending_cancel();
+        }
+        ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
+    }
+
+    fn get_sql_state(&self) -> PgSqlErrorCode {
+        match self {
+            Self::Manager(error) => get_manager_sql_state(error),
+            Self::Io { .. } => ERRCODE_IO_ERROR,
+            Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
+            Self::UnknownFormat(_) => ERRCODE_DATA_CORRUPTED,
+            Self::RelationNotFound(_) => ERRCODE_UNDEFINED_FILE,
+            Self::UnsupportedRecovery(_) | Self::SingleUserMode | Self::SecondTablespace(_) => {
+                ERRCODE_FEATURE_NOT_SUPPORTED
+            }
+            Self::NotPreloaded
+            | Self::ServiceFailed
+            | Self::ForeignDatabase(_)
+            | Self::SequenceMismatch { .. } => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+        }
+    }
+}
+
+fn get_manager_sql_state(error: &pagestage::Error) -> PgSqlErrorCode {
+    use pagestage::Error::*;
+    match error {
+        _ if error.kind() == ErrorKind::Corrupt => ERRCODE_DATA_CORRUPTED,
+        Interrupted
+        | BuildAborted {
+            reason: AbortReason::Operator,
+            ..
+        } => ERRCODE_QUERY_CANCELED,
+        QuotaExceeded { .. }
+        | StagingFull { .. }
+        | BuildAborted {
+            reason: AbortReason::StagingFull | AbortReason::StoreFull,
+            ..
+        } => ERRCODE_DISK_FULL,
+        TooManyProcesses { .. } | TooManyBuilds { .. } | CatalogFull { .. } => {
+            ERRCODE_CONFIGURATION_LIMIT_EXCEEDED
+        }
+        RelationBuilding(_) => ERRCODE_OBJECT_IN_USE,
+        NodeStopped { .. } => ERRCODE_CRASH_SHUTDOWN,
+        InvalidConfig { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
+        _ => ERRCODE_IO_ERROR,
+    }
+}
+
+/// Reports a failed result to the server.
+pub trait OrRaise<T> {
+    /// Returns the value, or raises the error.
+    fn or_raise(self) -> T;
+
+    /// Emits the error as a warning with `detail`, where it is too late to abort the transaction.
+    fn or_warn(self, detail: &str);
+}
+
+impl<T, E: Into<Error>> OrRaise<T> for Result<T, E> {
+    fn or_raise(self) -> T {
+        self.unwrap_or_else(|error| error.into().raise())
+    }
+
+    fn or_warn(self, detail: &str) {
+        if let Err(error) = self.map_err(Into::<Error>::into) {
+            ereport!(
+                WARNING,
+                ERRCODE_WARNING,
+                format!("pagestage: {error}"),
+                detail
+            );
+        }
+    }
+}
+
+/// Adds the operation and the path to an I/O error.
+pub trait PathContext<T> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T> {
+        self.map_err(|cause| Error::Io {
+            operation,
+            path: path.as_ref().to_owned(),
+            cause,
+        })
+    }
+}

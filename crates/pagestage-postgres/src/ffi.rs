@@ -1,0 +1,63 @@
+//! Server functions whose headers `pgrx` does not bind.
+
+#![allow(non_snake_case)]
+
+use std::ffi::{c_int, c_void};
+
+use pgrx::pg_sys::{BlockNumber, ForkNumber, RelFileLocatorBackend, SMgrRelation, TransactionId};
+use pgrx::prelude::*;
+// The `pg_guard` expansion below refers to `crate::ffi::pg_guard_ffi_boundary`.
+pub use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+
+#[pg_guard]
+unsafe extern "C-unwind" {
+    pub fn HandleStartupProcInterrupts();
+    pub fn StandbyTransactionIdIsPrepared(xid: TransactionId) -> bool;
+    pub fn RequestCheckpoint(flags: c_int);
+    pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
+
+    pub fn mdopen(handle: SMgrRelation);
+    pub fn mdclose(handle: SMgrRelation, fork: ForkNumber::Type);
+    pub fn mdcreate(handle: SMgrRelation, fork: ForkNumber::Type, is_redo: bool);
+    pub fn mdexists(handle: SMgrRelation, fork: ForkNumber::Type) -> bool;
+    pub fn mdunlink(locator: RelFileLocatorBackend, fork: ForkNumber::Type, is_redo: bool);
+    pub fn mdextend(
+        handle: SMgrRelation,
+        fork: ForkNumber::Type,
+        block: BlockNumber,
+        page: *const c_void,
+        skip_fsync: bool,
+    );
+    pub fn mdzeroextend(
+        handle: SMgrRelation,
+        fork: ForkNumber::Type,
+        block: BlockNumber,
+        block_count: c_int,
+        skip_fsync: bool,
+    );
+    pub fn mdreadv(
+        handle: SMgrRelation,
+        fork: ForkNumber::Type,
+        block: BlockNumber,
+        pages: *mut *mut c_void,
+        block_count: BlockNumber,
+    );
+    pub fn mdwritev(
+        handle: SMgrRelation,
+        fork: ForkNumber::Type,
+        block: BlockNumber,
+        pages: *mut *const c_void,
+        block_count: BlockNumber,
+        skip_fsync: bool,
+    );
+    pub fn mdnblocks(handle: SMgrRelation, fork: ForkNumber::Type) -> BlockNumber;
+    pub fn mdimmedsync(handle: SMgrRelation, fork: ForkNumber::Type);
+    pub fn mdregistersync(handle: SMgrRelation, fork: ForkNumber::Type);
+}
+
+/// Results of [`TransactionIdGetStatus`], from `access/clog.h`.
+pub const TRANSACTION_STATUS_COMMITTED: c_int = 1;
+pub const TRANSACTION_STATUS_ABORTED: c_int = 2;
+
+/// Index of `XactTruncationLock` in `MainLWLockArray`, from `storage/lwlocklist.h`.
+pub const XACT_TRUNCATION_LOCK_INDEX: usize = 44;

@@ -1,0 +1,111 @@
+//! Durable notes of what a transaction's outcome means for a relation.
+//!
+//! An intent is an empty file whose name holds its fields. It is also a WAL record, whose redo
+//! recreates the file, so the directory needs an fsync only at checkpoints.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use pagestage_proto::RelationNumber;
+use pgrx::pg_sys::TransactionId;
+
+use crate::error::{Error, PathContext, Result};
+use crate::state_file;
+
+pub const DIRECTORY: &str = "pagestage/intents";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IntentKind {
+    /// Expose the relation after a commit, and drop it after an abort.
+    Create,
+    /// Expose the relation after a commit. After an abort it is an invalid index and stays hidden.
+    Build,
+    /// Drop the relation after a commit.
+    Drop,
+}
+
+impl IntentKind {
+    const ALL: [Self; 3] = [Self::Create, Self::Build, Self::Drop];
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Create => "create",
+            Self::Build => "build",
+            Self::Drop => "drop",
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Intent {
+    pub kind: IntentKind,
+    pub number: RelationNumber,
+    /// The transaction or subtransaction whose outcome decides.
+    pub xid: TransactionId,
+    /// Its top-level transaction, which may be prepared.
+    pub top_xid: TransactionId,
+}
+
+impl Intent {
+    fn get_path(&self) -> PathBuf {
+        Path::new(DIRECTORY).join(self.to_string())
+    }
+
+    pub fn create_file(&self) -> Result<()> {
+        File::create(self.get_path())
+            .map(drop)
+            .with_path("create", self.get_path())
+    }
+
+    pub fn remove_file(&self) -> Result<()> {
+        match fs::remove_file(self.get_path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_path("remove", self.get_path()),
+        }
+    }
+}
+
+pub fn list_intents() -> Result<Vec<Intent>> {
+    state_file::list_directory(DIRECTORY)?
+        .iter()
+        .map(|name| name.parse())
+        .collect()
+}
+
+impl fmt::Display for Intent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            kind,
+            number,
+            xid,
+            top_xid,
+        } = self;
+        write!(formatter, "v1.{}.{number}.{xid}.{top_xid}", kind.get_name())
+    }
+}
+
+impl FromStr for Intent {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_fields = || {
+            let ["v1", kind_name, number, xid, top_xid] = text.split('.').collect::<Vec<_>>()[..]
+            else {
+                return None;
+            };
+            Some(Self {
+                kind: IntentKind::ALL
+                    .into_iter()
+                    .find(|kind| kind.get_name() == kind_name)?,
+                number: number.parse().ok()?,
+                xid: xid.parse::<u32>().ok()?.into(),
+                top_xid: top_xid.parse::<u32>().ok()?.into(),
+            })
+        };
+        parse_fields()
+            .ok_or_else(|| Error::UnknownFormat(format!("intent {text:?} in {DIRECTORY}")))
+    }
+}

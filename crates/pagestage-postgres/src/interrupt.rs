@@ -1,0 +1,52 @@
+//! Cancellation of waits on the store.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use pgrx::prelude::*;
+
+thread_local! {
+    static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// The storage manager's interrupt callback.
+///
+/// It ignores `InterruptHoldoffCount`, which every buffer lock raises: a storage manager callback
+/// may fail under such locks, as it does on a disk error. In a critical section it may not.
+pub fn is_interrupted() -> bool {
+    // SAFETY: reads process-local flags; signal handlers set the volatile ones.
+    let is_cancelled = unsafe {
+        let flags = [
+            &raw const pg_sys::QueryCancelPending,
+            &raw const pg_sys::ProcDiePending,
+            &raw const pg_sys::TransactionTimeoutPending,
+        ];
+        pg_sys::CritSectionCount == 0 && flags.iter().any(|flag| flag.read_volatile() != 0)
+    };
+    is_cancelled
+        || DEADLINE
+            .get()
+            .is_some_and(|deadline| Instant::now() >= deadline)
+}
+
+/// Runs `operation`, and interrupts its waits on the store after `timeout`.
+pub fn run_with_timeout<T>(timeout: Option<Duration>, operation: impl FnOnce() -> T) -> T {
+    DEADLINE.set(timeout.map(|timeout| Instant::now() + timeout));
+    let result = operation();
+    DEADLINE.set(None);
+    result
+}
+
+/// Raises the server's own error for a pending cancel request or statement timeout.
+///
+/// A pending termination is left to the server's next interrupt check, because it would exit the
+/// process without unwinding the Rust frames.
+pub fn raise_pending_cancel() {
+    // SAFETY: the caller raises an error in any case, and that also resets the holdoff count.
+    unsafe {
+        if pg_sys::QueryCancelPending != 0 && pg_sys::ProcDiePending == 0 {
+            pg_sys::InterruptHoldoffCount = 0;
+            pg_sys::ProcessInterrupts();
+        }
+    }
+}

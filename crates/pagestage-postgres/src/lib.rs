@@ -1,0 +1,74 @@
+//! PostgreSQL extension that keeps one tablespace in a pagestage page store.
+//!
+//! It adapts the hooks of `postgres/patches` to the [`pagestage`] storage manager.
+//! `docs/postgres.md` describes its use and its recovery rules.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `smgr`, `relation` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
+//! | `build`, `build_table` | staging and publication of index builds |
+//! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
+//! | `lifecycle`, `pairing`, `unlogged` | startup and checkpoints |
+//! | `node`, `service` | shared memory, and the background worker that is the service process |
+//!
+//! # Safety
+//!
+//! The server calls every `extern` function here on its only thread, with pointers that are valid
+//! for the call. The service's other threads never call into the server.
+
+mod build;
+mod build_table;
+mod error;
+mod ffi;
+mod intent;
+mod interrupt;
+mod lifecycle;
+mod node;
+mod pairing;
+mod relation;
+mod resolve;
+mod service;
+mod settings;
+mod smgr;
+mod state_file;
+mod tablespace;
+mod transaction;
+mod unlogged;
+mod views;
+mod wal;
+
+use pgrx::prelude::*;
+
+use crate::error::Error;
+
+pgrx::pg_module_magic!();
+
+static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
+    smgr: smgr::CALLBACKS,
+    owns_tablespace: Some(tablespace::is_owned),
+    create_storage: Some(smgr::create_storage),
+    has_relations: Some(tablespace::has_relations),
+    get_total_size: Some(tablespace::get_total_size),
+    drop_database: Some(tablespace::drop_database),
+    commit_prepared: Some(transaction::commit_prepared),
+    checkpoint: Some(lifecycle::complete_checkpoint),
+    finish_startup: Some(lifecycle::finish_startup),
+};
+
+/// Entry point of the library.
+#[pg_guard]
+pub extern "C-unwind" fn _PG_init() {
+    // SAFETY: reads a process-local flag.
+    if !unsafe { pg_sys::process_shared_preload_libraries_in_progress } {
+        Error::NotPreloaded.raise();
+    }
+    settings::define_settings();
+    node::install_hooks();
+    build::install_hooks();
+    tablespace::install_hook();
+    transaction::register_callback();
+    wal::register_resource_manager();
+    service::register_worker();
+    // SAFETY: the server keeps the pointer, and the value is static.
+    unsafe { pg_sys::smgr_register_extension(&SMGR_EXTENSION) };
+}

@@ -1,0 +1,205 @@
+//! The compute node in the server's shared memory, and each process's attachment to it.
+
+use std::cell::{Cell, RefCell};
+use std::ptr::NonNull;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use pagestage::{NodeConfig, StorageManager};
+use pagestage_shmem::{Layout, Placement, Region, Shared, shared_struct};
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::prelude::*;
+
+use crate::build_table::{BuildSlot, BuildTable};
+use crate::error::{Error, OrRaise, Result};
+use crate::{lifecycle, settings, tablespace};
+
+/// Segment files that one process keeps open (S2). They count against `max_files_per_process`.
+pub const MAX_OPEN_SEGMENTS: u32 = 192;
+
+/// How often the startup process checks for a shutdown request while the service starts.
+const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Events in the life of a node. Each happens at most once per shared memory segment.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    /// The service runs, and the store matches the data directory.
+    ServiceReady = 1,
+    ServiceFailed = 2,
+    /// Recovery has resolved the intents and restored the unlogged relations.
+    StartupComplete = 4,
+    ShutdownCheckpointComplete = 8,
+}
+
+shared_struct! {
+    struct Header {
+        flags: AtomicU32,
+        /// OID of the tablespace in the store, or 0.
+        tablespace: AtomicU32,
+    }
+}
+
+/// Views of the extension's shared memory.
+pub struct Node {
+    header: Shared<Header>,
+    pub builds: BuildTable,
+    /// The storage manager's memory.
+    pub region: Region,
+    pub config: &'static NodeConfig,
+}
+
+impl Node {
+    pub fn set_flag(&self, flag: Flag) {
+        self.header.flags.fetch_or(flag as u32, Ordering::Release);
+    }
+
+    pub fn has_flag(&self, flag: Flag) -> bool {
+        self.header.flags.load(Ordering::Acquire) & flag as u32 != 0
+    }
+
+    pub fn get_tablespace(&self) -> pg_sys::Oid {
+        self.header.tablespace.load(Ordering::Acquire).into()
+    }
+
+    pub fn set_tablespace(&self, tablespace: pg_sys::Oid) {
+        self.header
+            .tablespace
+            .store(tablespace.to_u32(), Ordering::Release);
+    }
+}
+
+/// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
+struct MemoryLayout {
+    config: NodeConfig,
+    header: Placement<Shared<Header>>,
+    builds: Placement<Shared<[BuildSlot]>>,
+    region: Placement<Region>,
+    size: usize,
+}
+
+static LAYOUT: OnceLock<MemoryLayout> = OnceLock::new();
+static mut PREVIOUS_REQUEST_HOOK: pg_sys::shmem_request_hook_type = None;
+static mut PREVIOUS_STARTUP_HOOK: pg_sys::shmem_startup_hook_type = None;
+
+thread_local! {
+    /// Set in the postmaster and inherited through `fork`.
+    static NODE: Cell<Option<&'static Node>> = const { Cell::new(None) };
+    static MANAGER: RefCell<Option<StorageManager>> = const { RefCell::new(None) };
+}
+
+pub fn install_hooks() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe {
+        PREVIOUS_REQUEST_HOOK = pg_sys::shmem_request_hook;
+        pg_sys::shmem_request_hook = Some(request_memory);
+        PREVIOUS_STARTUP_HOOK = pg_sys::shmem_startup_hook;
+        pg_sys::shmem_startup_hook = Some(initialize_memory);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn request_memory() {
+    lifecycle::prepare_data_directory().or_raise();
+    // SAFETY: `MaxBackends` is final, and requests are allowed, when the server runs this hook.
+    unsafe {
+        if let Some(previous_hook) = PREVIOUS_REQUEST_HOOK {
+            pg_guard_ffi_boundary(|| previous_hook());
+        }
+        let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
+        let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
+        pg_sys::RequestAddinShmemSpace(layout.size);
+    }
+}
+
+fn compute_layout(process_count: u32) -> Result<MemoryLayout> {
+    // The surplus covers processes that have released their `PGPROC` but have not yet detached.
+    let config = settings::load_node_config(process_count + 32)?;
+    let mut layout = Layout::new();
+    Ok(MemoryLayout {
+        header: layout.add(),
+        builds: layout.add_slice(config.limits.max_builds as usize),
+        region: layout.add_region(pagestage::compute_memory_size(&config)?),
+        size: layout.size(),
+        config,
+    })
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn initialize_memory() {
+    let layout = LAYOUT
+        .get()
+        .expect("the request hook runs before the startup hook");
+    // SAFETY: the allocation is cache-aligned, zero-filled because the segment is new, and private
+    // to this extension. The postmaster unmaps it only before it runs this hook again.
+    let memory = unsafe {
+        if let Some(previous_hook) = PREVIOUS_STARTUP_HOOK {
+            pg_guard_ffi_boundary(|| previous_hook());
+        }
+        let base = pg_sys::ShmemInitStruct(c"pagestage".as_ptr(), layout.size, &mut false);
+        Region::from_raw_parts(
+            NonNull::new(base.cast()).expect("ShmemInitStruct does not return null"),
+            layout.size,
+        )
+    };
+    let node = Node {
+        header: memory.view(layout.header),
+        builds: BuildTable::new(memory.view(layout.builds)),
+        region: memory.view(layout.region),
+        config: &layout.config,
+    };
+    pagestage::initialize_memory(&node.region, node.config).or_raise();
+    node.set_tablespace(tablespace::read_oid().or_raise());
+    NODE.set(Some(Box::leak(Box::new(node))));
+}
+
+pub fn get_node() -> &'static Node {
+    NODE.get()
+        .expect("shared memory is initialized before any callback runs")
+}
+
+/// Returns this process's storage manager, attaching on first use.
+pub fn get_manager() -> Result<StorageManager> {
+    MANAGER
+        .with_borrow(Clone::clone)
+        .map_or_else(attach_manager, Ok)
+}
+
+#[cold]
+fn attach_manager() -> Result<StorageManager> {
+    let node = get_node();
+    wait_for_service(node)?;
+    let manager = StorageManager::attach(&node.region, node.config)?;
+    manager.set_interrupt_callback(crate::interrupt::is_interrupted);
+    // Makes the server close its own files early enough for segments and store connections (S2).
+    // It grants up to a third of its limit.
+    for _ in 0..MAX_OPEN_SEGMENTS as usize + 2 * node.config.store.store_nodes.len() {
+        // SAFETY: only updates the process's descriptor accounting.
+        unsafe { pg_sys::AcquireExternalFD() };
+    }
+    MANAGER.set(Some(manager.clone()));
+    Ok(manager)
+}
+
+/// Releases this process's slot in the storage manager.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn detach_manager() {
+    MANAGER.take();
+}
+
+/// Only the startup process can get here before the service is ready.
+fn wait_for_service(node: &Node) -> Result<()> {
+    // SAFETY: reads a process-local flag.
+    if !unsafe { pg_sys::IsUnderPostmaster } {
+        return Err(Error::SingleUserMode);
+    }
+    while !node.has_flag(Flag::ServiceReady) {
+        if node.has_flag(Flag::ServiceFailed) {
+            return Err(Error::ServiceFailed);
+        }
+        // SAFETY: may exit the process, which holds no state of the storage manager yet.
+        unsafe { crate::ffi::HandleStartupProcInterrupts() };
+        std::thread::sleep(SHUTDOWN_CHECK_INTERVAL);
+    }
+    Ok(())
+}

@@ -1,0 +1,142 @@
+//! Carries out the intents of finished transactions, at startup and at every checkpoint.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+
+use pagestage_proto::RelationNumber;
+use pgrx::prelude::*;
+
+use crate::error::{PathContext, Result};
+use crate::intent::{self, Intent, IntentKind};
+use crate::{ffi, node, relation, smgr, state_file, transaction};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// No transaction runs, so one that is neither committed nor prepared has crashed.
+    Startup,
+    Running,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Pending,
+    Committed,
+    Aborted,
+    /// The commit log no longer covers the transaction. Nothing is dropped without evidence.
+    Unknown,
+}
+
+/// Exposes and drops what the transactions' own backends did not, and removes their intents.
+///
+/// A backend may be doing the same at this moment; both operations are idempotent.
+pub fn resolve_intents(phase: Phase) -> Result<()> {
+    let manager = node::get_manager()?;
+    let mut resolved = Vec::new();
+    let mut provisional = Vec::new();
+    for intent in intent::list_intents()? {
+        let number = intent.number;
+        // The builder has not yet finished, or has not yet discarded its buffers.
+        let outcome = get_outcome(&intent, phase);
+        if outcome == Outcome::Pending || node::get_node().builds.find_entry(number).is_some() {
+            continue;
+        }
+        match (intent.kind, outcome) {
+            (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
+                drop_relation(number)?
+            }
+            (IntentKind::Drop, Outcome::Committed) => drop_relation(number)?,
+            (IntentKind::Create, _) | (IntentKind::Build, Outcome::Committed) => {
+                provisional.extend(transaction::lookup_provisional(&manager, number)?);
+            }
+            (IntentKind::Build | IntentKind::Drop, _) => {}
+        }
+        resolved.push(intent);
+    }
+    // A concurrent build may have replaced the generation that a committed transaction created.
+    // Its intent precedes its generation, so it is listed after the lookups above.
+    let uncommitted_builds: BTreeSet<_> = intent::list_intents()?
+        .into_iter()
+        .filter(|intent| {
+            intent.kind == IntentKind::Build && get_outcome(intent, phase) != Outcome::Committed
+        })
+        .map(|intent| intent.number)
+        .collect();
+    provisional.retain(|relation| !uncommitted_builds.contains(&relation.number));
+    // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
+    transaction::expose_relations(&manager, &provisional)?;
+    pagestage_fault::hit("postgres.resolve.flushed");
+    remove_intents(resolved)
+}
+
+fn remove_intents(intents: Vec<Intent>) -> Result<()> {
+    // Build intents go last. Otherwise a crash could leave only the create intent of an aborted
+    // concurrent build, which would expose it.
+    let (builds, others): (Vec<_>, Vec<_>) = intents
+        .into_iter()
+        .partition(|intent| intent.kind == IntentKind::Build);
+    for group in [others, builds] {
+        group.iter().try_for_each(Intent::remove_file)?;
+        // Pending intents must survive without their WAL records, and removed ones must not
+        // return after their relation numbers have been reused.
+        state_file::sync_directory(intent::DIRECTORY)?;
+    }
+    Ok(())
+}
+
+fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
+    // SAFETY: the lock keeps the commit log from being truncated between the check and the lookup.
+    // `TransactionIdIsInProgress` is avoided because it assumes that the caller is a backend.
+    let status = unsafe {
+        let lock = &raw mut (*pg_sys::MainLWLockArray.add(ffi::XACT_TRUNCATION_LOCK_INDEX)).lock;
+        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
+        let is_covered =
+            !pg_sys::TransactionIdPrecedes(intent.xid, (*pg_sys::TransamVariables).oldestClogXid);
+        let status = is_covered.then(|| ffi::TransactionIdGetStatus(intent.xid, &mut 0));
+        pg_sys::LWLockRelease(lock);
+        status
+    };
+    // SAFETY: reads the transaction's state file, which the last checkpoint before startup wrote.
+    let is_prepared = || unsafe { ffi::StandbyTransactionIdIsPrepared(intent.top_xid) };
+    match status {
+        None => Outcome::Unknown,
+        Some(ffi::TRANSACTION_STATUS_COMMITTED) => Outcome::Committed,
+        Some(ffi::TRANSACTION_STATUS_ABORTED) => Outcome::Aborted,
+        Some(_) if phase == Phase::Running || is_prepared() => Outcome::Pending,
+        Some(_) => Outcome::Aborted,
+    }
+}
+
+fn drop_relation(number: RelationNumber) -> Result<()> {
+    let handle = relation::open_handle(number);
+    // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
+    let (locator, is_unlogged) = unsafe {
+        (
+            (*handle).smgr_rlocator,
+            ffi::mdexists(handle, pg_sys::ForkNumber::INIT_FORKNUM),
+        )
+    };
+    if is_unlogged || node::get_manager()?.lookup_relation(number)?.is_some() {
+        relation::discard_buffers(number);
+        smgr::remove_storage(locator, false, None)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the database's relation map refers to the relation.
+///
+/// A rewrite of a catalog such as `pg_class` takes effect when the map is written, before the
+/// commit. If the transaction then aborts, the new storage is nevertheless the live one.
+fn is_mapped_catalog(number: RelationNumber) -> Result<bool> {
+    let locator = relation::get_locator(number);
+    let path = relation::get_database_directory(locator.dbOid).join("pg_filenode.map");
+    let bytes = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        result => result.with_path("read", &path)?,
+    };
+    // After an 8-byte header come pairs of OID and file number; unused pairs are zero.
+    let file_number = locator.relNumber.to_u32().to_ne_bytes();
+    Ok(bytes
+        .chunks_exact(8)
+        .skip(1)
+        .any(|pair| pair[4..] == file_number))
+}

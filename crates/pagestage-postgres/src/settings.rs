@@ -1,0 +1,185 @@
+//! The `pagestage.*` configuration parameters.
+
+use std::ffi::{CStr, CString};
+
+use bytesize::ByteSize;
+use pagestage::{NodeConfig, PublishMode};
+use pagestage_client::ClientConfig;
+use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use pgrx::prelude::*;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
+
+use crate::error::{Error, PathContext, Result};
+use crate::state_file;
+
+type TextSetting = GucSetting<Option<CString>>;
+type IntegerSetting = GucSetting<i32>;
+
+#[derive(Clone, Copy, PostgresGucEnum)]
+enum PublishModeSetting {
+    #[name = c"streamed"]
+    Streamed,
+    #[name = c"fenced"]
+    Fenced,
+}
+
+pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
+pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
+static PUBLISH_MODE: GucSetting<PublishModeSetting> =
+    GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
+static CLUSTER: TextSetting = TextSetting::new(None);
+static TLS_CERTIFICATE: TextSetting = TextSetting::new(None);
+static TLS_PRIVATE_KEY: TextSetting = TextSetting::new(None);
+static STAGING_DIRECTORIES: TextSetting = TextSetting::new(None);
+static DATABASE: IntegerSetting = IntegerSetting::new(0);
+static MAX_RELATIONS: IntegerSetting = IntegerSetting::new(131_072);
+static CACHE_ENTRIES: IntegerSetting = IntegerSetting::new(10_000);
+static MAX_BUILDS: IntegerSetting = IntegerSetting::new(64);
+static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
+static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
+static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
+static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
+static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
+
+pub fn define_settings() {
+    define_text_settings();
+    define_integer_settings();
+    GucRegistry::define_bool_guc(
+        c"pagestage.staging",
+        c"Builds indexes in local files and publishes them when they are complete.",
+        c"",
+        &STAGING,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_enum_guc(
+        c"pagestage.publish_mode",
+        c"How a complete index reaches the store.",
+        c"",
+        &PUBLISH_MODE,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    // SAFETY: the argument is a C string.
+    unsafe { pg_sys::MarkGUCPrefixReserved(c"pagestage".as_ptr()) };
+}
+
+#[rustfmt::skip]
+fn define_text_settings() {
+    let define_text = |name: &'static CStr, setting, description| {
+        let (context, flags) = (GucContext::Postmaster, GucFlags::SUPERUSER_ONLY);
+        GucRegistry::define_string_guc(name, description, c"", setting, context, flags);
+    };
+    define_text(c"pagestage.cluster", &CLUSTER,
+        c"Directory that holds the store cluster's client.toml.");
+    define_text(c"pagestage.tablespace", &TABLESPACE,
+        c"Name for which CREATE TABLESPACE creates the tablespace in the store.");
+    define_text(c"pagestage.tls_certificate", &TLS_CERTIFICATE,
+        c"Writer certificate of pagestage.database.");
+    define_text(c"pagestage.tls_private_key", &TLS_PRIVATE_KEY,
+        c"Private key of pagestage.tls_certificate.");
+    define_text(c"pagestage.staging_directories", &STAGING_DIRECTORIES,
+        c"Comma-separated directories for staged files.");
+}
+
+#[rustfmt::skip]
+fn define_integer_settings() {
+    let define_integer = |name: &'static CStr, setting, min, unit, description| {
+        let context = GucContext::Postmaster;
+        GucRegistry::define_int_guc(name, description, c"", setting, min, i32::MAX, context, unit);
+    };
+    define_integer(c"pagestage.database", &DATABASE, 0, GucFlags::empty(),
+        c"Store database that this server writes.");
+    define_integer(c"pagestage.max_relations", &MAX_RELATIONS, 2, GucFlags::empty(),
+        c"Maximum number of relations in the tablespace.");
+    define_integer(c"pagestage.cache_entries", &CACHE_ENTRIES, 2, GucFlags::empty(),
+        c"Entries in the persistence cache.");
+    define_integer(c"pagestage.max_builds", &MAX_BUILDS, 1, GucFlags::empty(),
+        c"Maximum number of concurrent staged builds.");
+    define_integer(c"pagestage.segment_size", &SEGMENT_BLOCKS, 1, GucFlags::UNIT_BLOCKS,
+        c"Size of a staged segment file.");
+    define_integer(c"pagestage.staging_quota", &STAGING_QUOTA_MIB, 1, GucFlags::UNIT_MB,
+        c"Limit on staged builds and on unlogged and temporary relations.");
+    define_integer(c"pagestage.staging_min_free_space", &MIN_FREE_SPACE_MIB, 0, GucFlags::UNIT_MB,
+        c"Space that staging leaves free on each file system.");
+    define_integer(c"pagestage.log_capacity", &LOG_CAPACITY_KIB, 32, GucFlags::UNIT_KB,
+        c"Shared memory for page writes that the store has not yet acknowledged.");
+    define_integer(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, 0, GucFlags::UNIT_KB,
+        c"Limit per second on each publish; 0 for none.");
+}
+
+pub fn get_publish_mode() -> PublishMode {
+    match PUBLISH_MODE.get() {
+        PublishModeSetting::Streamed => PublishMode::Streamed,
+        PublishModeSetting::Fenced => PublishMode::Fenced,
+    }
+}
+
+/// Builds the storage manager's configuration. The working directory must be the data directory.
+pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
+    let get_integer = |setting: &IntegerSetting| setting.get().unsigned_abs();
+    let directory =
+        std::path::absolute(state_file::DIRECTORY).with_path("resolve", state_file::DIRECTORY)?;
+    let mut config = NodeConfig::new(
+        DatabaseId(get_integer(&DATABASE)),
+        directory,
+        load_client_config()?,
+    );
+    config.limits.max_processes = max_processes;
+    config.limits.max_relations = get_integer(&MAX_RELATIONS);
+    config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
+    config.limits.max_builds = get_integer(&MAX_BUILDS);
+    config.limits.max_open_segments = crate::node::MAX_OPEN_SEGMENTS;
+    if let Some(directories) = get_text(&STAGING_DIRECTORIES) {
+        config.staging.directories = directories
+            .split(',')
+            .map(|path| path.trim().into())
+            .collect();
+    }
+    config.staging.segment_size =
+        ByteSize(u64::from(get_integer(&SEGMENT_BLOCKS)) * PAGE_SIZE as u64);
+    config.staging.quota = ByteSize::mib(get_integer(&STAGING_QUOTA_MIB).into());
+    config.staging.min_free_space = ByteSize::mib(get_integer(&MIN_FREE_SPACE_MIB).into());
+    config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into());
+    config.publish.rate_cap =
+        Some(ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB).into())).filter(|cap| cap.0 > 0);
+    // The service empties these directories, and a relative path is inside the data directory.
+    if let Some(path) = config
+        .staging
+        .directories
+        .iter()
+        .find(|path| !path.is_absolute())
+    {
+        return Err(Error::InvalidSetting {
+            name: "pagestage.staging_directories",
+            detail: format!("{path:?} is not an absolute path"),
+        });
+    }
+    config.validate()?;
+    Ok(config)
+}
+
+fn load_client_config() -> Result<ClientConfig> {
+    let create_error = |detail| Error::InvalidSetting {
+        name: "pagestage.cluster",
+        detail,
+    };
+    let directory = get_text(&CLUSTER).ok_or_else(|| create_error("it is not set".into()))?;
+    let mut config = pagestage_cluster::load_client_config(directory)
+        .map_err(|error| create_error(error.to_string()))?;
+    if let Some(tls) = &mut config.tls {
+        for (path, setting) in [
+            (&mut tls.certificate, &TLS_CERTIFICATE),
+            (&mut tls.private_key, &TLS_PRIVATE_KEY),
+        ] {
+            if let Some(text) = get_text(setting) {
+                *path = text.into();
+            }
+        }
+    }
+    Ok(config)
+}
+
+fn get_text(setting: &TextSetting) -> Option<String> {
+    Some(setting.get()?.to_string_lossy().into_owned()).filter(|text| !text.is_empty())
+}

@@ -1,0 +1,363 @@
+//! PostgreSQL's storage manager callbacks.
+//!
+//! The init fork of an unlogged relation stays a local file under the server's own storage
+//! manager, `md`, because crash recovery finds unlogged relations by those files.
+
+use std::ffi::c_void;
+use std::fs::File;
+use std::time::Duration;
+
+use pagestage::{Persistence, RelationKind, StorageManager};
+use pagestage_proto::{BlockNumber, Fork, Page, RelationId, RelationNumber};
+use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, InvalidForkNumber, MAIN_FORKNUM, Type as ForkNumber};
+use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation};
+use pgrx::prelude::*;
+
+use crate::error::{OrRaise, PathContext, Result};
+use crate::intent::IntentKind;
+use crate::{build, ffi, interrupt, node, relation, transaction};
+
+/// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
+/// store. The next checkpoint completes them.
+const DROP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
+    smgr_init: None,
+    smgr_shutdown: Some(node::detach_manager),
+    smgr_open: Some(open_relation),
+    smgr_close: Some(close_fork),
+    smgr_create: Some(create_fork),
+    smgr_exists: Some(has_fork),
+    smgr_unlink: Some(unlink_fork),
+    smgr_extend: Some(extend_fork),
+    smgr_zeroextend: Some(zero_extend_fork),
+    smgr_prefetch: Some(prefetch_blocks),
+    smgr_readv: Some(read_blocks),
+    smgr_writev: Some(write_blocks),
+    smgr_writeback: Some(ignore_writeback),
+    smgr_nblocks: Some(get_block_count),
+    smgr_truncate: Some(truncate_fork),
+    smgr_immedsync: Some(sync_fork),
+    smgr_registersync: Some(register_sync),
+};
+
+/// `handle` must be the argument of a callback.
+fn get_number(handle: SMgrRelation) -> RelationNumber {
+    // SAFETY: the handle is valid during the callback.
+    relation::get_number(unsafe { (*handle).smgr_rlocator.locator })
+}
+
+/// Resolves `handle` for an operation that any process may perform on a building relation.
+fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationId) {
+    let manager = node::get_manager().or_raise();
+    let descriptor = relation::resolve_number(&manager, get_number(handle)).or_raise();
+    (manager, descriptor.relation)
+}
+
+/// Resolves `handle` for an operation that is reserved for the participants of a build (P4, S1).
+fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationId) {
+    let manager = node::get_manager().or_raise();
+    let descriptor = relation::resolve_number(&manager, get_number(handle)).or_raise();
+    if descriptor.persistence == Persistence::Building {
+        build::join_as_worker(&manager, descriptor.relation).or_raise();
+    }
+    (manager, descriptor.relation)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn open_relation(handle: SMgrRelation) {
+    // SAFETY: forwards the server's arguments.
+    unsafe { ffi::mdopen(handle) };
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn close_fork(handle: SMgrRelation, fork: ForkNumber) {
+    // SAFETY: forwards the server's arguments.
+    unsafe { ffi::mdclose(handle, fork) };
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn create_storage(
+    handle: SMgrRelation,
+    persistence: std::ffi::c_char,
+) {
+    let number = get_number(handle);
+    // SAFETY: the handle is valid. The server logs DROP DATABASE for a tablespace only if the
+    // database has a directory in it.
+    unsafe {
+        let locator = (*handle).smgr_rlocator.locator;
+        pg_sys::TablespaceCreateDbspace(locator.spcOid, locator.dbOid, false);
+    }
+    if persistence as u8 != pg_sys::RELPERSISTENCE_TEMP {
+        // The intent is durable first, so that a crash leaves no relation without one.
+        transaction::expose_at_commit(IntentKind::Create, number).or_raise();
+    }
+    let kind = match persistence as u8 {
+        pg_sys::RELPERSISTENCE_PERMANENT => RelationKind::Provisional,
+        _ => RelationKind::LocalOnly,
+    };
+    node::get_manager()
+        .or_raise()
+        .create(number, kind)
+        .or_raise();
+    pagestage_fault::hit("postgres.create.created");
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, is_redo: bool) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdcreate(handle, fork, is_redo) };
+    }
+    let manager = node::get_manager().or_raise();
+    let number = get_number(handle);
+    // Redo calls this for every block, also of relations that a later record drops.
+    if is_redo && manager.lookup_relation(number).or_raise().is_none() {
+        manager.create(number, RelationKind::Provisional).or_raise();
+    }
+    let (manager, relation) = resolve_and_join(handle);
+    if !manager.has_fork(relation, Fork(fork as u8)).or_raise() {
+        manager
+            .zero_extend(relation, Fork(fork as u8), 0)
+            .or_raise();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn has_fork(handle: SMgrRelation, fork: ForkNumber) -> bool {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdexists(handle, fork) };
+    }
+    let descriptor = node::get_manager()
+        .or_raise()
+        .lookup_newest_relation(get_number(handle))
+        .or_raise();
+    descriptor.is_some_and(|descriptor| descriptor.fork_sizes[fork as usize].is_some())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn unlink_fork(
+    locator: RelFileLocatorBackend,
+    fork: ForkNumber,
+    is_redo: bool,
+) {
+    // The server only ever unlinks all forks of a relation, starting with the main fork.
+    if fork > MAIN_FORKNUM {
+        return;
+    }
+    if is_redo {
+        remove_storage(locator, true, None).or_raise();
+    } else {
+        remove_storage(locator, false, Some(DROP_TIMEOUT))
+            .or_warn("The next checkpoint drops the relation from the store.");
+    }
+}
+
+/// Removes all forks of a relation, if it exists. Its buffers must have been discarded.
+pub fn remove_storage(
+    locator: RelFileLocatorBackend,
+    is_redo: bool,
+    timeout: Option<Duration>,
+) -> Result<()> {
+    if locator.backend == pg_sys::INVALID_PROC_NUMBER {
+        if !is_redo {
+            // SAFETY: the position is the end of a record. An abort record is not flushed by
+            // itself, and without it redo would not expect the relation to be missing.
+            unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
+            // `mdunlink` keeps this empty file until after the next checkpoint. It blocks reuse of
+            // the file number while redo could repeat the drop and so destroy an unlogged build.
+            let path = relation::get_database_directory(locator.locator.dbOid)
+                .join(locator.locator.relNumber.to_u32().to_string());
+            if path.parent().is_some_and(std::path::Path::exists) {
+                File::create(&path).with_path("create", &path)?;
+            }
+        }
+        // SAFETY: has no preconditions, and tolerates missing files.
+        unsafe { ffi::mdunlink(locator, InvalidForkNumber, is_redo) };
+    }
+    pagestage_fault::hit("postgres.unlink.started");
+    let manager = node::get_manager()?;
+    let Some(descriptor) = manager.lookup_relation(relation::get_number(locator.locator))? else {
+        return Ok(());
+    };
+    match interrupt::run_with_timeout(timeout, || manager.drop_relation(descriptor.relation)) {
+        // The checkpointer and the transaction's backend can both get here.
+        Ok(()) | Err(pagestage::Error::RelationNotFound(_)) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn extend_fork(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    block: u32,
+    page: *const c_void,
+    skip_fsync: bool,
+) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
+    }
+    let (manager, relation) = resolve_and_join(handle);
+    // SAFETY: the server extends from a whole page in private memory.
+    let page = unsafe { &*page.cast::<Page>() };
+    manager
+        .extend(relation, Fork(fork as u8), BlockNumber(block), &[page])
+        .or_raise();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn zero_extend_fork(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    first_block: u32,
+    block_count: i32,
+    skip_fsync: bool,
+) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
+    }
+    let (manager, relation) = resolve_and_join(handle);
+    manager
+        .zero_extend(relation, Fork(fork as u8), first_block + block_count as u32)
+        .or_raise();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn prefetch_blocks(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    first_block: u32,
+    block_count: i32,
+) -> bool {
+    if fork != INIT_FORKNUM {
+        let (manager, relation) = resolve_and_join(handle);
+        match manager.prefetch(
+            relation,
+            Fork(fork as u8),
+            BlockNumber(first_block),
+            block_count as u32,
+        ) {
+            // A bitmap scan may prefetch blocks past the end of the table, but does not read them.
+            Err(pagestage::Error::BlockOutOfRange { .. }) => {}
+            result => result.or_raise(),
+        }
+    }
+    true
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn read_blocks(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    first_block: u32,
+    pages: *mut *mut c_void,
+    block_count: u32,
+) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
+    }
+    let (manager, relation) = resolve_and_join(handle);
+    // SAFETY: the array has `block_count` pointers to distinct pages, which no other process uses
+    // while their input is in progress. A reference has the layout of a pointer.
+    let pages =
+        unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
+    manager
+        .read(relation, Fork(fork as u8), BlockNumber(first_block), pages)
+        .or_raise();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn write_blocks(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    first_block: u32,
+    pages: *mut *const c_void,
+    block_count: u32,
+    skip_fsync: bool,
+) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdwritev(handle, fork, first_block, pages, block_count, skip_fsync) };
+    }
+    let (manager, relation) = resolve_handle(handle);
+    // PostgreSQL 17 writes one block per call.
+    for index in 0..block_count {
+        // Other processes set hint bits during the write. The copy keeps the hashed bytes and the
+        // stored bytes identical, and `black_box` keeps the compiler from eliding it.
+        // SAFETY: the array has `block_count` pointers to whole pages.
+        let mut page = unsafe { (*pages.add(index as usize)).cast::<Page>().read() };
+        let page = std::hint::black_box(&mut page);
+        manager
+            .write(
+                relation,
+                Fork(fork as u8),
+                BlockNumber(first_block + index),
+                &[page],
+            )
+            .or_raise();
+    }
+}
+
+/// The service paces the write-back of staged files (S4), and the store that of all other pages.
+extern "C-unwind" fn ignore_writeback(
+    _handle: SMgrRelation,
+    _fork: ForkNumber,
+    _first_block: u32,
+    _block_count: u32,
+) {
+}
+
+/// Answers from the node's catalog (C3), so an unavailable store never looks like zero blocks.
+#[pg_guard]
+unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumber) -> u32 {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdnblocks(handle, fork) };
+    }
+    let manager = node::get_manager().or_raise();
+    relation::get_block_count(&manager, get_number(handle), Fork(fork as u8)).or_raise()
+}
+
+/// Runs in a critical section, where the wait for log space cannot be cancelled.
+#[pg_guard]
+unsafe extern "C-unwind" fn truncate_fork(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    old_block_count: u32,
+    block_count: u32,
+) {
+    let (manager, relation) = resolve_handle(handle);
+    pagestage_fault::hit("postgres.truncate.started");
+    if block_count == 0 {
+        transaction::record_truncation(relation.number);
+    }
+    // Redo can request a larger size, if the store already has a later truncation.
+    if block_count < old_block_count {
+        manager
+            .truncate(relation, Fork(fork as u8), block_count)
+            .or_raise();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn sync_fork(handle: SMgrRelation, fork: ForkNumber) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        return unsafe { ffi::mdimmedsync(handle, fork) };
+    }
+    node::get_manager().or_raise().flush_log().or_raise();
+}
+
+/// Forks in the store need no registration, because every checkpoint flushes the node's log.
+#[pg_guard]
+unsafe extern "C-unwind" fn register_sync(handle: SMgrRelation, fork: ForkNumber) {
+    if fork == INIT_FORKNUM {
+        // SAFETY: forwards the server's arguments.
+        unsafe { ffi::mdregistersync(handle, fork) };
+    }
+}

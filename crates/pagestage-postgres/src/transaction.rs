@@ -1,0 +1,170 @@
+//! Makes a relation's visibility in the store follow the outcome of its transaction (P2).
+//!
+//! A logged relation starts as provisional, with an intent. Normally its backend exposes it after
+//! the commit, and the server unlinks it after an abort. If a crash or an outage prevents that,
+//! [`crate::resolve`] does it at the next start or checkpoint.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::c_void;
+
+use pagestage::{Persistence, StorageManager};
+use pagestage_proto::{RelationId, RelationNumber, Visibility};
+use pgrx::pg_sys::{RelFileLocator, XactEvent};
+use pgrx::prelude::*;
+
+use crate::error::{OrRaise, Result};
+use crate::intent::{Intent, IntentKind};
+use crate::{build, node, relation, tablespace, wal};
+
+thread_local! {
+    /// Relations that the current transaction exposes when it commits.
+    static PROVISIONAL: RefCell<Vec<RelationNumber>> = const { RefCell::new(Vec::new()) };
+    /// Relations that the current transaction has truncated to zero blocks.
+    static TRUNCATED: RefCell<BTreeSet<RelationNumber>> = const { RefCell::new(BTreeSet::new()) };
+}
+
+pub fn register_callback() {
+    // SAFETY: the callback ignores its argument.
+    unsafe { pg_sys::RegisterXactCallback(Some(handle_event), std::ptr::null_mut()) };
+}
+
+pub fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
+    record_intents(kind, &[number])?;
+    // SAFETY: only sets a flag. Without it, a crash could undo a commit after its exposure.
+    unsafe { pg_sys::ForceSyncCommit() };
+    PROVISIONAL.with_borrow_mut(|numbers| numbers.push(number));
+    Ok(())
+}
+
+pub fn record_truncation(number: RelationNumber) {
+    TRUNCATED.with_borrow_mut(|numbers| numbers.insert(number));
+}
+
+pub fn has_truncated(number: RelationNumber) -> bool {
+    TRUNCATED.with_borrow(|numbers| numbers.contains(&number))
+}
+
+fn record_intents(kind: IntentKind, numbers: &[RelationNumber]) -> Result<()> {
+    if numbers.is_empty() {
+        return Ok(());
+    }
+    // SAFETY: storage is created and dropped only inside a transaction.
+    let (xid, top_xid) = unsafe {
+        (
+            pg_sys::GetCurrentTransactionId(),
+            pg_sys::GetTopTransactionId(),
+        )
+    };
+    let intents: Vec<_> = numbers
+        .iter()
+        .map(|&number| Intent {
+            kind,
+            number,
+            xid,
+            top_xid,
+        })
+        .collect();
+    wal::log_intents(&intents)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut c_void) {
+    match event {
+        XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE => {
+            let mut locators = std::ptr::null_mut();
+            // SAFETY: the server returns an array of that length in the transaction's memory.
+            let numbers = unsafe {
+                let locator_count = pg_sys::smgrGetPendingDeletes(true, &mut locators);
+                select_owned_relations(locators, locator_count)
+            };
+            record_intents(IntentKind::Drop, &numbers).or_raise();
+        }
+        XactEvent::XACT_EVENT_COMMIT => {
+            TRUNCATED.take();
+            expose_committed(&PROVISIONAL.take());
+        }
+        XactEvent::XACT_EVENT_ABORT | XactEvent::XACT_EVENT_PREPARE => {
+            TRUNCATED.take();
+            PROVISIONAL.take();
+        }
+        XactEvent::XACT_EVENT_PARALLEL_PRE_COMMIT => {
+            if let Some(worker) = build::take_worker() {
+                worker.leave().or_raise();
+            }
+        }
+        XactEvent::XACT_EVENT_PARALLEL_ABORT => drop(build::take_worker()),
+        _ => {}
+    }
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn commit_prepared(
+    locators: *const RelFileLocator,
+    locator_count: i32,
+) {
+    // SAFETY: the server passes an array of that length.
+    expose_committed(&unsafe { select_owned_relations(locators, locator_count) });
+}
+
+/// # Safety
+///
+/// `locators` must point to `locator_count` elements.
+unsafe fn select_owned_relations(
+    locators: *const RelFileLocator,
+    locator_count: i32,
+) -> Vec<RelationNumber> {
+    (0..locator_count as usize)
+        // SAFETY: the index is in bounds.
+        .map(|index| unsafe { *locators.add(index) })
+        .filter(|locator| tablespace::is_owned(locator.spcOid))
+        .map(relation::get_number)
+        .collect()
+}
+
+/// Waits until other nodes see the relations. A cancel request ends the wait, not the commit.
+fn expose_committed(numbers: &[RelationNumber]) {
+    if numbers.is_empty() {
+        return;
+    }
+    pagestage_fault::hit("postgres.commit.recorded");
+    let expose_all = || -> Result<()> {
+        let manager = node::get_manager()?;
+        let mut relations = Vec::new();
+        for &number in numbers {
+            relations.extend(lookup_provisional(&manager, number)?);
+        }
+        if relations.is_empty() {
+            return Ok(());
+        }
+        expose_relations(&manager, &relations)
+    };
+    expose_all().or_warn("The transaction has committed. Other nodes see its relations after the next checkpoint at the latest.");
+    pagestage_fault::hit("postgres.commit.exposed");
+}
+
+pub fn lookup_provisional(
+    manager: &StorageManager,
+    number: RelationNumber,
+) -> Result<Option<RelationId>> {
+    Ok(manager
+        .lookup_relation(number)?
+        .filter(|descriptor| {
+            descriptor.persistence == Persistence::Permanent
+                && descriptor.visibility == Visibility::Provisional
+        })
+        .map(|descriptor| descriptor.relation))
+}
+
+/// Exposes `relations`, and waits until the node's log is durable.
+pub fn expose_relations(manager: &StorageManager, relations: &[RelationId]) -> Result<()> {
+    for &relation in relations {
+        match manager.expose(relation) {
+            // A later transaction has dropped or replaced it.
+            Ok(()) | Err(pagestage::Error::RelationNotFound(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    manager.flush_log()?;
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The SQL functions that `sql/pagestage--1.0.sql` declares.
+
+use pagestage::Persistence;
+use pagestage_proto::{BuildPhase, Visibility, WaitReason};
+use pgrx::PgRelation;
+use pgrx::prelude::*;
+
+use crate::error::OrRaise;
+use crate::{node, relation, tablespace};
+
+#[pg_extern(sql = false)]
+#[allow(clippy::type_complexity)]
+fn list_builds() -> TableIterator<
+    'static,
+    (
+        name!(build_id, String),
+        name!(pid, Option<i32>),
+        name!(datid, pg_sys::Oid),
+        name!(index_relid, Option<pg_sys::Oid>),
+        name!(phase, &'static str),
+        name!(wait_reason, Option<String>),
+        name!(total_bytes, i64),
+        name!(published_bytes, i64),
+        name!(bytes_per_second, i64),
+        name!(elapsed_ms, i64),
+    ),
+> {
+    let builds = node::get_manager().or_raise().list_builds().or_raise();
+    TableIterator::new(builds.into_iter().map(|progress| {
+        let entry = node::get_node().builds.find_entry(progress.relation);
+        (
+            progress.build.to_string(),
+            entry.map(|entry| entry.builder_pid as i32),
+            relation::get_locator(progress.relation).dbOid,
+            entry.map(|entry| entry.index_oid),
+            format_phase(progress.phase),
+            progress.wait_reason.map(format_wait_reason),
+            progress.total_bytes as i64,
+            progress.published_bytes as i64,
+            progress.bytes_per_second as i64,
+            progress.elapsed_ms as i64,
+        )
+    }))
+}
+
+fn format_phase(phase: BuildPhase) -> &'static str {
+    match phase {
+        BuildPhase::Writing => "writing",
+        BuildPhase::Flushing => "flushing",
+        BuildPhase::Uploading => "uploading",
+        BuildPhase::Preparing => "preparing",
+        BuildPhase::Fencing => "fencing",
+        BuildPhase::Committing => "committing",
+    }
+}
+
+fn format_wait_reason(reason: WaitReason) -> String {
+    match reason {
+        WaitReason::Paused => "paused".into(),
+        WaitReason::RateCap => "rate cap".into(),
+        WaitReason::Credits => "credits".into(),
+        WaitReason::Store => "store".into(),
+        WaitReason::StoreFull => "store full".into(),
+        WaitReason::LogSpace => "log space".into(),
+        WaitReason::Fence { pid } => format!("fence held by process {pid}"),
+    }
+}
+
+/// Returns the integer fields of [`pagestage::Statistics`].
+#[pg_extern(sql = false)]
+fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value, i64))> {
+    let statistics = node::get_manager().or_raise().get_statistics();
+    let fields = toml::Table::try_from(statistics).expect("the counters are below 2^63");
+    TableIterator::new(
+        fields
+            .into_iter()
+            .filter_map(|(name, value)| Some((name, value.as_integer()?))),
+    )
+}
+
+/// Returns the number that `pagestage relation` commands take, or null outside the tablespace.
+#[pg_extern(sql = false)]
+fn find_relation_number(table: PgRelation) -> Option<AnyNumeric> {
+    tablespace::is_owned(table.rd_locator.spcOid)
+        .then(|| relation::get_number(table.rd_locator).0.into())
+}
+
+#[pg_extern(sql = false)]
+fn list_relations() -> TableIterator<
+    'static,
+    (
+        name!(relation_number, AnyNumeric),
+        name!(datid, pg_sys::Oid),
+        name!(relfilenode, pg_sys::Oid),
+        name!(state, &'static str),
+        name!(total_bytes, i64),
+    ),
+> {
+    let descriptors = tablespace::list_relations(pg_sys::Oid::INVALID).or_raise();
+    TableIterator::new(descriptors.into_iter().map(|descriptor| {
+        let number = descriptor.relation.number;
+        let locator = relation::get_locator(number);
+        let state = match (descriptor.persistence, descriptor.visibility) {
+            (Persistence::Building, _) => "building",
+            (Persistence::LocalOnly, _) => "local-only",
+            (_, Visibility::Provisional) => "provisional",
+            (_, Visibility::Public) => "public",
+        };
+        (
+            number.0.into(),
+            locator.dbOid,
+            locator.relNumber,
+            state,
+            tablespace::count_bytes(&descriptor),
+        )
+    }))
+}

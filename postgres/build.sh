@@ -1,0 +1,155 @@
+# shellcheck shell=bash
+# Functions that fetch and build the patched server, PostGIS, pgvector and the extension.
+# The run-* scripts source this file. A step is skipped when its inputs have not changed.
+
+set -euo pipefail
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+extension_workspace=$repository/crates/pagestage-postgres
+
+# PostgreSQL refuses to run as root, and another user usually cannot read root's home directory.
+if ((EUID == 0)); then
+    default_cache=/var/cache
+else
+    default_cache=${XDG_CACHE_HOME:-$HOME/.cache}
+fi
+build_directory=$(realpath -m "${PAGESTAGE_POSTGRES_BUILD_DIR:-$default_cache/pagestage-postgres}")
+packages=$build_directory/packages
+source_directory=$build_directory/source
+prefix=$build_directory/install
+
+readonly UPSTREAM_VERSION=17.12
+readonly UPSTREAM_SHA256=9cf136a703d8ee2f83465c43be4e9e8e7930c82b0bfba13be7e2537be769ac55
+readonly CONDA_PACKAGES=(postgresql=17 postgis=3.6 pgvector=0.8 bison flex libclang shellcheck)
+
+print_step() { echo "==> $*" >&2; }
+
+exit_with_error() {
+    echo "error: $*" >&2
+    exit 1
+}
+
+check_tools() {
+    local tool
+    for tool in cargo cc make patch perl tar bzip2 curl flock; do
+        command -v "$tool" >/dev/null || exit_with_error "required program '$tool' is not on PATH"
+    done
+}
+
+# Usage: run_step FUNCTION INPUTS DESCRIPTION. Prints the function's output only if it fails.
+run_step() {
+    local stamp=$build_directory/$1.stamp log=$build_directory/$1.log
+    [[ -f $stamp && $(<"$stamp") == "$2" ]] && return
+    print_step "$3"
+    rm -f "$stamp"
+    # A background job keeps errexit in effect; the left side of || would not.
+    "$1" >"$log" 2>&1 &
+    wait $! || {
+        tail -n 30 "$log" >&2
+        exit_with_error "$1 failed; the full output is in $log"
+    }
+    echo "$2" >"$stamp"
+}
+
+install_packages() {
+    local installer
+    installer=$(command -v micromamba || command -v mamba || command -v conda) ||
+        exit_with_error "PostGIS and pgvector come from conda-forge: put micromamba, mamba or conda on PATH"
+    rm -rf "$packages"
+    CONDA_PKGS_DIRS=$build_directory/package-cache "$installer" create --yes --prefix "$packages" \
+        --override-channels --channel conda-forge "${CONDA_PACKAGES[@]}"
+}
+
+# Uses private package lists, so it needs no privileges and leaves the system's lists unchanged.
+download_debian_source() {
+    local keyring=/usr/share/keyrings/debian-archive-keyring.gpg
+    local options=(-o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
+        -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
+    [[ -f $keyring ]] || return
+    mkdir -p lists/partial cache
+    echo "deb-src [signed-by=$keyring] http://deb.debian.org/debian trixie main" >sources.list
+    apt-get "${options[@]}" update &&
+        apt-get "${options[@]}" source --download-only postgresql-17 &&
+        mv postgresql-17_*.orig.tar.bz2 postgresql.tar.bz2
+}
+
+download_source() {
+    rm -rf "$build_directory/download"
+    mkdir "$build_directory/download"
+    cd "$build_directory/download"
+    if [[ -n ${PAGESTAGE_POSTGRES_TARBALL:-} ]]; then
+        cp "$PAGESTAGE_POSTGRES_TARBALL" postgresql.tar.bz2
+    elif ! download_debian_source; then
+        curl -fsSL -o postgresql.tar.bz2 \
+            "https://ftp.postgresql.org/pub/source/v$UPSTREAM_VERSION/postgresql-$UPSTREAM_VERSION.tar.bz2"
+        sha256sum --check <<<"$UPSTREAM_SHA256  postgresql.tar.bz2"
+    fi
+    rm -rf lists cache
+}
+
+build_server() {
+    local patch_file module
+    rm -rf "$source_directory" "$prefix"
+    mkdir "$source_directory"
+    cd "$source_directory"
+    tar -xf "$build_directory/download/postgresql.tar.bz2" --strip-components=1 --no-same-owner
+    for patch_file in "$repository"/postgres/patches/*.patch; do
+        patch -p1 <"$patch_file"
+    done
+    # DT_RPATH, unlike DT_RUNPATH, also resolves the dependencies of PostGIS's libraries.
+    export M4=$packages/bin/m4
+    ./configure --prefix="$prefix" --with-includes="$packages/include" --with-libraries="$packages/lib" \
+        ${PAGESTAGE_POSTGRES_ASSERTIONS:+--enable-cassert --enable-debug} \
+        BISON="$packages/bin/bison" FLEX="$packages/bin/flex" \
+        ICU_CFLAGS=" " ICU_LIBS="-licui18n -licuuc -licudata" \
+        LDFLAGS="-Wl,-rpath,$prefix/lib:$packages/lib,--disable-new-dtags" --disable-rpath
+    make --silent -j"$(nproc)"
+    for module in . contrib/amcheck contrib/bloom src/test/regress; do
+        make --silent -j"$(nproc)" -C "$module" install
+    done
+    ln -s "$packages"/lib/{postgis*,vector}.so "$("$prefix/bin/pg_config" --pkglibdir)"
+    ln -s "$packages"/share/extension/{postgis,vector}* "$("$prefix/bin/pg_config" --sharedir)/extension"
+}
+
+get_target_directory() {
+    cargo metadata --format-version 1 --no-deps | sed 's/.*"target_directory":"\([^"]*\)".*/\1/'
+}
+
+build_pagestage() {
+    print_step "Building pagestage and the extension"
+    cd "$repository"
+    cargo build --quiet --release --package pagestage-cli
+    install "$(get_target_directory)/release/pagestage" "$prefix/bin"
+    cd "$extension_workspace"
+    cargo build --quiet --release --workspace
+    install "$(get_target_directory)/release/pagestage-postgres-harness" "$prefix/bin"
+    install "$(get_target_directory)/release/libpagestage_postgres.so" \
+        "$("$prefix/bin/pg_config" --pkglibdir)/pagestage.so"
+    install -m 644 sql/* "$("$prefix/bin/pg_config" --sharedir)/extension"
+}
+
+build_dependencies() {
+    local inputs
+    run_step install_packages "${CONDA_PACKAGES[*]}" "Installing PostGIS, pgvector and build tools"
+    run_step download_source "${PAGESTAGE_POSTGRES_TARBALL:-$UPSTREAM_VERSION}" "Downloading PostgreSQL 17"
+    inputs=$(cat "$build_directory"/{install_packages,download_source}.stamp \
+        "$repository"/postgres/patches/*.patch <(declare -f build_server) | sha256sum)
+    run_step build_server "$inputs${PAGESTAGE_POSTGRES_ASSERTIONS:-}" "Patching and building PostgreSQL"
+}
+
+build_all() (
+    check_tools
+    umask 022
+    mkdir -p "$build_directory"
+    exec {lock}>"$build_directory/lock"
+    flock "$lock"
+    build_dependencies
+    build_pagestage
+)
+
+export PAGESTAGE_POSTGRES_BUILD_DIR=$build_directory
+export PGRX_PG_CONFIG_PATH=$prefix/bin/pg_config
+export LIBCLANG_PATH=$packages/lib
+# The libclang package has no compiler headers (stddef.h), so bindgen uses those of cc.
+BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include)"
+export BINDGEN_EXTRA_CLANG_ARGS
