@@ -1,6 +1,8 @@
 //! SIGKILL at each step of replacing a relation, and of restart cleanup (P1, P2, F3, F5, S7).
 
-use pagestage::{AbortReason, PROCESS_FAULT_POINTS, PublishMode, RelationId, SERVICE_FAULT_POINTS};
+use pagestage::{
+    AbortReason, Error, PROCESS_FAULT_POINTS, PublishMode, RelationId, SERVICE_FAULT_POINTS,
+};
 use pagestage_fault::{Action, Rule};
 use pagestage_proto::BuildOutcome;
 use serde_json::Value;
@@ -83,7 +85,12 @@ impl Replacements {
         let mut builder = self.cluster.spawn_process();
         let kill = self.cluster.arm_point(point, Rule::once(Action::Kill));
         builder.send_command(Command::Begin(1));
-        let relation = builder.receive_unless_killed().and_then(Result::ok);
+        let reply = builder.receive_unless_killed();
+        assert!(
+            !matches!(reply, Some(Err(Error::RelationBuilding(_)))),
+            "a dead builder still holds the number"
+        );
+        let relation = reply.and_then(Result::ok);
         let has_ended = relation.is_some_and(|relation| {
             let commands = [
                 Command::Append(relation, PAGE_COUNT, self.last_version),

@@ -140,7 +140,7 @@ fn rebuild_with_duplicates(cluster: &TestCluster, page_count: u32, version: Vers
         let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
         appender
             .append_records(records[..record_count].to_vec(), TIMEOUT)
-            .unwrap();
+            .expect("R1 violated: a late record displaced one of the new writer");
     }
     relation
 }
@@ -155,9 +155,9 @@ pub fn check_late_attempt(cluster: &TestCluster, point: &str) {
     pause.wait_for_hit(TIMEOUT).unwrap();
     // Stopping the whole service keeps its heartbeat from learning of the new epoch.
     cluster.nodes.pause_node(WRITER_NODE).unwrap();
-    drop(pause);
 
     let relation = rebuild_with_duplicates(cluster, 20, 2);
+    drop(pause);
     cluster.nodes.resume_node(WRITER_NODE).unwrap();
     builder
         .receive_reply::<BuildReport>()
