@@ -28,7 +28,7 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const THROUGHPUT_SMOOTHING: f64 = 0.1;
 
 /// A paced disk write carries this much time's worth of the rate, within the bounds below.
-const WRITE_CHUNK_SECONDS: f64 = 0.001;
+const WRITE_CHUNK_SECONDS: f64 = 0.004;
 const MIN_WRITE_CHUNK_BYTES: usize = 128 << 10;
 const MAX_WRITE_CHUNK_BYTES: usize = 1 << 20;
 
@@ -59,9 +59,8 @@ pub(super) struct Admission {
     max_rate: Option<f64>,
     latencies: [AtomicHistogram; KIND_COUNT],
     control: Mutex<ControlState>,
-    /// Held for the paced write of one extent, so that a foreground request queues behind at most
-    /// one chunk of this node.
-    paced_write_lock: Mutex<()>,
+    /// When the next chunk of any extent may be written.
+    next_write_time: Mutex<Instant>,
     metrics: BulkMetrics,
 }
 
@@ -77,7 +76,7 @@ impl Admission {
                 controllers: std::array::from_fn(|_| RateController::new(config)),
                 granted_bytes_per_second: 0.0,
             }),
-            paced_write_lock: Mutex::new(()),
+            next_write_time: Mutex::new(Instant::now()),
             metrics,
         }
     }
@@ -121,13 +120,21 @@ impl Admission {
             .clamp(MIN_WRITE_CHUNK_BYTES, MAX_WRITE_CHUNK_BYTES)
             .next_multiple_of(EXTENT_ALIGNMENT);
         let deadline = Instant::now() + MAX_WRITE_DELAY;
-        let _guard = self.paced_write_lock.lock();
-        let start = Instant::now();
         for (offset, chunk) in (0..).step_by(chunk_bytes).zip(data.chunks(chunk_bytes)) {
-            let delay = Duration::from_secs_f64(offset as f64 / (rate * WRITE_RATE_HEADROOM));
-            thread::sleep(deadline.min(start + delay) - Instant::now());
+            let duration =
+                Duration::from_secs_f64(chunk.len() as f64 / (rate * WRITE_RATE_HEADROOM));
+            thread::sleep(self.reserve_write_time(duration, deadline) - Instant::now());
             write_chunk(chunk, offset)?;
         }
         Ok(())
+    }
+
+    /// Returns the start of the next free interval of `duration`, or `deadline` if that is sooner.
+    /// Writers do not wait for each other's I/O, so a congested disk still receives the full rate.
+    fn reserve_write_time(&self, duration: Duration, deadline: Instant) -> Instant {
+        let mut next_write_time = self.next_write_time.lock();
+        let start = Instant::now().max(*next_write_time);
+        *next_write_time = start.max(deadline.min(start + duration));
+        start.min(deadline)
     }
 }
