@@ -1,12 +1,14 @@
-//! Interleavings and I/O errors forced with fault points. Tests that kill processes are in the
+//! Interleavings and I/O errors forced with fault points. Tests that kill whole nodes are in the
 //! `pagestage-cli` crate.
 
 mod support;
 
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use pagestage_fault::{Action, ArmedFault, FaultController, Rule};
+use pagestage_shmem::testing::ProcessTest;
 use rustix::io::Errno;
 use support::*;
 
@@ -129,8 +131,7 @@ fn abort_deletes_nothing_until_a_paused_writer_has_left_the_fence() {
         let writer = faults.run_until(point, move || write_pages(&evictor, relation, 1..2, 2));
         build.abort().unwrap();
         assert_eq!(
-            node.manager
-                .wait_for_cleanup(relation, std::time::Duration::ZERO),
+            node.manager.wait_for_cleanup(relation, Duration::ZERO),
             Ok(false)
         );
         assert_eq!(node.list_staged_files().len(), 1);
@@ -236,4 +237,82 @@ fn withheld_batch_is_never_visible_and_stops_the_node() {
         BuildOutcome::Aborted(_)
     ));
     assert_eq!(node.read_published(NUMBER, MAIN), None);
+}
+
+#[test]
+fn finish_flushes_again_until_the_write_of_a_killed_evictor_is_redone() {
+    for mode in BOTH_MODES {
+        finish_after_killed_evictor(mode, true);
+    }
+}
+
+#[test]
+fn build_aborts_if_the_write_of_a_killed_evictor_is_never_redone() {
+    for mode in BOTH_MODES {
+        finish_after_killed_evictor(mode, false);
+    }
+}
+
+fn finish_after_killed_evictor(mode: PublishMode, is_redone: bool) {
+    let mut processes = ProcessTest::start(1 << 30, |region, argument| {
+        let (config, relation) = serde_json::from_str(argument).unwrap();
+        write_pages(
+            &StorageManager::attach(region, &config).unwrap(),
+            relation,
+            1..2,
+            2,
+        )
+        .unwrap();
+    });
+    let faults = Faults::acquire();
+    processes.environment.push((
+        pagestage_fault::DIRECTORY_VARIABLE,
+        faults.controller.directory().into(),
+    ));
+
+    let host_timeout = if is_redone {
+        TIMEOUT
+    } else {
+        Duration::from_millis(1)
+    };
+    let mut node = TestNode::start(|config| {
+        (config.publish.mode, config.publish.host_timeout) = (mode, host_timeout)
+    });
+    node.restart_in_region(&processes.region);
+    let build = node.stage_build(NUMBER, 3);
+    let relation = build.relation();
+    let _fault = faults.arm_once("manager.write.file_written", Action::Kill);
+    let evictor = processes.spawn_child(&serde_json::to_string(&(&node.config, relation)).unwrap());
+    assert!(!evictor.wait_for_exit().success());
+    assert_error!(
+        read_versions(&node.manager, relation, 0..3),
+        Error::WriteIncomplete {
+            block: BlockNumber(1),
+            ..
+        }
+    );
+
+    let mut flush_count = 0;
+    let result = build.finish(|relation| {
+        flush_count += 1;
+        if is_redone && flush_count == 2 {
+            write_pages(&node.manager, relation, 1..2, 2)?;
+        }
+        Ok(())
+    });
+    match is_redone {
+        true => assert_eq!(result.unwrap().page_count, 3),
+        false => assert_error!(
+            result,
+            Error::BuildAborted {
+                reason: AbortReason::ProcessDied,
+                ..
+            }
+        ),
+    }
+    assert_eq!(
+        node.read_published(NUMBER, MAIN),
+        is_redone.then(|| vec![1, 2, 1])
+    );
+    node.assert_cleaned_up(relation);
 }

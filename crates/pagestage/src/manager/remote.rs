@@ -58,7 +58,8 @@ impl RemoteReader {
     }
 }
 
-/// These calls address any database, and fail with [`Error::StoreUnavailable`] after `store.timeout`.
+/// These calls address any database, and fail with [`crate::Error::StoreUnavailable`] after
+/// `store.timeout`.
 impl StorageManager {
     /// Returns the observed LSN, and the relation that has `number` at it.
     pub fn lookup_remote_relation(

@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::{MAX_BLOCK_COUNT, NodeConfig};
@@ -112,8 +112,9 @@ pub(crate) enum OpenMode {
 
 pub(crate) fn open_segment(path: &Path, mode: OpenMode) -> io::Result<File> {
     pagestage_fault::check_io("manager.segment.open")?;
-    let mut options = OpenOptions::new();
-    options
+    // Without `NOATIME`, each read that follows a write would journal an inode update.
+    OpenOptions::new()
+        .custom_flags(OFlags::NOATIME.bits() as i32)
         .read(true)
         .write(true)
         .create(mode == OpenMode::Create)

@@ -60,12 +60,18 @@ impl TestNode {
         }
     }
 
+    /// Resets the node into `region`, which child processes can map.
+    pub fn restart_in_region(&mut self, region: &Region) {
+        self.service = None;
+        initialize_memory(region, &self.config).unwrap();
+        self.service = Some(Service::start(region, &self.config).unwrap());
+        self.region = region.clone();
+        self.manager = self.attach();
+    }
+
     /// Resets the node without flushing its log.
     pub fn restart(&mut self) {
-        self.service = None;
-        let (region, service) = start_service(&self.config).unwrap();
-        (self.region, self.service) = (region, Some(service));
-        self.manager = self.attach();
+        self.restart_in_region(&create_region(&self.config));
     }
 
     pub fn attach(&self) -> StorageManager {
@@ -150,8 +156,14 @@ impl TestNode {
     }
 }
 
+fn create_region(config: &NodeConfig) -> Region {
+    Region::create_memfd("test-node", compute_memory_size(config).unwrap())
+        .unwrap()
+        .0
+}
+
 pub fn start_service(config: &NodeConfig) -> Result<(Region, Service)> {
-    let (region, _) = Region::create_memfd("test-node", compute_memory_size(config)?).unwrap();
+    let region = create_region(config);
     initialize_memory(&region, config)?;
     Service::start(&region, config).map(|service| (region, service))
 }
