@@ -137,6 +137,7 @@ impl Core {
         options: BuildOptions,
     ) -> Result<RelationId> {
         let node = &self.node;
+        self.abort_orphaned_builds(|_| true);
         let mut reservation = self.reserve_log(LogClass::Foreground, 1, || caller.check_wait())?;
         let relation = self.claim_space(caller, |registry, free_bytes| {
             self.check_number_available(number, options.replace)?;
@@ -243,6 +244,23 @@ impl Core {
             BuildControl::Abort => record.abort(&self.node, AbortReason::Operator),
             control => record.context.apply_control(control),
         });
+    }
+
+    /// Aborts the selected builds whose builder is dead. Otherwise an immediate retry would be
+    /// refused for their number, pin or quota until recovery notices the death.
+    pub(super) fn abort_orphaned_builds(&self, is_selected: impl Fn(RelationId) -> bool) {
+        let registry = self.registry.lock();
+        let contexts = registry.builds.values().map(|record| &record.context);
+        let builders: Vec<ProcessId> = contexts
+            .filter(|context| is_selected(context.relation))
+            .map(|context| context.builder)
+            .collect();
+        drop(registry);
+        for builder in builders {
+            if self.node.processes.is_dead(builder) {
+                self.abort_builds_of(builder);
+            }
+        }
     }
 
     pub(super) fn abort_builds_of(&self, dead_process: ProcessId) {

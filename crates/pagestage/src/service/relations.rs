@@ -32,6 +32,7 @@ impl Core {
             RelationKind::Provisional => (Persistence::Permanent, Visibility::Provisional),
             RelationKind::LocalOnly => (Persistence::LocalOnly, Visibility::Public),
         };
+        self.abort_orphaned_builds(|relation| relation.number == number);
         let reservation = self.reserve_record(caller, persistence)?;
         let mut registry = self.registry.lock();
         self.check_number_available(number, false)?;
