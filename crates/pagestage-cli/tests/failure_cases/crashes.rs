@@ -223,3 +223,19 @@ fn interrupted_restart_cleanup_leaves_no_file() {
         }
     }
 }
+
+#[test]
+fn number_of_a_killed_builder_is_free_before_recovery_runs() {
+    let cluster = TestCluster::start(PublishMode::default());
+    let [mut killed_builder, mut builder] = cluster.spawn_processes();
+    let aborted = killed_builder.stage_build(1, PAGE_COUNT, 1);
+    let pause = cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
+    drop(killed_builder);
+    pause.wait_for_hit(TIMEOUT).unwrap();
+
+    let rebuilt = builder.stage_build(1, PAGE_COUNT, 2);
+    drop(pause);
+    builder.finish_build(rebuilt);
+    cluster.assert_aborted(aborted, AbortReason::ProcessDied);
+    cluster.assert_stored(rebuilt, &[2; PAGE_COUNT as usize]);
+}
