@@ -186,6 +186,12 @@ fn run_compaction(groups: &Groups) {
 
 /// Frees log files, and checkpoints the databases whose entries keep the oldest ones in use.
 fn purge_log(groups: &Groups) -> Result<(), NodeError> {
+    // With less than a file per database, the forced checkpoints could outweigh the log itself.
+    let min_log_bytes =
+        groups.list_databases().len() as u64 * groups.config.replication.log_file_size.as_u64();
+    if groups.context.log.get_used_bytes() < min_log_bytes && !groups.context.is_low_on_space() {
+        return Ok(());
+    }
     for replica in groups
         .context
         .log

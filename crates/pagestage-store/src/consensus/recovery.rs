@@ -13,7 +13,7 @@ use crate::database::CommandResult;
 
 /// Every log starts after this position. A replica that joins later starts before it, so it always
 /// receives a snapshot, and with that the configuration.
-const INITIAL_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+pub(super) const INITIAL_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
 

@@ -16,6 +16,7 @@ use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
 use super::message::{GroupMessage, PeerRequest};
+use super::recovery::INITIAL_POSITION;
 use super::replica::Replica;
 use super::{Context, Group, to_raft_id};
 use crate::NodeError;
@@ -110,6 +111,15 @@ fn build_snapshot_message(
 fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> {
     let context = &*group.context;
     let mut connection = context.network.connect(receiver)?;
+    // After a restart the checkpoint can be ahead of the stored commit index. A leader's log has
+    // every committed entry, so it may take the checkpoint's index as committed.
+    let applied_index = group.machine.get_applied_index();
+    group.update_replica(|replica| {
+        if replica.is_leader() {
+            let log = &mut replica.node.raft.raft_log;
+            log.commit_to(applied_index.min(log.last_index()));
+        }
+    });
     // The change that added the receiver must be applied, or the snapshot would predate it.
     // This must not need a quorum, because every follower may be waiting for a snapshot.
     let is_applied =
@@ -123,6 +133,7 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
         .map(drop)
         .map_err(io::Error::other)?;
     let (index, write_state) = group.machine.take_snapshot();
+    let index = index.max(INITIAL_POSITION.index);
     let message = build_snapshot_message(&mut group.replica.lock(), receiver, index)
         .ok_or_else(|| io::Error::other("the leader or the configuration changed"))?;
     let request = PeerRequest::InstallSnapshot {

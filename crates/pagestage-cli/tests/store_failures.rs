@@ -1,0 +1,338 @@
+//! Faults of store processes: pauses, partitions, stalled and failed syncs, and power loss.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use pagestage_client::{LogAppender, Route, StoreClient};
+use pagestage_cluster::{ClusterOptions, LocalCluster, Node};
+use pagestage_fault::{
+    Action, ArmedFault, FaultController, MUTATION_VARIABLE, Mutation, PowerLoss, Rule,
+    discard_unsynced_writes,
+};
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole, ReplicaStatus};
+use pagestage_proto::{
+    DatabaseId, Epoch, Generation, Lsn, ReadPoint, Record, RelationId, RelationNumber, Request,
+    Response, ResponseResult, StoreNodeId, Visibility, WriterId,
+};
+use pagestage_store::testing::wait_until;
+use pagestage_transport::{Channel, Direction, get_partition_point};
+use rustix::io::Errno;
+
+const DATABASE: DatabaseId = DatabaseId(0);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const NODES: [Node; 3] = [Node::Store(0), Node::Store(1), Node::Store(2)];
+/// The preferred leader of the first database.
+const LEADER: Node = NODES[0];
+const FOLLOWER: Node = NODES[1];
+
+/// Three store processes and a writer that creates one relation per LSN.
+struct Store {
+    cluster: LocalCluster,
+    client: StoreClient,
+    appender: LogAppender,
+    epoch: Epoch,
+    record_count: u32,
+}
+
+impl Store {
+    fn start(mutation: Option<Mutation>) -> Self {
+        Self::start_with_options(|options| {
+            options.environment.extend(
+                mutation.map(|mutation| (MUTATION_VARIABLE.into(), mutation.to_string().into())),
+            );
+        })
+    }
+
+    fn start_with_options(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_pagestage"));
+        options.compute_node_count = 0;
+        options.fault_injection = true;
+        configure(&mut options);
+        let cluster = LocalCluster::create_temporary(options).unwrap();
+        cluster.up().unwrap();
+        let mut client = cluster.create_client().unwrap();
+        client.set_timeout(Some(TIMEOUT));
+        let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+        let appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+        let mut store = Self {
+            cluster,
+            client,
+            appender,
+            epoch,
+            record_count: 0,
+        };
+        store.append_records();
+        store.wait_for_preferred_leader();
+        store
+    }
+
+    /// Waits until [`LEADER`] leads and every replica has caught up.
+    fn wait_for_preferred_leader(&mut self) {
+        self.cluster.up().unwrap();
+        self.wait_for_leader_status(|replica| replica.lagging_peers.is_empty());
+    }
+
+    fn wait_for_leader_status(&mut self, predicate: impl Fn(&ReplicaStatus) -> bool) {
+        wait_until(|| {
+            let response = self
+                .client
+                .send_admin_request(Route::Nodes(&[StoreNodeId(0)]), AdminRequest::GetNodeStatus);
+            let AdminResponse::NodeStatus(status) = response.unwrap() else {
+                panic!("expected a status")
+            };
+            let is_leader = status.replicas.iter().any(|replica| {
+                replica.group == GroupId::Database(DATABASE)
+                    && replica.role == ReplicaRole::Leader
+                    && predicate(replica)
+            });
+            is_leader.then_some(()).ok_or(status.replicas)
+        });
+    }
+
+    fn append_records(&mut self) -> Lsn {
+        for _ in 0..10 {
+            self.record_count += 1;
+            let relation = RelationId {
+                number: RelationNumber(self.record_count.into()),
+                generation: Generation::new(self.epoch, self.record_count),
+            };
+            self.appender.submit_records(vec![Record::CreateRelation {
+                relation,
+                visibility: Visibility::Public,
+            }]);
+        }
+        self.appender.append_records(Vec::new(), TIMEOUT).unwrap()
+    }
+
+    fn verify_replicas(&mut self) {
+        let request = build_list_request(ReadPoint::At(Lsn(self.record_count.into())));
+        for node in (0..3).map(StoreNodeId) {
+            let response = self
+                .client
+                .send_request(Route::Nodes(&[node]), &request)
+                .unwrap();
+            let Response::Relations { relations, .. } = response else {
+                panic!("expected relations, got {response:?}")
+            };
+            let numbers: Vec<_> = relations
+                .iter()
+                .map(|info| info.relation.number.0)
+                .collect();
+            assert_eq!(
+                numbers,
+                Vec::from_iter(1..=u64::from(self.record_count)),
+                "node {node}"
+            );
+        }
+    }
+
+    fn arm_point(&self, node: Node, name: &str, rule: Rule) -> ArmedFault {
+        FaultController::new(self.cluster.get_fault_directory(node))
+            .unwrap()
+            .arm_point(name, rule)
+            .unwrap()
+    }
+
+    /// Restarts a dead node without its unsynced writes.
+    fn restart_after_power_loss(&self, node: Node, loss: PowerLoss) {
+        discard_unsynced_writes(
+            &self.cluster.get_fault_directory(node),
+            &self.cluster.get_node_directory(node),
+            loss,
+        )
+        .unwrap();
+        assert!(self.cluster.spawn_node(node, &[]).unwrap());
+    }
+}
+
+fn build_list_request(at: ReadPoint) -> Request {
+    Request::ListRelations {
+        database: DATABASE,
+        after: None,
+        at,
+    }
+}
+
+#[test]
+fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
+    let mut store = Store::start(None);
+    let deadline = Instant::now() + 2 * TIMEOUT;
+    let address = store.cluster.get_store_address(0).to_string();
+    let mut connection = store
+        .client
+        .connector()
+        .connect(StoreNodeId(0), &address, Channel::Foreground, deadline)
+        .unwrap();
+    store.cluster.pause_node(LEADER).unwrap();
+    store.append_records();
+
+    // The old leader resumes without learning of its successor.
+    let partitions = [1, 2].map(|peer| {
+        store.arm_point(
+            LEADER,
+            &get_partition_point(Direction::Receive, Some(StoreNodeId(peer))),
+            Rule::always(Action::Trigger),
+        )
+    });
+    connection
+        .send(&build_list_request(ReadPoint::Latest), deadline)
+        .unwrap();
+    store.cluster.resume_node(LEADER).unwrap();
+    let response: ResponseResult = connection.receive(deadline).unwrap();
+    assert!(
+        response.as_ref().is_err_and(|error| error.is_retryable()),
+        "{response:?}"
+    );
+    drop(partitions);
+    store.verify_replicas();
+}
+
+#[test]
+fn appends_continue_during_a_one_way_partition_of_the_leader() {
+    let mut store = Store::start(None);
+    for direction in [Direction::Send, Direction::Receive] {
+        store.wait_for_preferred_leader();
+        let _partitions = [1, 2].map(|peer| {
+            store.arm_point(
+                LEADER,
+                &get_partition_point(direction, Some(StoreNodeId(peer))),
+                Rule::always(Action::Trigger),
+            )
+        });
+        store.append_records();
+    }
+    store.verify_replicas();
+}
+
+#[test]
+fn appends_continue_while_the_fsync_of_any_one_node_hangs() {
+    let mut store = Store::start(None);
+    for node in [FOLLOWER, LEADER] {
+        let fault = store.arm_point(node, "store.log.fsync", Rule::always(Action::Pause));
+        store.append_records();
+        fault.wait_for_hit(TIMEOUT).unwrap();
+        store.append_records();
+        drop(fault);
+        store.verify_replicas();
+    }
+}
+
+#[test]
+fn a_failed_fsync_ends_the_process() {
+    let mut store = Store::start(None);
+    let _fault = store.arm_point(
+        LEADER,
+        "store.log.fsync",
+        Rule::once(Action::Error(Errno::IO.raw_os_error())),
+    );
+    store.append_records();
+    assert!(
+        !store
+            .cluster
+            .wait_for_exit(LEADER, TIMEOUT)
+            .unwrap()
+            .unwrap()
+            .success()
+    );
+    store.restart_after_power_loss(LEADER, PowerLoss::DiscardAll);
+    store.verify_replicas();
+}
+
+#[test]
+fn a_leader_recovers_from_torn_writes_at_each_step_of_an_append() {
+    let points = [
+        "store.log.write",
+        "store.log.fsync",
+        "store.log.after_fsync",
+        "store.apply.before",
+        "store.apply.after",
+        "store.append.reply",
+    ];
+    let mut store = Store::start(None);
+    for (seed, point) in (0..).zip(points) {
+        store.wait_for_preferred_leader();
+        let _fault = store.arm_point(LEADER, point, Rule::once(Action::Kill));
+        wait_until(|| {
+            store.append_records();
+            store.cluster.get_pid(LEADER).map_or(Ok(()), |_| Err(point))
+        });
+        store.cluster.wait_for_exit(LEADER, TIMEOUT).unwrap();
+        store.restart_after_power_loss(LEADER, PowerLoss::Tear { seed });
+        store.verify_replicas();
+    }
+}
+
+/// Starts the dead [`FOLLOWER`], and simulates a power loss at its second arrival at `point`.
+fn interrupt_recovery(store: &Store, point: &str) {
+    let fault = store.arm_point(
+        FOLLOWER,
+        point,
+        Rule::once(Action::Pause).with_skip_count(1),
+    );
+    store.cluster.spawn_node(FOLLOWER, &[]).unwrap();
+    fault.wait_for_hit(TIMEOUT).unwrap();
+    store.cluster.kill_node(FOLLOWER).unwrap();
+    store.restart_after_power_loss(FOLLOWER, PowerLoss::DiscardAll);
+}
+
+#[test]
+fn a_node_recovers_from_power_loss_during_replay() {
+    let mut store = Store::start(None);
+    store.append_records();
+    store.verify_replicas();
+    store.cluster.kill_node(FOLLOWER).unwrap();
+    interrupt_recovery(&store, "store.recovery.replay");
+    store.verify_replicas();
+}
+
+#[test]
+fn a_node_recovers_from_power_loss_between_a_snapshot_and_its_log_record() {
+    let mut store = Store::start_with_options(|options| {
+        options.store_overrides = "database.checkpoint_interval = '100ms'".parse().unwrap();
+    });
+    store.wait_for_leader_status(|replica| replica.first_index > replica.last_index);
+    store.cluster.kill_node(FOLLOWER).unwrap();
+    fs::remove_dir_all(store.cluster.get_node_directory(FOLLOWER)).unwrap();
+    // The first snapshot is the metadata group's, and the second is the database's.
+    interrupt_recovery(&store, "store.snapshot.installed");
+    store.append_records();
+    store.verify_replicas();
+}
+
+#[test]
+fn power_loss_of_all_nodes_loses_records_only_without_the_fsync() {
+    for mutation in [None, Some(Mutation::AcknowledgeBeforeFsync)] {
+        let mut store = Store::start(mutation);
+        let acknowledged_lsn = store.append_records();
+        store.cluster.kill_all_nodes().unwrap();
+        NODES
+            .into_iter()
+            .for_each(|node| store.restart_after_power_loss(node, PowerLoss::DiscardAll));
+        let last_lsn = store.client.get_latest_lsn(DATABASE).unwrap();
+        assert_eq!(last_lsn < acknowledged_lsn, mutation.is_some());
+    }
+}
+
+#[test]
+fn a_replaced_disk_loses_records_only_without_the_quarantine() {
+    for mutation in [None, Some(Mutation::VoteFromOldDisk)] {
+        let mut store = Store::start(mutation);
+        store.cluster.kill_node(NODES[2]).unwrap();
+        let acknowledged_lsn = store.append_records();
+        store.cluster.kill_all_nodes().unwrap();
+        fs::remove_dir_all(store.cluster.get_node_directory(FOLLOWER)).unwrap();
+        for node in [FOLLOWER, NODES[2]] {
+            store.cluster.spawn_node(node, &[]).unwrap();
+        }
+        if mutation.is_some() {
+            assert!(store.client.get_latest_lsn(DATABASE).unwrap() < acknowledged_lsn);
+        } else {
+            wait_until(|| match store.cluster.check_readiness(FOLLOWER) {
+                Err(reason) if reason.ends_with("store node 0") => Ok(()),
+                readiness => Err(readiness),
+            });
+            store.cluster.up().unwrap();
+            store.verify_replicas();
+        }
+    }
+}
