@@ -65,6 +65,9 @@ enum Command {
     /// Run benchmarks
     #[command(subcommand)]
     Bench(pagestage_bench::BenchCommand),
+    /// Inject faults under load, and check the recorded history against the promises
+    #[command(subcommand)]
+    Fault(pagestage_audit::FaultCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -96,6 +99,7 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
     let report = match command {
         Command::Demo(arguments) => return pagestage_demo::run_command(arguments, json_output),
         Command::Bench(command) => return pagestage_bench::run_command(command, json_output),
+        Command::Fault(command) => return pagestage_audit::run_command(command, json_output),
         Command::Cluster(command) => cluster::run_command(command)?,
         Command::Build(command) => build::run_command(command, json_output)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,

@@ -1,0 +1,119 @@
+//! Searches the store's and the staging directories for pages and files that must not exist.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use pagestage_proto::{BuildId, DatabaseId};
+use walkdir::WalkDir;
+
+use super::builds::Builds;
+use super::{CheckOptions, CheckReport, Property, retry_until_timeout};
+use crate::history::page::find_labels;
+
+type Databases<'a> = BTreeMap<DatabaseId, Builds<'a>>;
+
+pub fn inspect_directories(
+    options: &CheckOptions,
+    databases: &Databases<'_>,
+    report: &mut CheckReport,
+) -> Result<()> {
+    for directory in options
+        .store_directories
+        .iter()
+        .chain(&options.staging_directories)
+    {
+        ensure!(
+            directory.is_dir(),
+            "{} is not a directory",
+            directory.display()
+        );
+        report.add_count("directories_inspected", 1);
+    }
+    for path in list_files(&options.store_directories)? {
+        inspect_store_file(&path, databases, report)?;
+    }
+    // Both kinds of file are deleted in the background.
+    let find_leftovers = || -> Result<Vec<PathBuf>> {
+        let mut paths = list_files(&options.store_directories)?;
+        paths.retain(|path| is_aborted_extent_file(path, databases));
+        Ok([paths, list_files(&options.staging_directories)?].concat())
+    };
+    let _ = retry_until_timeout(options.timeout, || {
+        find_leftovers().ok().filter(Vec::is_empty).ok_or(())
+    });
+    for path in find_leftovers()? {
+        report.add_violation(
+            Property::P2,
+            format!(
+                "{} still exists after {:?}",
+                path.display(),
+                options.timeout
+            ),
+        );
+    }
+    Ok(())
+}
+
+/// Lists the files under `directories`, in which running nodes may be deleting entries.
+pub fn list_files(directories: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in directories.iter().flat_map(WalkDir::new) {
+        match entry {
+            Ok(entry) if entry.file_type().is_file() => paths.push(entry.into_path()),
+            Err(error)
+                if error
+                    .io_error()
+                    .is_none_or(|cause| cause.kind() != ErrorKind::NotFound) =>
+            {
+                return Err(error.into());
+            }
+            _ => {}
+        }
+    }
+    Ok(paths)
+}
+
+/// An extent file's name starts with its build.
+fn is_aborted_extent_file(path: &Path, databases: &Databases<'_>) -> bool {
+    let build = path
+        .file_prefix()
+        .and_then(|prefix| prefix.to_str()?.parse::<BuildId>().ok());
+    build.is_some_and(|build| {
+        databases
+            .get(&build.database)
+            .is_some_and(|builds| builds.is_aborted(build.generation))
+    })
+}
+
+/// No page of a local-only relation leaves its node, and none of a build before `finish` (P3).
+fn inspect_store_file(
+    path: &Path,
+    databases: &Databases<'_>,
+    report: &mut CheckReport,
+) -> Result<()> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    for label in find_labels(&contents) {
+        let Some(builds) = databases.get(&label.database) else {
+            continue;
+        };
+        report.add_count("pages_on_store_disks", 1);
+        let generation = label.relation.generation;
+        if builds.is_local_only(generation)
+            || builds
+                .find_build(generation)
+                .is_some_and(|build| build.finish.is_none())
+        {
+            report.add_violation(
+                Property::P3,
+                format!("{} holds the unlogged page {label:?}", path.display()),
+            );
+        }
+    }
+    Ok(())
+}

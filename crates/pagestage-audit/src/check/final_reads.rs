@@ -1,0 +1,130 @@
+//! Adds the final state of the store, as every replica reports it, to the history.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pagestage::Error;
+use pagestage_client::StoreClient;
+use pagestage_cluster::load_client_config;
+use pagestage_proto::{
+    BuildOutcome, DatabaseId, ReadPoint, RelationId, RelationNumber, StoreError,
+};
+
+use super::{CheckReport, Property, retry_until_timeout};
+use crate::history::{Event, Operation, Output, Recorder};
+use crate::load::list_relation_numbers;
+use crate::load::reader::StoreReader;
+
+const REPLICA_COUNT: usize = 3;
+/// The store keeps the outcomes of 10,000 builds by default.
+const MAX_QUERIED_BUILDS: usize = 9_000;
+/// The newest builds that are read again at their commit LSN, even if they have been replaced.
+const MAX_REREAD_BUILDS: usize = 100;
+/// Time after which a request starts over with a fresh list of replicas.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The model judges the answers later. This only reports those that the store does not give.
+pub fn read_final_state(
+    cluster_directory: &Path,
+    history_directory: &Path,
+    databases: &BTreeMap<DatabaseId, Vec<&Event>>,
+    timeout: Duration,
+    report: &mut CheckReport,
+) -> Result<()> {
+    let mut client = StoreClient::new(&load_client_config(cluster_directory)?)?;
+    client.set_timeout(Some(REQUEST_TIMEOUT));
+    let mut store = StoreReader {
+        client,
+        recorder: Recorder::create(history_directory, "final-reads", false)?,
+    };
+    for (&database, events) in databases {
+        if let Err(error) = read_database(&mut store, database, events, timeout) {
+            report.add_violation(
+                Property::Liveness,
+                format!("database {database}, after {timeout:?}: {error:#}"),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn read_database(
+    store: &mut StoreReader,
+    database: DatabaseId,
+    events: &[&Event],
+    timeout: Duration,
+) -> Result<()> {
+    // This includes builds whose builder died before it learned their identifiers.
+    retry_until_timeout(timeout, || {
+        let builds = store.client.list_builds(database)?;
+        let is_from_load = |number| list_relation_numbers().contains(&number);
+        let running = builds.iter().find(|status| {
+            status.outcome == BuildOutcome::Running && status.relation.is_some_and(is_from_load)
+        });
+        ensure!(running.is_none(), "a build is still running: {running:?}");
+        Ok(())
+    })?;
+    let builds =
+        events
+            .iter()
+            .rev()
+            .filter_map(|event| match (&event.operation, event.get_output()?) {
+                (Operation::Begin(..), Output::Created(relation)) => Some(*relation),
+                _ => None,
+            });
+    for (index, relation) in builds.take(MAX_QUERIED_BUILDS).enumerate() {
+        retry_until_timeout(timeout, || {
+            read_build(store, database, relation, index < MAX_REREAD_BUILDS)
+        })
+        .with_context(|| format!("cannot read the build of relation {relation}"))?;
+    }
+    for number in list_relation_numbers() {
+        retry_until_timeout(timeout, || read_from_all_replicas(store, database, number))
+            .with_context(|| format!("cannot read relation {number}"))?;
+    }
+    Ok(())
+}
+
+fn read_build(
+    store: &mut StoreReader,
+    database: DatabaseId,
+    relation: RelationId,
+    must_read_pages: bool,
+) -> Result<()> {
+    let outcome = store.get_build_outcome(database, relation)?;
+    ensure!(outcome != BuildOutcome::Running, "it is still running");
+    match outcome {
+        BuildOutcome::Committed { commit_lsn, .. } if must_read_pages => {
+            match store.read_relation(database, relation.number, ReadPoint::At(commit_lsn), None) {
+                Ok(_) | Err(Error::Store(StoreError::HistoryReclaimed { .. })) => Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        }
+        BuildOutcome::Aborted(_) => Ok(store.probe_build(database, relation)?),
+        _ => Ok(()),
+    }
+}
+
+fn read_from_all_replicas(
+    store: &mut StoreReader,
+    database: DatabaseId,
+    number: RelationNumber,
+) -> Result<()> {
+    let (latest_lsn, found) = store.read_relation(database, number, ReadPoint::Latest, None)?;
+    let replicas = store.list_replicas(database)?;
+    ensure!(
+        replicas.len() >= REPLICA_COUNT,
+        "the database has only the replicas {replicas:?}"
+    );
+    for replica in replicas {
+        // R5: a live relation stays readable at its commit LSN.
+        for lsn in std::iter::once(latest_lsn).chain(found.map(|info| info.created_lsn)) {
+            store
+                .read_relation(database, number, ReadPoint::At(lsn), Some(replica))
+                .with_context(|| format!("store node {replica} at LSN {lsn}"))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,231 @@
+//! The `pagestage fault` commands.
+
+use std::fs::DirBuilder;
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use humantime::parse_duration;
+use pagestage_client::StoreClient;
+use pagestage_cluster::{ClusterLayout, ConfigFile, Node, load_client_config};
+use pagestage_proto::{DatabaseId, ReadPoint};
+use serde::{Deserialize, Serialize};
+
+use crate::check::{CheckOptions, CheckReport, Property, check_history};
+use crate::history::read_history;
+use crate::load::{Load, LoadConfig, list_relation_numbers, run_client};
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The subcommands of `pagestage fault`.
+#[derive(Debug, clap::Subcommand)]
+pub enum FaultCommand {
+    /// Run clients that record every call, on a compute node of a running test cluster
+    Load(LoadArguments),
+    /// Check a recorded history against the promises
+    Check(CheckArguments),
+    #[command(hide = true)]
+    Client { task: String },
+}
+
+/// Arguments of `pagestage fault load`.
+#[derive(Debug, clap::Args)]
+pub struct LoadArguments {
+    /// The directory with the cluster's client.toml and the compute node's configuration file
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster: PathBuf,
+    /// The database whose compute node runs on this machine
+    #[arg(long)]
+    database: DatabaseId,
+    /// The directory for the history. Every load on the database must use the same one
+    #[arg(long, value_name = "DIRECTORY")]
+    history: PathBuf,
+    /// How long the load runs
+    #[arg(long, default_value = "1m", value_parser = parse_duration)]
+    duration: Duration,
+    /// How long the clients may then take to complete one more iteration
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    timeout: Duration,
+    /// The size of the largest build, in 8 KiB pages
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
+    max_build_pages: u32,
+    /// The mean time between two iterations of a client
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    think_time: Duration,
+    /// The seed of the clients' choices
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// Arguments of `pagestage fault check`.
+#[derive(Debug, clap::Args)]
+pub struct CheckArguments {
+    /// The history of one or more stopped loads. Subdirectories are included
+    #[arg(long, value_name = "DIRECTORY")]
+    history: PathBuf,
+    /// Also read the final state from every replica, and inspect a local cluster's directories
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster: Option<PathBuf>,
+    /// A staging directory that must be empty
+    #[arg(long, value_name = "DIRECTORY")]
+    staging: Vec<PathBuf>,
+    /// A store node's data directory to search for unlogged pages and aborted builds
+    #[arg(long, value_name = "DIRECTORY")]
+    store_data: Vec<PathBuf>,
+    /// A bound on the difference between the clocks of the machines that recorded the history
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
+    clock_skew: Duration,
+    /// How long one read, or the deletion of files, may take
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+/// Runs `command` and prints its report. The exit code is 1 if it found a violation.
+pub fn run_command(command: FaultCommand, json_output: bool) -> Result<ExitCode> {
+    let report = match command {
+        FaultCommand::Client { task } => return run_client(&serde_json::from_str(&task)?),
+        FaultCommand::Load(arguments) => run_load(arguments)?,
+        FaultCommand::Check(arguments) => run_check(arguments)?,
+    };
+    print_report(
+        &report,
+        &format_check_report(&report),
+        report.violation_count == 0,
+        json_output,
+    )
+}
+
+fn print_report(
+    report: &impl Serialize,
+    text: &str,
+    is_success: bool,
+    json_output: bool,
+) -> Result<ExitCode> {
+    let output = if json_output {
+        &serde_json::to_string(report)?
+    } else {
+        text
+    };
+    match writeln!(io::stdout(), "{output}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(if is_success {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        }),
+    }
+}
+
+fn format_check_report(report: &CheckReport) -> String {
+    let counts = report
+        .counts
+        .iter()
+        .map(|(name, count)| format!("{name:<32}{count}"));
+    let violations = report
+        .violations
+        .iter()
+        .map(|violation| format!("{}: {}", violation.property, violation.detail));
+    let total = format!("{:<32}{}", "violations", report.violation_count);
+    Vec::from_iter(counts.chain([total]).chain(violations)).join("\n")
+}
+
+fn create_load_config(arguments: &LoadArguments) -> Result<LoadConfig> {
+    #[derive(Deserialize)]
+    struct NodeFile {
+        node_directory: PathBuf,
+    }
+    let node = Node::Compute(arguments.database.0 as usize);
+    let file = ConfigFile::read(&arguments.cluster.join(node.get_config_file_name()))?;
+    let NodeFile { mut node_directory } = file.deserialize()?;
+    file.resolve_path(&mut node_directory);
+    Ok(LoadConfig {
+        cluster_directory: arguments.cluster.clone(),
+        node_directory,
+        history_directory: arguments.history.clone(),
+        database: arguments.database,
+        seed: arguments.seed,
+        max_build_pages: arguments.max_build_pages,
+        think_time: arguments.think_time,
+        sync_history: true,
+    })
+}
+
+/// The load would replace relations that it did not create, and the checker could not explain them.
+fn check_relation_ownership(config: &LoadConfig) -> Result<()> {
+    let mut client = StoreClient::new(&load_client_config(&config.cluster_directory)?)?;
+    let history = read_history(&config.history_directory)?;
+    if history.iter().any(|event| {
+        event.database == config.database
+            && matches!(event.operation, crate::history::Operation::LookupLocal(_))
+    }) {
+        return Ok(());
+    }
+    for number in list_relation_numbers() {
+        ensure!(
+            client
+                .lookup_relation(config.database, number, ReadPoint::Latest)?
+                .1
+                .is_none(),
+            "database {} already has relation {number}, and {} has no history of it",
+            config.database,
+            config.history_directory.display()
+        );
+    }
+    Ok(())
+}
+
+fn run_load(arguments: LoadArguments) -> Result<CheckReport> {
+    let config = create_load_config(&arguments)?;
+    let created = DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&arguments.history);
+    created.with_context(|| format!("cannot create {}", arguments.history.display()))?;
+    check_relation_ownership(&config)?;
+    let mut load = Load::new(&std::env::current_exe()?, &config, Vec::new(), None);
+    let (start_time, mut report) = (Instant::now(), CheckReport::default());
+    while !load.list_unfinished_clients().is_empty()
+        && start_time.elapsed() < arguments.duration.saturating_add(arguments.timeout)
+    {
+        if start_time.elapsed() >= arguments.duration {
+            load.request_stop();
+        }
+        load.restart_clients()?;
+        std::thread::sleep(SUPERVISION_INTERVAL);
+    }
+    for client in load.list_unfinished_clients() {
+        report.add_violation(
+            Property::Liveness,
+            format!("{client} made no progress in {:?}", arguments.timeout),
+        );
+    }
+    drop(load);
+    report.add_count(
+        "operations_recorded",
+        read_history(&arguments.history)?.len(),
+    );
+    Ok(report)
+}
+
+fn run_check(arguments: CheckArguments) -> Result<CheckReport> {
+    let mut options = CheckOptions {
+        cluster_directory: arguments.cluster,
+        staging_directories: arguments.staging,
+        store_directories: arguments.store_data,
+        clock_skew: arguments.clock_skew,
+        timeout: arguments.timeout,
+    };
+    if let Some(directory) = options
+        .cluster_directory
+        .as_deref()
+        .filter(|directory| ClusterLayout::exists(directory))
+    {
+        options.add_node_directories(&ClusterLayout::open(directory)?);
+    }
+    let mut report = CheckReport::default();
+    check_history(&arguments.history, &options, &mut report)?;
+    Ok(report)
+}
