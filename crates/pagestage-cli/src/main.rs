@@ -14,6 +14,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use pagestage_cluster::EXIT_WRITER_ACTIVE;
+use pagestage_compute::ComputeError;
+use pagestage_proto::StoreError;
 use serde_json::json;
 
 use crate::interrupt::Interrupted;
@@ -126,8 +129,7 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
     if error.is::<RelationNotFound>() {
         EXIT_RELATION_NOT_FOUND
     } else if error.is::<Interrupted>() {
-        EXIT_INTERRUPTED
-    } else {
+        EXIT_INTERRUPTED } else if let Some(ComputeError::Storage(pagestage::Error::Store(StoreError::WriterActive { .. }))) = error.downcast_ref() { EXIT_WRITER_ACTIVE } else {
         EXIT_FAILURE
     }
 }

@@ -23,6 +23,7 @@ mod node;
 mod options;
 mod process;
 mod setup;
+mod signals;
 mod templates;
 
 pub use certificates::CertificateAuthority;
@@ -31,7 +32,7 @@ pub use deployment::{DeployedNode, Deployment, Host};
 pub use error::ClusterError;
 pub use health::{Health, fetch_health, fetch_metrics};
 pub use layout::{ClusterLayout, Membership};
-pub use local::{LocalCluster, remove_temporary_cluster};
+pub use local::{EXIT_WRITER_ACTIVE, LocalCluster, remove_temporary_cluster};
 pub use node::Node;
 pub use options::ClusterOptions;
 /// The crate whose `toml!` macro writes the overrides of [`ClusterOptions`].

@@ -20,14 +20,16 @@ use crate::error::{ClusterError, PathContext, Result};
 use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
+use crate::signals::{POLL_INTERVAL, kill_nodes, signal_running_nodes, wait_for_processes};
 use crate::setup::initialize_directory;
 use crate::{ClusterOptions, ConfigFile, Node};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The exit code of a compute node whose database has another writer with a live lease.
+pub const EXIT_WRITER_ACTIVE: u8 = 4;
+
+const LEASE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node may take to exit after SIGTERM before it receives SIGKILL.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a node may take to exit after SIGKILL, which does not interrupt disk I/O.
-const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_TAIL_LINE_COUNT: usize = 12;
 
 /// Starts, stops, kills and pauses the nodes of a cluster on this machine.
@@ -176,11 +178,12 @@ impl LocalCluster {
                 started_nodes.push(node);
             }
         } else if let Some(status) = self.get_exit_status(node) {
-            return Err(ClusterError::StartFailed {
-                node,
-                status,
-                log_tail: self.read_log_tail(node),
-            });
+            if status.code() != Some(EXIT_WRITER_ACTIVE.into()) {
+                return Err(ClusterError::StartFailed { node, status, log_tail: self.read_log_tail(node) });
+            }
+            // A compute node that lost its disk is a new writer, and its old lease must expire.
+            std::thread::sleep(LEASE_RETRY_INTERVAL);
+            self.spawn_node(node, &[])?;
         }
         Ok(())
     }
@@ -403,43 +406,3 @@ pub fn remove_temporary_cluster(directory: &Path) -> Result<()> {
     fs::remove_dir_all(directory).with_path("remove", directory)
 }
 
-fn kill_nodes(layout: &ClusterLayout, nodes: &[Node]) -> Result<()> {
-    wait_for_processes(
-        &signal_running_nodes(layout, nodes, Signal::KILL)?,
-        KILL_TIMEOUT,
-    )
-}
-
-/// Sends `signal` to those of `nodes` that run, and returns their processes.
-fn signal_running_nodes(
-    layout: &ClusterLayout,
-    nodes: &[Node],
-    signal: Signal,
-) -> Result<Vec<(Node, NodeProcess)>> {
-    let processes: Vec<_> = nodes
-        .iter()
-        .filter_map(|&node| Some((node, layout.find_process(node)?)))
-        .collect();
-    for (node, process) in &processes {
-        process
-            .signal_group(signal)
-            .map_err(|cause| ClusterError::Signal { node: *node, cause })?;
-    }
-    Ok(processes)
-}
-
-fn wait_for_processes(processes: &[(Node, NodeProcess)], timeout: Duration) -> Result<()> {
-    let deadline = Instant::now() + timeout;
-    for (node, process) in processes {
-        while process.is_running() {
-            if Instant::now() >= deadline {
-                return Err(ClusterError::StillRunning {
-                    node: *node,
-                    timeout,
-                });
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-    }
-    Ok(())
-}

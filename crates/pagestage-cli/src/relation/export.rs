@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use pagestage_proto::{Fork, ReadPoint};
+use pagestage_client::StoreClient;
+use pagestage_proto::{Fork, PageRange, ReadPoint};
 use serde_json::json;
 
 use super::SnapshotSelector;
 use super::output_file::{OutputFile, is_standard_output};
-use super::scan::{READER_COUNT, scan_ranges};
+use super::scan::scan_ranges;
 use crate::interrupt::InterruptFlag;
 use crate::output::{Report, convert_pages_to_bytes, format_page_count};
 
@@ -47,27 +48,25 @@ pub fn export_relation(arguments: &ExportArguments, json_output: bool) -> Result
     let output_file = OutputFile::create(path, convert_pages_to_bytes(page_count).0)
         .with_context(describe_write)?;
     // Only a temporary file needs cleanup. A handler would not interrupt a blocked write to a pipe.
-    let (thread_count, interrupt) = if output_file.is_stream() {
-        (1, InterruptFlag::default())
+    let interrupt = if output_file.is_stream() {
+        InterruptFlag::default()
     } else {
-        (READER_COUNT, InterruptFlag::install()?)
+        InterruptFlag::install()?
     };
-    let result = scan_ranges(
-        &client,
-        &snapshot.list_ranges(fork),
-        thread_count,
-        "exporting",
-        |client, range, buffer| {
-            interrupt.check_signal()?;
-            let interrupt = interrupt.clone();
-            client.set_interrupt_check(move || interrupt.is_set());
-            client.read_pages(range, ReadPoint::At(snapshot.lsn), buffer)?;
-            let offset = convert_pages_to_bytes(range.first_block.0.into()).0;
-            output_file
-                .write_pages(buffer, offset)
-                .with_context(describe_write)
-        },
-    );
+    let copy_range = |client: &mut StoreClient, range: PageRange, buffer: &mut [u8]| {
+        interrupt.check_signal()?;
+        let interrupt = interrupt.clone();
+        client.set_interrupt_check(move || interrupt.is_set());
+        client.read_pages(range, ReadPoint::At(snapshot.lsn), buffer)?;
+        let offset = convert_pages_to_bytes(range.first_block.0.into()).0;
+        output_file
+            .write_pages(buffer, offset)
+            .with_context(describe_write)
+    };
+    let ranges = snapshot.list_ranges(fork);
+    let result = scan_ranges(&client, &ranges, "exporting", |client, range, buffer| {
+        copy_range(client, range, buffer).inspect_err(|_| output_file.cancel_writes())
+    });
     interrupt.check_signal()?;
     result?;
     output_file.commit().with_context(describe_write)?;

@@ -6,13 +6,14 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use parking_lot::{Condvar, Mutex};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 pub enum OutputFile {
-    /// A pipe or a device, which must be written in order.
-    Stream(File),
+    /// A pipe or a device.
+    Stream(OrderedStream),
     /// A temporary file that becomes `path` when it is complete, so a failed export loses nothing.
     Regular { file: NamedTempFile, path: PathBuf },
 }
@@ -26,14 +27,18 @@ pub fn is_standard_output(path: &Path) -> bool {
 impl OutputFile {
     pub fn create(path: &Path, byte_count: u64) -> io::Result<Self> {
         if is_standard_output(path) {
-            return Ok(Self::Stream(
+            return Ok(Self::Stream(OrderedStream::new(
                 io::stdout().as_fd().try_clone_to_owned()?.into(),
-            ));
+            )));
         }
         let (path, permissions) = match fs::metadata(path) {
             // Replaces the target of a symbolic link, not the link.
             Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, metadata.permissions()),
-            Ok(_) => return Ok(Self::Stream(File::options().write(true).open(path)?)),
+            Ok(_) => {
+                return Ok(Self::Stream(OrderedStream::new(
+                    File::options().write(true).open(path)?,
+                )));
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 (std::path::absolute(path)?, Permissions::from_mode(0o600))
             }
@@ -65,8 +70,16 @@ impl OutputFile {
     /// Writes the page-aligned buffer `pages` at `offset`.
     pub fn write_pages(&self, pages: &[u8], offset: u64) -> io::Result<()> {
         match self {
-            Self::Stream(file) => (&*file).write_all(pages),
+            Self::Stream(stream) => stream.write_pages(pages, offset),
             Self::Regular { file, .. } => file.as_file().write_all_at(pages, offset),
+        }
+    }
+
+    /// Releases the threads that wait for a range that will never be written.
+    pub fn cancel_writes(&self) {
+        if let Self::Stream(stream) = self {
+            *stream.next_offset.lock() = None;
+            stream.offset_changed.notify_all();
         }
     }
 
@@ -76,6 +89,37 @@ impl OutputFile {
             // new contents.
             file.as_file().sync_data()?;
             file.persist(path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Orders concurrent writes by offset, for a file that cannot seek.
+pub struct OrderedStream {
+    file: File,
+    /// `None` after a cancellation, which discards all later writes.
+    next_offset: Mutex<Option<u64>>,
+    offset_changed: Condvar,
+}
+
+impl OrderedStream {
+    fn new(file: File) -> Self {
+        Self {
+            file,
+            next_offset: Mutex::new(Some(0)),
+            offset_changed: Condvar::new(),
+        }
+    }
+
+    fn write_pages(&self, pages: &[u8], offset: u64) -> io::Result<()> {
+        let mut next_offset = self.next_offset.lock();
+        self.offset_changed.wait_while(&mut next_offset, |next| {
+            next.is_some_and(|next| next != offset)
+        });
+        if let Some(next_offset) = next_offset.as_mut() {
+            (&self.file).write_all(pages)?;
+            *next_offset += pages.len() as u64;
+            self.offset_changed.notify_all();
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use crate::output::{convert_pages_to_bytes, create_progress_bar};
 use crate::parallel::run_tasks;
 
 /// Concurrent range reads, each on its own connection.
-pub const READER_COUNT: usize = 12;
+const READER_COUNT: usize = 12;
 
 /// A relation at one LSN.
 pub struct RelationSnapshot {
@@ -41,12 +41,11 @@ pub fn count_pages(info: &RelationInfo) -> u64 {
     info.fork_sizes.into_iter().flatten().map(u64::from).sum()
 }
 
-/// Calls `process_range` for each of `ranges` on up to `thread_count` threads, and shows progress
+/// Calls `process_range` for each of `ranges` on up to `READER_COUNT` threads, and shows progress
 /// under `label`. Each call gets its thread's client, and a page-aligned buffer of the range's size.
 pub fn scan_ranges(
     client: &StoreClient,
     ranges: &[PageRange],
-    thread_count: usize,
     label: &'static str,
     process_range: impl Fn(&mut StoreClient, PageRange, &mut [u8]) -> Result<()> + Sync,
 ) -> Result<()> {
@@ -55,7 +54,7 @@ pub fn scan_ranges(
         .map(|range| u64::from(range.block_count))
         .sum();
     let progress_bar = create_progress_bar(label, convert_pages_to_bytes(page_count));
-    let mut readers: Vec<_> = (0..thread_count.min(ranges.len()))
+    let mut readers: Vec<_> = (0..READER_COUNT.min(ranges.len()))
         .map(|_| {
             (
                 client.clone(),

@@ -127,7 +127,7 @@ fn second_writer_is_refused_and_the_first_continues() {
     cluster.write_file("other.toml", text.replace("compute-0", "other"));
     cluster
         .run_command("compute --config other.toml")
-        .assert_error(1, "already has a writer");
+        .assert_error(4, "already has a writer");
     cluster.import_pages(7, &generate_pages(1, 1));
 }
 

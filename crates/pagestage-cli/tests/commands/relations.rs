@@ -37,6 +37,9 @@ fn export_returns_the_concatenated_inputs_from_the_store_alone() {
         .assert_success();
     assert!(piped_output.stdout == inputs.concat());
     cluster
+        .run_command("relation export --database 0 --relation 7 --output /dev/full")
+        .assert_error(1, "No space left");
+    cluster
         .run_command("build import --database 0 --relation 8 a")
         .assert_error(1, "no compute node is running");
 }
