@@ -129,7 +129,13 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
     if error.is::<RelationNotFound>() {
         EXIT_RELATION_NOT_FOUND
     } else if error.is::<Interrupted>() {
-        EXIT_INTERRUPTED } else if let Some(ComputeError::Storage(pagestage::Error::Store(StoreError::WriterActive { .. }))) = error.downcast_ref() { EXIT_WRITER_ACTIVE } else {
+        EXIT_INTERRUPTED
+    } else if let Some(ComputeError::Storage(pagestage::Error::Store(StoreError::WriterActive {
+        ..
+    }))) = error.downcast_ref()
+    {
+        EXIT_WRITER_ACTIVE
+    } else {
         EXIT_FAILURE
     }
 }

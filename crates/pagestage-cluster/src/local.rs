@@ -20,8 +20,8 @@ use crate::error::{ClusterError, PathContext, Result};
 use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
-use crate::signals::{POLL_INTERVAL, kill_nodes, signal_running_nodes, wait_for_processes};
 use crate::setup::initialize_directory;
+use crate::signals::{POLL_INTERVAL, kill_nodes, signal_running_nodes, wait_for_processes};
 use crate::{ClusterOptions, ConfigFile, Node};
 
 /// The exit code of a compute node whose database has another writer with a live lease.
@@ -179,7 +179,11 @@ impl LocalCluster {
             }
         } else if let Some(status) = self.get_exit_status(node) {
             if status.code() != Some(EXIT_WRITER_ACTIVE.into()) {
-                return Err(ClusterError::StartFailed { node, status, log_tail: self.read_log_tail(node) });
+                return Err(ClusterError::StartFailed {
+                    node,
+                    status,
+                    log_tail: self.read_log_tail(node),
+                });
             }
             // A compute node that lost its disk is a new writer, and its old lease must expire.
             std::thread::sleep(LEASE_RETRY_INTERVAL);
@@ -405,4 +409,3 @@ pub fn remove_temporary_cluster(directory: &Path) -> Result<()> {
     kill_nodes(&layout, &layout.list_nodes())?;
     fs::remove_dir_all(directory).with_path("remove", directory)
 }
-

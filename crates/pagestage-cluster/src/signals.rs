@@ -37,7 +37,10 @@ pub(crate) fn signal_running_nodes(
     Ok(processes)
 }
 
-pub(crate) fn wait_for_processes(processes: &[(Node, NodeProcess)], timeout: Duration) -> Result<()> {
+pub(crate) fn wait_for_processes(
+    processes: &[(Node, NodeProcess)],
+    timeout: Duration,
+) -> Result<()> {
     let deadline = Instant::now() + timeout;
     for (node, process) in processes {
         while process.is_running() {

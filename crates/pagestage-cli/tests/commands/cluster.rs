@@ -83,7 +83,9 @@ fn status_names_the_failed_node_and_up_restores_its_lost_disk() {
 
 #[test]
 fn up_restores_a_compute_node_that_lost_its_disk() {
-    let cluster = TestCluster::start_with(|options| options.store_overrides = toml::toml! { replication.writer_lease = "3s" });
+    let cluster = TestCluster::start_with(|options| {
+        options.store_overrides = toml::toml! { replication.writer_lease = "3s" }
+    });
     cluster.import_pages(7, &generate_pages(1, 5));
     cluster.kill_node(Node::Compute(0)).unwrap();
     fs::remove_dir_all(cluster.get_node_directory(Node::Compute(0))).unwrap();
