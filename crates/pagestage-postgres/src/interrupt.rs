@@ -50,3 +50,10 @@ pub fn raise_pending_cancel() {
         }
     }
 }
+
+/// Discards a cancel request after a commit, as synchronous replication does. Otherwise the client
+/// would receive an error for a transaction that has committed.
+pub fn discard_pending_cancel() {
+    // SAFETY: writes a process-local flag.
+    unsafe { (&raw mut pg_sys::QueryCancelPending).write_volatile(0) };
+}

@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `smgr`, `relation` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
+//! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
 //! | `build`, `build_table` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
 //! | `lifecycle`, `pairing`, `unlogged` | startup and checkpoints |
@@ -25,6 +25,7 @@ mod interrupt;
 mod lifecycle;
 mod node;
 mod pairing;
+mod readahead;
 mod relation;
 mod resolve;
 mod service;

@@ -25,6 +25,7 @@ enum PublishModeSetting {
 
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
+pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(8);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
 static CLUSTER: TextSetting = TextSetting::new(None);
@@ -57,6 +58,16 @@ pub fn define_settings() {
         c"How a complete index reaches the store.",
         c"",
         &PUBLISH_MODE,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"pagestage.readahead_depth",
+        c"Reads that a sequential scan keeps in flight to the store.",
+        c"",
+        &READAHEAD_DEPTH,
+        0,
+        32,
         GucContext::Userset,
         GucFlags::empty(),
     );

@@ -7,7 +7,7 @@ use std::ffi::c_void;
 use std::fs::File;
 use std::time::Duration;
 
-use pagestage::{Persistence, RelationKind, StorageManager};
+use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId, RelationNumber};
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, InvalidForkNumber, MAIN_FORKNUM, Type as ForkNumber};
 use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation};
@@ -15,7 +15,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
-use crate::{build, ffi, interrupt, node, relation, transaction};
+use crate::{build, ffi, interrupt, node, readahead, relation, transaction};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
 /// store. The next checkpoint completes them.
@@ -55,13 +55,13 @@ fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationId) {
 }
 
 /// Resolves `handle` for an operation that is reserved for the participants of a build (P4, S1).
-fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationId) {
+fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) {
     let manager = node::get_manager().or_raise();
     let descriptor = relation::resolve_number(&manager, get_number(handle)).or_raise();
     if descriptor.persistence == Persistence::Building {
         build::join_as_worker(&manager, descriptor.relation).or_raise();
     }
-    (manager, descriptor.relation)
+    (manager, descriptor)
 }
 
 #[pg_guard]
@@ -115,7 +115,7 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
     if is_redo && manager.lookup_relation(number).or_raise().is_none() {
         manager.create(number, RelationKind::Provisional).or_raise();
     }
-    let (manager, relation) = resolve_and_join(handle);
+    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     if !manager.has_fork(relation, Fork(fork as u8)).or_raise() {
         manager
             .zero_extend(relation, Fork(fork as u8), 0)
@@ -200,7 +200,7 @@ unsafe extern "C-unwind" fn extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     }
-    let (manager, relation) = resolve_and_join(handle);
+    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     // SAFETY: the server extends from a whole page in private memory.
     let page = unsafe { &*page.cast::<Page>() };
     manager
@@ -220,7 +220,7 @@ unsafe extern "C-unwind" fn zero_extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
     }
-    let (manager, relation) = resolve_and_join(handle);
+    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     manager
         .zero_extend(relation, Fork(fork as u8), first_block + block_count as u32)
         .or_raise();
@@ -234,7 +234,7 @@ unsafe extern "C-unwind" fn prefetch_blocks(
     block_count: i32,
 ) -> bool {
     if fork != INIT_FORKNUM {
-        let (manager, relation) = resolve_and_join(handle);
+        let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
         match manager.prefetch(
             relation,
             Fork(fork as u8),
@@ -261,14 +261,19 @@ unsafe extern "C-unwind" fn read_blocks(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
     }
-    let (manager, relation) = resolve_and_join(handle);
+    let (manager, descriptor) = resolve_and_join(handle);
     // SAFETY: the array has `block_count` pointers to distinct pages, which no other process uses
     // while their input is in progress. A reference has the layout of a pointer.
     let pages =
         unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
+    let fork = Fork(fork as u8);
     manager
-        .read(relation, Fork(fork as u8), BlockNumber(first_block), pages)
+        .read(descriptor.relation, fork, BlockNumber(first_block), pages)
         .or_raise();
+    if descriptor.persistence == Persistence::Permanent {
+        readahead::prefetch_following_reads(&manager, &descriptor, fork, first_block, block_count)
+            .or_raise();
+    }
 }
 
 #[pg_guard]

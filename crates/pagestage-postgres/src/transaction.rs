@@ -15,7 +15,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::intent::{Intent, IntentKind};
-use crate::{build, node, relation, tablespace, wal};
+use crate::{build, interrupt, node, relation, tablespace, wal};
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits.
@@ -139,7 +139,9 @@ fn expose_committed(numbers: &[RelationNumber]) {
         }
         expose_relations(&manager, &relations)
     };
-    expose_all().or_warn("The transaction has committed. Other nodes see its relations after the next checkpoint at the latest.");
+    let result = expose_all();
+    interrupt::discard_pending_cancel();
+    result.or_warn("The transaction has committed. Other nodes see its relations after the next checkpoint at the latest.");
     pagestage_fault::hit("postgres.commit.exposed");
 }
 

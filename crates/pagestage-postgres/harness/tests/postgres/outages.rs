@@ -13,7 +13,7 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
         "SELECT count(*) FROM items",
         "CREATE INDEX ON local (name)",
         "CREATE INDEX ON local (name) WHERE id < 100",
-        "CREATE TABLE copy AS TABLE local",
+        "CREATE TABLE copy AS SELECT id FROM local",
         // The node's log is full from here on.
         "CREATE TABLE empty (id int)",
     ];
@@ -51,6 +51,28 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
     assert_eq!(testbed.server.count_resets(), 0);
     // The checkpoint drops what the aborted transactions could not.
     session.run_statement("CHECKPOINT")?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn cancel_ends_the_wait_of_a_commit_but_not_the_commit() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    testbed.cluster.kill_all_nodes()?;
+    let creation = BackgroundScript::start(&testbed, "CREATE TABLE created (id int)")?;
+    wait_until(
+        &mut session,
+        "EXISTS (SELECT FROM pg_class WHERE relname = 'created')",
+    )?;
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", creation.pid))?;
+    creation.join()?;
+    assert!(
+        testbed
+            .server
+            .read_log()
+            .contains("The transaction has committed.")
+    );
+    testbed.cluster.up()?;
     testbed.check_consistency()
 }
 

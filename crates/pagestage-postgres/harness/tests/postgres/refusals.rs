@@ -86,7 +86,7 @@ fn crash_recovery_with_wrong_settings_is_refused_and_loses_nothing() -> Result<(
         ),
         ("pagestage.database = 1", "from different points in time"),
         ("pagestage.cluster = ''", "pagestage.cluster: it is not set"),
-        ("pagestage.cluster = 'missing'", "missing/client.toml"),
+        ("pagestage.cluster = 'missing'", "it has no client.toml"),
         (
             "pagestage.staging_directories = 'base'",
             "is not an absolute path",

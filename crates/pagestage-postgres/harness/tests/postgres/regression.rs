@@ -6,6 +6,22 @@ use pagestage_postgres_harness::{get_build_directory, run_command};
 
 use super::*;
 
+/// `docs/postgres.md` explains each of them.
+const EXPECTED_DIFFERENCES: &str =
+    include_str!("../../../../../postgres/regression-differences.txt");
+
+/// Returns the file names and the changed lines of a unified diff.
+fn list_changed_lines(differences: &str) -> impl Iterator<Item = &str> {
+    differences
+        .lines()
+        .filter_map(|line| match line.strip_prefix("+++ ") {
+            Some(header) => header.split('\t').next()?.rsplit('/').next(),
+            None => {
+                (line.starts_with(['+', '-']) && !line.starts_with("--- ")).then(|| line.trim_end())
+            }
+        })
+}
+
 #[test]
 fn regression_suite_passes() -> Result<()> {
     let mut testbed = Testbed::create(
@@ -30,10 +46,14 @@ fn regression_suite_passes() -> Result<()> {
     ] {
         command.arg(option).arg(path);
     }
-    let differences_path = testbed.server.get_directory().join("regression.diffs");
-    let output = run_command(&mut command)
-        .with_context(|| fs::read_to_string(differences_path).unwrap_or_default())?;
-    println!("{}", output.lines().last().unwrap_or_default());
+    let output = command.output()?;
+    // Exit code 1 means that all tests ran and some outputs differ.
+    ensure!(output.status.code() == Some(1), "pg_regress: {output:?}");
+    let differences = fs::read_to_string(testbed.server.get_directory().join("regression.diffs"))?;
+    assert!(
+        list_changed_lines(&differences).eq(EXPECTED_DIFFERENCES.lines().map(str::trim_end)),
+        "unexpected differences:\n{differences}"
+    );
     assert!(testbed.connect()?.get_statistic("committed_builds")? > 1000);
 
     testbed.server.kill_and_restart()?;

@@ -9,7 +9,7 @@ use super::*;
 fn relations_are_hidden_until_commit() -> Result<()> {
     let (testbed, mut session) = start_with_items("synchronous_commit = off")?;
     for (ending, expected_count) in [("ROLLBACK", 1), ("COMMIT", 3)] {
-        session.run_script("BEGIN; CREATE TABLE copy AS TABLE items; CREATE INDEX ON items (name); INSERT INTO items VALUES (0, ''); CHECKPOINT")?;
+        session.run_script("BEGIN; CREATE TABLE copy AS SELECT id FROM items; CREATE INDEX ON items (name); INSERT INTO items VALUES (0, ''); CHECKPOINT")?;
         assert_eq!(testbed.list_visible_relations()?.len(), 1);
         session.run_statement(ending)?;
         assert_eq!(testbed.list_visible_relations()?.len(), expected_count);
