@@ -83,6 +83,8 @@ impl Replacements {
         println!("killing at {point}");
         self.last_version += 1;
         let mut builder = self.cluster.spawn_process();
+        // The builder must have attached before the service can be killed.
+        builder.run_command(Command::FlushLog);
         let kill = self.cluster.arm_point(point, Rule::once(Action::Kill));
         builder.send_command(Command::Begin(1));
         let reply = builder.receive_unless_killed();
@@ -102,6 +104,8 @@ impl Replacements {
                 matches!(builder.receive_unless_killed::<Value>(), Some(Ok(_)))
             })
         });
+        // Its death is what takes the service to the recovery points.
+        drop(builder);
         kill.wait_for_hit(TIMEOUT).unwrap();
         Attempt {
             relation,
