@@ -205,13 +205,17 @@ impl Groups {
         if is_placed || self.get_database(database).is_some() {
             return Ok(());
         }
-        let live_nodes = self
-            .liveness
-            .collect_values(|report| report.process_incarnation);
+        let incarnations = self.liveness.collect_incarnations();
+        let reachable_nodes = incarnations
+            .keys()
+            .copied()
+            .filter(|node| self.liveness.is_reachable(*node))
+            .collect();
         self.change_metadata(
             &MetadataCommand::CreateDatabase {
                 database,
-                live_nodes,
+                incarnations,
+                reachable_nodes,
             },
             deadline,
         )

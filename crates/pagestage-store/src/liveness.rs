@@ -63,6 +63,15 @@ impl Liveness {
         self.get_health(node) == Health::Reachable
     }
 
+    /// Returns the process incarnation in each node's last report, however old it is.
+    pub(crate) fn collect_incarnations(&self) -> BTreeMap<StoreNodeId, u64> {
+        self.reports
+            .read()
+            .iter()
+            .map(|(node, (report, _))| (*node, report.process_incarnation))
+            .collect()
+    }
+
     /// Returns one value from the report of each reachable node.
     pub(crate) fn collect_values<T>(
         &self,

@@ -34,10 +34,12 @@ pub(crate) enum MetadataCommand {
     AddNode(StoreAddress),
     DrainNode(StoreNodeId),
     RemoveNode(StoreNodeId),
-    /// Places a database, unless it is placed. `live_nodes` has each one's process incarnation.
+    /// Places a database, unless it is placed. `incarnations` has the last known process
+    /// incarnation of each node, reachable or not.
     CreateDatabase {
         database: DatabaseId,
-        live_nodes: BTreeMap<StoreNodeId, u64>,
+        incarnations: BTreeMap<StoreNodeId, u64>,
+        reachable_nodes: Vec<StoreNodeId>,
     },
     /// Replaces the group's replicas if they are still `expected`.
     SetReplicas {
@@ -98,8 +100,9 @@ impl ClusterState {
             MetadataCommand::RemoveNode(_) => {}
             MetadataCommand::CreateDatabase {
                 database,
-                live_nodes,
-            } => self.place_database(database, live_nodes)?,
+                incarnations,
+                reachable_nodes,
+            } => self.place_database(database, incarnations, &reachable_nodes)?,
             MetadataCommand::SetReplicas {
                 group,
                 expected,
@@ -150,7 +153,8 @@ impl ClusterState {
     fn place_database(
         &mut self,
         database: DatabaseId,
-        mut live_nodes: BTreeMap<StoreNodeId, u64>,
+        mut incarnations: BTreeMap<StoreNodeId, u64>,
+        reachable_nodes: &[StoreNodeId],
     ) -> Result<(), StoreError> {
         let group = GroupId::Database(database);
         if self.placements.contains_key(&group) {
@@ -161,13 +165,13 @@ impl ClusterState {
                 detail: format!("the store has its limit of {MAX_GROUP_COUNT} groups"),
             });
         }
-        let replicas = choose_replicas(self, |node| live_nodes.contains_key(&node));
-        live_nodes.retain(|node, _| replicas.contains(node));
+        let replicas = choose_replicas(self, |node| reachable_nodes.contains(&node));
+        incarnations.retain(|node, _| replicas.contains(node));
         self.placements.insert(
             group,
             Placement {
                 replicas,
-                founders: Some(live_nodes),
+                founders: Some(incarnations),
             },
         );
         Ok(())

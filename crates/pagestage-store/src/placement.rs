@@ -143,11 +143,12 @@ mod tests {
             })
             .unwrap();
         for database in (0..database_count).map(DatabaseId) {
-            let live_nodes = (0..node_count).map(|id| (StoreNodeId(id), 1)).collect();
+            let reachable_nodes = (0..node_count).map(StoreNodeId).collect();
             state
                 .apply_command(MetadataCommand::CreateDatabase {
                     database,
-                    live_nodes,
+                    incarnations: Default::default(),
+                    reachable_nodes,
                 })
                 .unwrap();
         }

@@ -1,0 +1,46 @@
+# Restart quarantine
+
+## Problem
+
+Raft assumes that a replica remembers its term, its vote and its acknowledgements. A disk that was
+restored from a backup or replaced breaks all three, and the node cannot tell. With the quarantine
+disabled (`VoteFromOldDisk`), `a_replaced_disk_loses_records_only_without_the_quarantine` shows the
+result: the emptied node and a lagging one elect a leader that lacks acknowledged records.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+1. **A new Raft identifier for each empty disk.** It does nothing for an old disk, and replacing the
+   member needs a quorum that the other two nodes must form alone.
+2. **R7 read literally:** after hearing from both peers, only the replica with the most up-to-date log
+   votes. After a power loss of all nodes the three logs can all differ. Only one replica may then
+   vote, and nothing elects the leader that would catch up the others.
+3. **A required position.** Every restarted replica learns the highest term and last entry among its
+   peers, and votes as if that log were its own. This is as safe as option 2, because the candidate must
+   hold everything that the voter might have acknowledged. An empty disk, a corrupt log and a new learner
+   are all the oldest possible disk, so one mechanism covers them.
+
+## Details that option 3 needed
+
+- **Incarnations on every message.** A leader remembers how much of the log a follower has, and its
+  heartbeat commits up to there. On a shorter log `raft` panics; on a diverged one it would commit wrong
+  entries. A message for a previous incarnation is dropped, and a new incarnation resets the progress.
+- **The leader reports its last entry, not its commit index.** The first version used the commit index. An
+  acknowledgement from before the restart can still be in the leader's socket buffer, and commit a later
+  entry after the replica was admitted. Review found this; no test did.
+- **The newest configuration decides who must answer.** An old disk names peers that may have left the
+  group. A removed replica keeps a tombstone with the newest configuration that it knew.
+- **New databases are exempt.** Otherwise none could be created while a node is down. The placement
+  records the process incarnations that existed before the group; such a process has forgotten nothing.
+
+## Cost and evidence
+
+One dead node plus one restart stalls a group until the dead node returns or an operator overrides.
+Otherwise a restart costs a probe round and a heartbeat round. On a shared, loaded machine (test profile,
+one run), 40 databases were fully replicated again 2.2 s after a restart of all 3 nodes, and 3.9 s after
+one of all 24.
+
+`random_faults` applies 12 faults per seed under write load: restarts, empty disks, old disks, restarts
+of all nodes with one old disk, and drains. Seeds 1-36, 101-124 and 201-330 lost no acknowledged page and
+returned no stale linearizable read. The protocol has not been model-checked.
