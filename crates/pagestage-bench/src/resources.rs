@@ -20,6 +20,8 @@ pub struct ProcessUsage {
     pub private_memory_bytes: u64,
     /// Each process's peak resident set since it started, including shared and file pages.
     pub peak_resident_bytes: u64,
+    #[serde(default)]
+    pub page_table_bytes: u64,
     pub descriptor_count: u64,
     /// Bytes that the processes have dirtied in the page cache or written directly since they started.
     pub written_bytes: u64,
@@ -32,6 +34,7 @@ impl ProcessUsage {
         self.process_count += 1;
         self.private_memory_bytes += status.rssanon.unwrap_or(0) * 1024;
         self.peak_resident_bytes += status.vmhwm.unwrap_or(0) * 1024;
+        self.page_table_bytes += status.vmpte.unwrap_or(0) * 1024;
         self.descriptor_count += descriptor_count as u64;
         self.written_bytes += process.io()?.write_bytes;
         Ok(())

@@ -290,11 +290,14 @@ fn micro_benchmark_measures_every_operation() {
         "--size=1MiB",
         "--duration=20ms",
         "--repetitions=2",
+        "--sequential",
+        "--set=buffer.size=256KiB",
     ];
     let report = run_successfully(create_command(&directory, "micro").args(arguments));
     for pointer in [
         "/write/1/time_ratio",
         "/read/1/time_ratio",
+        "/sequential/pool_append/1/time_ratio",
         "/cache_hit/1/operations_per_second",
     ] {
         assert!(

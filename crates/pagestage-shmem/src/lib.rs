@@ -66,4 +66,4 @@ pub use lock::{LockGuard, LockTimeout, RobustLock};
 pub use process::{DeadProcess, ProcessHandle, ProcessId, ProcessTable, RegisterError};
 pub use region::{REGION_ALIGNMENT, Region};
 pub use state::{CacheAligned, Shared, SharedState};
-pub use writeback::{count_dirty_bytes, start_writeback, wait_for_writeback};
+pub use writeback::{CacheState, get_cache_state, start_writeback, wait_for_writeback};

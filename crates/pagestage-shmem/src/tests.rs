@@ -341,8 +341,8 @@ fn cached_pages_are_not_dirty_after_fsync() {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(&[1; 8192]).unwrap();
     file.sync_all().unwrap();
-    match count_dirty_bytes(&file, 0, 8192) {
-        Ok(dirty_bytes) => assert_eq!(dirty_bytes, 0),
+    match get_cache_state(&file, 0, 8192) {
+        Ok(state) => assert_eq!(state.dirty_bytes, 0),
         Err(error) => assert!(
             matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)),
             "{error}"

@@ -19,9 +19,18 @@ pub fn wait_for_writeback(file: impl AsFd, offset: u64, length: u64) -> io::Resu
     )
 }
 
-/// Returns the bytes of dirty page cache in `offset..offset + length`. Fails with `ENOSYS` before
-/// Linux 6.5, and may fail with `EPERM` under a seccomp filter.
-pub fn count_dirty_bytes(file: impl AsFd, offset: u64, length: u64) -> io::Result<u64> {
+/// How much of a file range is in the page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheState {
+    /// Clean and dirty bytes.
+    pub cached_bytes: u64,
+    /// Bytes whose write-back has not started.
+    pub dirty_bytes: u64,
+}
+
+/// Returns the state of `offset..offset + length`. Fails with `ENOSYS` before Linux 6.5, and may
+/// fail with `EPERM` under a seccomp filter.
+pub fn get_cache_state(file: impl AsFd, offset: u64, length: u64) -> io::Result<CacheState> {
     /// `libc` defines this number for only some of the architectures that have it.
     const SYS_CACHESTAT: libc::c_long = 451;
     let range = [offset, length];
@@ -41,8 +50,12 @@ pub fn count_dirty_bytes(file: impl AsFd, offset: u64, length: u64) -> io::Resul
     {
         return Err(io::Error::last_os_error());
     }
-    let [_cached_count, dirty_count, ..] = page_counts;
-    Ok(dirty_count * rustix::param::page_size() as u64)
+    let [cached_bytes, dirty_bytes, ..] =
+        page_counts.map(|page_count| page_count * rustix::param::page_size() as u64);
+    Ok(CacheState {
+        cached_bytes,
+        dirty_bytes,
+    })
 }
 
 fn sync_file_range(file: BorrowedFd<'_>, offset: u64, length: u64, flags: u32) -> io::Result<()> {

@@ -66,6 +66,12 @@ pub struct StagingConfig {
     pub quota: ByteSize,
     /// Space that staging leaves free on each file system.
     pub min_free_space: ByteSize,
+    /// Longest single write to a segment file, which bounds the size of page cache folios.
+    pub max_write_size: ByteSize,
+    /// How far sequential reads of a segment file prefetch. Zero leaves it to the kernel.
+    pub read_ahead_size: ByteSize,
+    pub io_mode: crate::staging::experiment::IoMode,
+    pub publish_read_mode: crate::staging::experiment::PublishReadMode,
     /// Bytes per second for which the service starts write-back (S4).
     pub writeback_rate: ByteSize,
     /// Age of a relation at its first write-back sweep, and least time between two sweeps.
@@ -128,6 +134,10 @@ impl Default for StagingConfig {
             segment_size: ByteSize::gib(1),
             quota: ByteSize::gib(256),
             min_free_space: ByteSize::gib(1),
+            max_write_size: ByteSize::kib(32),
+            read_ahead_size: ByteSize::mib(2),
+            io_mode: crate::staging::experiment::IoMode::Buffered,
+            publish_read_mode: crate::staging::experiment::PublishReadMode::Direct,
             writeback_rate: ByteSize::mib(256),
             writeback_interval: Duration::from_secs(20),
             deletion_rate: ByteSize::gib(2),
@@ -225,6 +235,16 @@ impl NodeConfig {
                 PAGE_BYTES..=1 << 40,
             ),
             ("staging.quota", staging.quota.0, PAGE_BYTES..=1 << 46),
+            (
+                "staging.max_write_size",
+                staging.max_write_size.0,
+                PAGE_BYTES..=1 << 30,
+            ),
+            (
+                "staging.read_ahead_size",
+                staging.read_ahead_size.0,
+                0..=1 << 30,
+            ),
             (
                 "staging.writeback_rate",
                 staging.writeback_rate.0,

@@ -72,6 +72,10 @@ define_statistics! {
     uploaded_build_bytes: Counter(UploadedBuildBytes),
     /// Uncompressed bytes of builds sent as log records.
     logged_build_bytes: Counter(LoggedBuildBytes),
+    /// Staged bytes that publishers read from the disk because they had left the page cache.
+    direct_read_bytes: Counter(DirectReadBytes),
+    /// Staged bytes whose write-back the service started.
+    writeback_bytes: Counter(WritebackBytes),
     /// Builds whose commit record became durable.
     committed_builds: Counter(CommittedBuilds),
     /// Builds that aborted.

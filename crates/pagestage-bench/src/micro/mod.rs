@@ -3,8 +3,10 @@
 //! All processes are workers of one build and access its blocks uniformly at random. The bare
 //! variant uses files of the same segment size, written the same way, on the same file system.
 
+mod sequential;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::fs::File;
 use std::hint::black_box;
@@ -26,10 +28,10 @@ use crate::clock::Timestamp;
 use crate::plan::count_pages;
 use crate::process::{ChildProcess, Task};
 use crate::report::create_table;
+use crate::resources::read_process_usage;
 use crate::run::{Target, TargetArguments, raise_descriptor_limit};
-use crate::workload::Workload;
+use crate::workload::{Override, Workload};
 
-const BATCH_PAGES: u32 = 32;
 /// Time for every worker to receive a round before it starts.
 const START_DELAY: Duration = Duration::from_millis(50);
 
@@ -45,6 +47,15 @@ pub struct MicroArguments {
     /// Size of the build
     #[arg(long, default_value = "1GiB")]
     size: ByteSize,
+    /// Pages per call of the writes that fill the build
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    fill_pages: u32,
+    /// Also measure extends, appends and deletion in one process
+    #[arg(long)]
+    sequential: bool,
+    /// Override a key of the compute node, such as staging.segment_size=64MiB
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
     /// Length of one measurement
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -72,12 +83,26 @@ pub struct MeasurementPair {
     time_ratio: f64,
 }
 
+impl MeasurementPair {
+    fn new(staged: Measurement, bare: Measurement) -> Self {
+        Self {
+            staged,
+            bare,
+            time_ratio: bare.operations_per_second / staged.operations_per_second,
+        }
+    }
+}
+
 /// The output of `bench micro`, with one element per repetition.
 #[derive(Debug, Default, Serialize)]
 pub struct MicroReport {
     write: Vec<MeasurementPair>,
     read: Vec<MeasurementPair>,
     cache_hit: Vec<Measurement>,
+    /// Operations of one process, counted in pages.
+    sequential: BTreeMap<&'static str, Vec<MeasurementPair>>,
+    /// Sum over the workers, after the last round.
+    page_table_bytes: u64,
 }
 
 pub fn run_micro_benchmark(arguments: &MicroArguments) -> Result<MicroReport> {
@@ -95,7 +120,7 @@ pub fn run_micro_benchmark(arguments: &MicroArguments) -> Result<MicroReport> {
     let attachment = node.attach()?;
     let storage = attachment.storage();
     let create_relation = |number| storage.create(RelationNumber(number), RelationKind::Permanent);
-    let relations = (2..2 + u64::from(arguments.relations))
+    let relations = (3..3 + u64::from(arguments.relations))
         .map(create_relation)
         .collect::<Result<Vec<_>, _>>()?;
 
@@ -112,7 +137,7 @@ pub fn run_micro_benchmark(arguments: &MicroArguments) -> Result<MicroReport> {
         page_count: count_pages(size),
         segment_pages: count_pages(attachment.config().staging.segment_size),
     };
-    write_initial_pages(storage, build.relation(), &task)?;
+    write_initial_pages(storage, build.relation(), &task, arguments.fill_pages)?;
     let task = Task::Micro(task);
     let spawn_worker = |index| ChildProcess::spawn(format!("worker {index}"), &task);
     let mut workers = (0..arguments.processes)
@@ -136,18 +161,20 @@ pub fn run_micro_benchmark(arguments: &MicroArguments) -> Result<MicroReport> {
             (&mut report.read, Operation::StagedRead, Operation::BareRead),
         ] {
             let (staged, bare) = (measure_operation(staged)?, measure_operation(bare)?);
-            let time_ratio = bare.operations_per_second / staged.operations_per_second;
-            pairs.push(MeasurementPair {
-                staged,
-                bare,
-                time_ratio,
-            });
+            pairs.push(MeasurementPair::new(staged, bare));
         }
         report
             .cache_hit
             .push(measure_operation(Operation::CacheHit)?);
         if repetition == 0 {
             report = MicroReport::default();
+        }
+    }
+    report.page_table_bytes =
+        read_process_usage(workers.iter().map(ChildProcess::get_pid)).page_table_bytes;
+    for _ in (0..arguments.repetitions).filter(|_| arguments.sequential) {
+        for (name, pair) in sequential::measure_operations(&attachment, count_pages(size))? {
+            report.sequential.entry(name).or_default().push(pair);
         }
     }
     Ok(report)
@@ -159,17 +186,20 @@ fn start_cluster(arguments: &MicroArguments) -> Result<Target> {
         (arguments.processes + 64).max(256),
         (arguments.relations * 2).max(131_072),
     );
-    let compute = toml::toml! {
+    let mut compute = toml::Value::Table(toml::toml! {
         limits.max_processes = max_processes
         limits.max_relations = max_relations
-    };
+    });
+    for assignment in &arguments.overrides {
+        assignment.apply_to(&mut compute)?;
+    }
     let target_arguments = TargetArguments {
         parent_directory: arguments.parent_directory.clone(),
         ..TargetArguments::default()
     };
     Target::open(
         &Workload {
-            compute,
+            compute: compute.try_into()?,
             ..Workload::default()
         },
         &target_arguments,
@@ -180,18 +210,19 @@ fn get_bare_path(node_directory: &Path, segment: u32) -> PathBuf {
     node_directory.join(format!("bare-segment-{segment}"))
 }
 
-/// Fills the build and the bare files with equal writes, so that both have the same folio sizes.
+/// Fills the build and the bare files with equal calls, whose size sets that of the folios.
 fn write_initial_pages(
     storage: &StorageManager,
     relation: RelationId,
     task: &WorkerTask,
+    batch_pages: u32,
 ) -> Result<()> {
-    let batch = vec![PAGE; BATCH_PAGES as usize];
+    let batch = vec![PAGE; batch_pages as usize];
     for segment in 0..task.count_segments() {
         let mut bare_file = File::create(get_bare_path(&task.node.directory, segment))?;
         let end_block = task.page_count.min((segment + 1) * task.segment_pages);
-        for first_block in (segment * task.segment_pages..end_block).step_by(BATCH_PAGES as usize) {
-            let pages = &batch[..BATCH_PAGES.min(end_block - first_block) as usize];
+        for first_block in (segment * task.segment_pages..end_block).step_by(batch_pages as usize) {
+            let pages = &batch[..batch_pages.min(end_block - first_block) as usize];
             storage.extend(
                 relation,
                 Fork::MAIN,
@@ -267,16 +298,21 @@ impl Display for MicroReport {
         };
         let write_rows = self.write.iter().map(|pair| format_row("write", pair));
         let read_rows = self.read.iter().map(|pair| format_row("read", pair));
+        let sequential_rows = self
+            .sequential
+            .iter()
+            .flat_map(|(name, pairs)| pairs.iter().map(|pair| format_row(name, pair)));
         let hit_times: Vec<_> = self
             .cache_hit
             .iter()
             .map(|hit| format!("{:.1}", hit.cpu_ns_per_operation))
             .collect();
-        let table = create_table(header, write_rows.chain(read_rows));
+        let table = create_table(header, write_rows.chain(read_rows).chain(sequential_rows));
         write!(
             formatter,
-            "{table}\n\nPersistence cache hit, CPU ns: {}",
-            hit_times.join(", ")
+            "{table}\n\nPersistence cache hit, CPU ns: {}\nPage tables of all workers: {}",
+            hit_times.join(", "),
+            ByteSize(self.page_table_bytes)
         )
     }
 }

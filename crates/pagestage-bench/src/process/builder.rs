@@ -1,9 +1,13 @@
 //! A builder process, which builds one index in one cycle, and its worker processes.
 
+use std::fs::File;
+use std::path::PathBuf;
+
 use anyhow::Result;
 use pagestage::{Build, BuildOptions, BuildReport, Error, PublishMode, RelationKind};
 use pagestage_buffer::BufferPool;
 use pagestage_proto::{AbortReason, BuildId, Lsn, PAGE_SIZE, RelationId};
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 
 use super::pattern::{Assignment, PatternWriter};
@@ -11,7 +15,7 @@ use super::{ChildProcess, ModelAddress, Role, Task, receive_from_parent, send_to
 use crate::clock::Timestamp;
 use crate::model::{IndexGeneration, IndexStage, Model};
 use crate::plan::{BuildPlan, IndexPlan};
-use crate::resources::read_process_usage;
+use crate::resources::{list_files, read_process_usage};
 use crate::workload::Mode;
 
 /// Attempts of one build with `retry`: one may be cancelled, and one aborted by a fault.
@@ -49,6 +53,7 @@ struct Builder<'a> {
     model: &'a Model,
     address: &'a ModelAddress,
     pool: &'a BufferPool,
+    staging_directories: Vec<PathBuf>,
     index: &'a IndexPlan,
     cycle: u32,
     plan: BuildPlan,
@@ -69,6 +74,10 @@ pub fn run_builder(
         model,
         address,
         pool: attachment.pool(),
+        staging_directories: attachment
+            .config()
+            .to_node_config()
+            .get_staging_directories(),
         index,
         cycle,
         plan: model.plan.plan_build(index, cycle),
@@ -105,6 +114,9 @@ impl Builder<'_> {
         self.write_pages(build.as_ref().map(Build::id), cancel_at_block)?;
         let written = Timestamp::now();
 
+        if self.index.spec.drop_page_cache {
+            self.drop_page_cache(relation)?;
+        }
         if cancel_at_block.is_none() {
             send_event(&BuilderEvent::Written)?;
         }
@@ -139,6 +151,26 @@ impl Builder<'_> {
             outcome,
             private_memory_bytes,
         })
+    }
+
+    fn drop_page_cache(&self, relation: RelationId) -> Result<()> {
+        let prefix = format!("{}-{}-", relation.number, relation.generation);
+        for (path, _) in self
+            .staging_directories
+            .iter()
+            .flat_map(|directory| list_files(directory))
+        {
+            if path
+                .file_name()
+                .is_some_and(|name| name.to_string_lossy().starts_with(&prefix))
+            {
+                let file = File::open(path)?;
+                // The kernel evicts only clean pages.
+                file.sync_data()?;
+                fadvise(&file, 0, None, Advice::DontNeed)?;
+            }
+        }
+        Ok(())
     }
 
     fn get_replaced_generation(&self) -> Option<&IndexGeneration> {

@@ -17,9 +17,8 @@ impl Workload {
     /// Reads and validates the workload at `path`, with `overrides` applied in order.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
         let mut document = Value::Table(read_table(path, 0)?);
-        for Override { key, value } in overrides {
-            let segments: Vec<&str> = key.split('.').collect();
-            set_value(&mut document, &segments, value).with_context(|| format!("--set {key}"))?;
+        for assignment in overrides {
+            assignment.apply_to(&mut document)?;
         }
         Self::from_document(document.try_into()?)
             .with_context(|| format!("invalid workload {}", path.display()))
@@ -90,6 +89,14 @@ fn set_value(target: &mut Value, segments: &[&str], value: &Value) -> Result<()>
 pub struct Override {
     key: String,
     value: Value,
+}
+
+impl Override {
+    /// Sets the key in `document`.
+    pub fn apply_to(&self, document: &mut Value) -> Result<()> {
+        let segments: Vec<&str> = self.key.split('.').collect();
+        set_value(document, &segments, &self.value).with_context(|| format!("--set {}", self.key))
+    }
 }
 
 impl FromStr for Override {

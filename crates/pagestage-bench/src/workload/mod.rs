@@ -272,6 +272,8 @@ pub struct BuildSpec {
     pub replace: bool,
     /// Whether the index requests of the foreground mix select this index once it is committed.
     pub query_after_commit: bool,
+    /// Whether the staged files leave the page cache before the publish, as if they exceeded memory.
+    pub drop_page_cache: bool,
     pub content: Content,
     pub phases: Vec<Phase>,
 }
@@ -291,6 +293,7 @@ impl Default for BuildSpec {
             retry: true,
             replace: true,
             query_after_commit: true,
+            drop_page_cache: false,
             content: Content::default(),
             phases: vec![Phase::Append {
                 fraction: 1.0,

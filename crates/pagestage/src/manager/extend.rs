@@ -10,8 +10,8 @@ use super::{Attachment, Attempt, StorageManager};
 use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
+use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
-use crate::staging::segment::{OpenMode, allocate_run};
 use crate::state::State;
 use crate::{Error, MAX_BLOCK_COUNT, Result};
 
@@ -169,7 +169,7 @@ impl Attachment {
                 return Err(error);
             }
             hit("manager.extend.file_created");
-            allocate_run(file, &run, segments)
+            file.allocate_run(&run)
                 .map_err(|error| access.report_io_error("allocate", &run, &error))?;
             allocated_count.fetch_max(run.blocks.end, SeqCst);
         }

@@ -1,21 +1,20 @@
 //! Reading and writing pages of this node's database.
 
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagestage_fault::hit;
 use pagestage_proto::{BlockNumber, Fork, Lsn, Page, RelationId};
-use rustix::fs::{Advice, fadvise};
 
 use super::{Attachment, Attempt, StorageManager};
 use crate::fence::SharedFence;
 use crate::log::LogClass;
+use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{Backoff, PageStatus, read_run, write_run};
 use crate::staging::page_table::PageWord;
-use crate::staging::segment::{MAX_RUN_BLOCKS, OpenMode, Run};
+use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::state::State;
 use crate::statistics::Statistic;
 use crate::{Error, Result};
@@ -98,12 +97,7 @@ impl StorageManager {
         let prefetch_staged = |fence: &SharedFence<'_>, handles: &mut HandleCache, run: Run| {
             // Errors are left for the read to report.
             if let Ok(file) = handles.get_file(&fence.access, &run, OpenMode::Existing) {
-                let _ = fadvise(
-                    file,
-                    run.file_offset,
-                    NonZeroU64::new(run.count_bytes()),
-                    Advice::WillNeed,
-                );
+                file.prefetch_range(run.file_offset, run.count_bytes());
             }
             Ok(())
         };
@@ -241,6 +235,7 @@ impl Attachment {
         let file = handles
             .get_file(access, run, OpenMode::Existing)
             .map_err(report_error)?;
+        file.record_read(run);
         let (mut run, mut backoff) = (run.clone(), Backoff::default());
         loop {
             let mut first_failure = None;
@@ -249,7 +244,9 @@ impl Attachment {
                     first_failure.get_or_insert((index, status));
                 }
             };
-            read_run(table, file, &run, pages, record_failure).map_err(report_error)?;
+            let read_images = |pages: &mut [&mut Page]| file.read_pages(pages, run.file_offset);
+            read_run(table, file, &run, pages, read_images, record_failure)
+                .map_err(report_error)?;
             let Some((index, status)) = first_failure else {
                 return Ok(());
             };

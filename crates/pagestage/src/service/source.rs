@@ -1,5 +1,6 @@
 //! The publisher's view of a sealed relation: verified reads, dirty marks, and the digest (R3).
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,10 +14,12 @@ use super::BuildContext;
 use crate::Result;
 use crate::fence::SegmentAccess;
 use crate::node::Node;
+use crate::staging::experiment::PublishReadMode;
+use crate::staging::file::{OpenMode, SegmentFile, read_pages_direct};
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{PageStatus, read_run};
 use crate::staging::page_table::PageTable;
-use crate::staging::segment::{MAX_RUN_BLOCKS, OpenMode, Run};
+use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::statistics::Statistic;
 
 pub(crate) struct SealedRelation<'a> {
@@ -131,6 +134,7 @@ impl<'a> SealedRelation<'a> {
             .lock()
             .get_file(&self.access, run, OpenMode::Existing)
             .map(Arc::clone);
+        let file = file.map_err(report_error)?;
         let table = self.get_page_table(run.fork);
         // Cleared before the read: a write that the read misses marks the page afterwards.
         run.blocks
@@ -140,13 +144,39 @@ impl<'a> SealedRelation<'a> {
         let mut statuses = ArrayVec::new();
         read_run(
             table,
-            &*file.map_err(report_error)?,
+            &file,
             run,
             &mut pages,
+            |pages| self.read_images(&file, run, pages),
             |_, status| statuses.push(status),
         )
         .map_err(report_error)?;
         Ok(statuses)
+    }
+
+    /// Evicted pages bypass the page cache. Loading them would cost more CPU time, and would evict
+    /// the cached end of the relation before it is published.
+    fn read_images(
+        &self,
+        file: &SegmentFile,
+        run: &Run,
+        pages: &mut [&mut Page],
+    ) -> io::Result<()> {
+        let SegmentAccess { node, relation, .. } = self.access;
+        if node.config.staging.publish_read_mode == PublishReadMode::Direct && file.is_evicted(run)
+        {
+            let path = node.segments.get_path(relation, run);
+            // The buffered read reports any error that is not specific to direct I/O.
+            if read_pages_direct(&path, pages, run.file_offset).is_ok() {
+                node.statistics
+                    .add_for_service(Statistic::DirectReadBytes, run.count_bytes());
+                return Ok(());
+            }
+        }
+        if node.config.staging.publish_read_mode == PublishReadMode::Prefetched {
+            file.prefetch_range(run.file_offset, 4 * run.count_bytes());
+        }
+        file.read_pages(pages, run.file_offset)
     }
 
     fn get_page_table(&self, fork: Fork) -> PageTable<'a> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::Core;
 use crate::Result;
+use crate::statistics::Statistic;
 
 const STEP_BLOCKS: usize = 256;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,14 +27,16 @@ pub(super) fn write_back_segments(core: &Core) -> Result<()> {
                 let Ok(file) = File::open(node.segments.get_path(files.relation, &run)) else {
                     break;
                 };
-                let dirty_bytes =
-                    pagestage_shmem::count_dirty_bytes(&file, run.file_offset, run.count_bytes());
+                let state =
+                    pagestage_shmem::get_cache_state(&file, run.file_offset, run.count_bytes());
                 // A kernel that cannot count them is paced as if every page were dirty.
-                let dirty_bytes = dirty_bytes.unwrap_or(run.count_bytes());
+                let dirty_bytes = state.map_or(run.count_bytes(), |state| state.dirty_bytes);
                 if dirty_bytes > 0 {
                     // A failed write-back surfaces as a hash mismatch when the page is read (S5).
                     let _ =
                         pagestage_shmem::start_writeback(&file, run.file_offset, run.count_bytes());
+                    node.statistics
+                        .add_for_service(Statistic::WritebackBytes, dirty_bytes);
                     node.wait_for_stop(Duration::from_secs_f64(
                         dirty_bytes as f64 / config.writeback_rate.0 as f64,
                     ));

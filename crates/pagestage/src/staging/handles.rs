@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io;
 use std::num::NonZeroUsize;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +10,8 @@ use lru::LruCache;
 use pagestage_proto::{Fork, RelationId};
 use rustix::io::Errno;
 
-use super::segment::{OpenMode, Run, SegmentNumber, open_segment};
+use super::file::{OpenMode, SegmentFile};
+use super::segment::{Run, SegmentNumber};
 use crate::catalog::CatalogIndex;
 use crate::fence::SegmentAccess;
 use crate::node::Node;
@@ -20,7 +20,7 @@ use crate::node::Node;
 type HandleKey = (RelationId, Fork, SegmentNumber);
 
 pub(crate) struct HandleCache {
-    handles: LruCache<HandleKey, (Arc<File>, CatalogIndex)>,
+    handles: LruCache<HandleKey, (Arc<SegmentFile>, CatalogIndex)>,
     /// Holds a descriptor for an eviction at the descriptor limit, until there is a handle to close.
     spare_descriptor: Option<File>,
     /// The node's deletion count at the last `close_stale_handles`.
@@ -44,11 +44,12 @@ impl HandleCache {
         access: &'a SegmentAccess<'_>,
         run: &Run,
         mode: OpenMode,
-    ) -> io::Result<&'a Arc<File>> {
+    ) -> io::Result<&'a Arc<SegmentFile>> {
         let key = (access.relation, run.fork, run.segment);
         if !self.handles.contains(&key) {
+            let path = access.node.segments.get_path(access.relation, run);
             let file =
-                self.open_file(&access.node.segments.get_path(access.relation, run), mode)?;
+                self.open_file(|| SegmentFile::open(&path, mode, &access.node.config.staging))?;
             self.close_stale_handles(access.node);
             self.handles.push(key, (Arc::new(file), access.index));
         }
@@ -56,9 +57,9 @@ impl HandleCache {
     }
 
     #[cold]
-    fn open_file(&mut self, path: &Path, mode: OpenMode) -> io::Result<File> {
+    fn open_file(&mut self, open: impl Fn() -> io::Result<SegmentFile>) -> io::Result<SegmentFile> {
         loop {
-            let error = match open_segment(path, mode) {
+            let error = match open() {
                 Ok(file) => return Ok(file),
                 Err(error) => error,
             };

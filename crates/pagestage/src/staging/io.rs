@@ -4,19 +4,17 @@
 //! reader holds nothing: an image that matches the hash is a complete write, and any other image
 //! is corrupt unless a write overlapped the read.
 
-use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use pagestage_fault::{check_io, hit};
+use pagestage_fault::hit;
 use pagestage_proto::{Page, PageHash, hash_page};
 use pagestage_shmem::{ProcessHandle, ProcessId};
-use rustix::io::retry_on_intr;
 
+use super::file::SegmentFile;
 use super::page_table::{PageTable, PageWord};
 use super::segment::{MAX_RUN_BLOCKS, Run, convert_to_bytes};
 
@@ -61,7 +59,7 @@ impl Backoff {
 /// The new hashes are stored even if the write fails, so that no reader accepts the old images.
 pub(crate) fn write_run(
     table: PageTable<'_>,
-    file: &File,
+    file: &SegmentFile,
     run: &Run,
     pages: &[&Page],
     process: &ProcessHandle,
@@ -80,7 +78,7 @@ pub(crate) fn write_run(
     let result = if is_all_zeros {
         Ok(())
     } else {
-        write_pages_at(file, pages, run.file_offset)
+        file.write_pages(pages, run.file_offset)
     };
     hit("manager.write.file_written");
     for (block, word) in run.blocks.clone().zip(&words) {
@@ -113,11 +111,14 @@ fn lock_page(word: &AtomicU64, process: &ProcessHandle) {
 }
 
 /// Reads the blocks of `run` into `pages`, and reports each index and status. It never waits.
+///
+/// `read_images` does the first read. A page that fails its check is read again from `file`.
 pub(crate) fn read_run(
     table: PageTable<'_>,
-    file: &File,
+    file: &SegmentFile,
     run: &Run,
     pages: &mut [&mut Page],
+    read_images: impl FnOnce(&mut [&mut Page]) -> io::Result<()>,
     mut report_status: impl FnMut(usize, PageStatus),
 ) -> io::Result<()> {
     let words: ArrayVec<PageWord, MAX_RUN_BLOCKS> = run
@@ -126,7 +127,7 @@ pub(crate) fn read_run(
         .map(|block| PageWord(table.get_word(block).load(SeqCst)))
         .collect();
     if words.iter().any(|word| *word != PageWord::ZERO_PAGE) {
-        read_pages_at(file, pages, run.file_offset)?;
+        read_images(pages)?;
     }
     for (index, (page, word)) in pages.iter_mut().zip(&words).enumerate() {
         let status = match verify_page(page, *word) {
@@ -167,58 +168,18 @@ fn verify_page(page: &mut Page, word: PageWord) -> PageStatus {
 #[cold]
 fn reread_page(
     table: PageTable<'_>,
-    file: &File,
+    file: &SegmentFile,
     block: u32,
     file_offset: u64,
     page: &mut Page,
 ) -> io::Result<PageStatus> {
     let write_count = table.get_write_count(block).load(SeqCst);
     let word = PageWord(table.get_word(block).load(SeqCst));
-    file.read_exact_at(page, file_offset)?;
+    file.read_pages(&mut [page], file_offset)?;
     std::sync::atomic::fence(SeqCst);
     let has_overlapped = table.get_write_count(block).load(SeqCst) != write_count;
     Ok(match verify_page(page, word) {
         PageStatus::Corrupt if has_overlapped => PageStatus::Contended { owner: None },
         status => status,
     })
-}
-
-fn write_pages_at(file: &File, pages: &[&Page], mut offset: u64) -> io::Result<()> {
-    check_io("manager.segment.write")?;
-    if let [page] = pages {
-        return file.write_all_at(*page, offset);
-    }
-    let mut slices: ArrayVec<_, MAX_RUN_BLOCKS> =
-        pages.iter().map(|page| IoSlice::new(*page)).collect();
-    let mut remaining = slices.as_mut_slice();
-    while !remaining.is_empty() {
-        let byte_count = retry_on_intr(|| rustix::io::pwritev(file, remaining, offset))?;
-        if byte_count == 0 {
-            return Err(io::ErrorKind::WriteZero.into());
-        }
-        offset += byte_count as u64;
-        IoSlice::advance_slices(&mut remaining, byte_count);
-    }
-    Ok(())
-}
-
-fn read_pages_at(file: &File, pages: &mut [&mut Page], mut offset: u64) -> io::Result<()> {
-    check_io("manager.segment.read")?;
-    if let [page] = pages {
-        return file.read_exact_at(*page, offset);
-    }
-    let mut slices: ArrayVec<_, MAX_RUN_BLOCKS> = pages
-        .iter_mut()
-        .map(|page| IoSliceMut::new(*page))
-        .collect();
-    let mut remaining = slices.as_mut_slice();
-    while !remaining.is_empty() {
-        let byte_count = retry_on_intr(|| rustix::io::preadv(file, remaining, offset))?;
-        if byte_count == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        offset += byte_count as u64;
-        IoSliceMut::advance_slices(&mut remaining, byte_count);
-    }
-    Ok(())
 }

@@ -1,6 +1,8 @@
 //! Local storage of building and local-only relations: segment files and their page hashes.
 
+pub(crate) mod experiment;
 mod failure;
+pub(crate) mod file;
 pub(crate) mod handles;
 pub(crate) mod io;
 pub(crate) mod page_table;

@@ -1,14 +1,9 @@
-//! Names, sizes and creation of segment files.
+//! Names and sizes of segment files.
 
-use std::fs::{File, OpenOptions};
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
-use rustix::fs::{FallocateFlags, OFlags};
-use rustix::io::Errno;
 
 use crate::{MAX_BLOCK_COUNT, NodeConfig};
 
@@ -100,43 +95,6 @@ impl SegmentLayout {
                 file_offset: convert_to_bytes(index_in_segment),
             })
         })
-    }
-}
-
-/// Whether an open may create the file. Only an extend may (S1).
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum OpenMode {
-    Existing,
-    Create,
-}
-
-pub(crate) fn open_segment(path: &Path, mode: OpenMode) -> io::Result<File> {
-    pagestage_fault::check_io("manager.segment.open")?;
-    // Without `NOATIME`, each read that follows a write would journal an inode update.
-    OpenOptions::new()
-        .custom_flags(OFlags::NOATIME.bits() as i32)
-        .read(true)
-        .write(true)
-        .create(mode == OpenMode::Create)
-        .mode(0o600)
-        .open(path)
-}
-
-/// Allocates the blocks of `run`, so that no later write of them needs disk space (S3).
-pub(crate) fn allocate_run(file: &File, run: &Run, layout: &SegmentLayout) -> io::Result<()> {
-    pagestage_fault::check_io("manager.segment.allocate")?;
-    let allocate = || {
-        rustix::fs::fallocate(
-            file,
-            FallocateFlags::empty(),
-            run.file_offset,
-            run.count_bytes(),
-        )
-    };
-    match rustix::io::retry_on_intr(allocate) {
-        // Always the full size: with a smaller one, a slow worker could shrink the file.
-        Err(Errno::OPNOTSUPP) => file.set_len(convert_to_bytes(layout.blocks_per_segment)),
-        result => Ok(result?),
     }
 }
 
