@@ -15,7 +15,8 @@ use pagestage_proto::{
 use super::build::{CompletenessError, OpenBuild};
 use super::command::{Command, CommandResult, ExtentRelocation, Reply};
 use super::images::ImageBatch;
-use super::relation::{PageVersion, Relation, find_extent_index};
+use super::page_index::PageVersion;
+use super::relation::{Relation, find_extent_index};
 use super::state::{EndedBuild, State, WriterInfo};
 
 /// Why a log record was rejected.
@@ -432,11 +433,8 @@ impl State {
     }
 
     fn relocate_extent(&mut self, ExtentRelocation { expected, holders }: ExtentRelocation) {
-        let generation = expected.id.build.generation;
         if !holders.is_empty()
-            && let Some(&EndedBuild { number, .. }) = self.ended_builds.get(&generation)
-            && let Some(relation) = self.relations.get_mut(&RelationId { number, generation })
-            && let Some(manifest) = &mut Arc::make_mut(relation).manifest
+            && let Some(manifest) = self.get_manifest_mut(expected.id.build.generation)
             && let Some(index) = find_extent_index(manifest, expected.fork, expected.first_block)
             && manifest.extents[index] == expected
         {

@@ -8,7 +8,7 @@ use pagestage_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::images::StoredImage;
-use super::relation::{PageIndex, PageVersion};
+use super::page_index::{PageIndex, PageVersion};
 
 /// Why a manifest or a commit record does not describe a complete relation.
 #[derive(Debug, thiserror::Error)]

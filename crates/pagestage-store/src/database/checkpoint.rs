@@ -4,7 +4,7 @@
 //! catalog at one index, written after the images that it references are synced. Recovery loads
 //! it and deletes everything newer, which the log then recreates.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
@@ -31,6 +31,10 @@ const IMAGE_BYTES_PER_CHECKPOINT_BYTE: u64 = 16;
 
 /// Minimum ratio of the time between timed checkpoints to the duration of one.
 const IDLE_TIME_FACTOR: u32 = 50;
+
+/// Most bytes per second that requested checkpoints write. Requests come with the growth of the
+/// node's log, which all databases share, and must not rewrite a large catalog each time.
+const REQUESTED_CHECKPOINT_RATE: f64 = (2 << 20) as f64;
 
 /// What the last checkpoint covered and cost.
 #[derive(Debug)]
@@ -64,22 +68,18 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
         Err(error) if error.kind() == ErrorKind::NotFound => State::new(database),
         file => format::read_state(&mut file.with_path("open", &path)?, database, &path)?,
     };
-    let mut referenced_ids = BTreeSet::new();
-    for (_, pages) in state.iter_page_indexes() {
-        referenced_ids.extend(
-            pages
-                .values()
-                .filter(|image| !image.is_zero())
-                .map(|image| image.file),
-        );
+    let mut slot_counts = BTreeMap::<FileId, u32>::new();
+    for image in state.iter_stored_images() {
+        let slot_count = slot_counts.entry(image.file).or_default();
+        *slot_count = (image.slot + 1).max(*slot_count);
     }
-    let open_file = |id| match ImageFile::open(directory, id) {
+    let open_file = |(id, slot_count)| match ImageFile::open(directory, id, slot_count) {
         Err(StorageError::Io { path, source, .. }) if source.kind() == ErrorKind::NotFound => Err(
             StorageError::new_corrupt(&path, "the checkpoint references it, but it is missing"),
         ),
         file => Ok((id, Arc::new(file?))),
     };
-    let files = referenced_ids
+    let files = slot_counts
         .into_iter()
         .map(open_file)
         .collect::<StorageResult<_>>()?;
@@ -90,6 +90,11 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
         .and_then(|handle| handle.sync_all())
         .with_path("sync", directory)?;
     remove_unreferenced_files(directory, &version)?;
+    // The replay writes the later images again, and must fit on a disk that they had filled.
+    version
+        .files
+        .values()
+        .try_for_each(|file| file.truncate_unused_slots())?;
     Ok(version)
 }
 
@@ -120,10 +125,14 @@ impl Storage {
             .checkpoint_size
             .as_u64()
             .max(last.file_bytes * IMAGE_BYTES_PER_CHECKPOINT_BYTE);
-        let interval = self
+        let mut interval = self
             .config
             .checkpoint_interval
             .max(last.duration * IDLE_TIME_FACTOR);
+        if self.is_checkpoint_requested.load(Ordering::Relaxed) {
+            let seconds = last.file_bytes as f64 / REQUESTED_CHECKPOINT_RATE;
+            interval = interval.min(Duration::from_secs_f64(seconds));
+        }
         new_bytes >= size_limit || (has_changed && last.end_time.elapsed() >= interval)
     }
 
@@ -175,7 +184,9 @@ impl Storage {
         self.sync_images(version)?;
         let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
         let encoded = format::encode_state(&version.state);
-        self.write_synced_file(&temporary_path, &encoded)?;
+        // A partial file would keep the last free space from the log, which needs it for drops (R5).
+        self.write_synced_file(&temporary_path, &encoded)
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
         if history.file_bytes == 0 {
             // The replica's directory may be new; losing it would lose the compacted log entries.
@@ -192,6 +203,7 @@ impl Storage {
 
         self.durable_index
             .store(version.state.applied_index, Ordering::Release);
+        self.is_checkpoint_requested.store(false, Ordering::Relaxed);
         let (end_time, file_bytes) = (Instant::now(), encoded.len() as u64);
         *history = CheckpointHistory {
             end_time,

@@ -25,7 +25,7 @@ pub enum Command {
     Append(AppendRequest),
     /// Records the manifest of an open build, after the leader has verified it with the holders.
     Prepare { build: BuildId, manifest: Manifest },
-    /// Changes the holders of extents of committed builds (R7).
+    /// Changes the holders of extents of prepared or committed builds (R7).
     RelocateExtents(Vec<ExtentRelocation>),
     /// Ends `epoch`, if it is the open one, and aborts its builds.
     EndEpoch { epoch: Epoch },

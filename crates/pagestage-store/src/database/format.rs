@@ -15,7 +15,7 @@ use pagestage_proto::DatabaseId;
 use super::error::{IoContext, StorageError, StorageResult};
 use super::state::State;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const STATE_MAGIC: &Magic = b"PGSTSTAT";
 
 pub(super) type Magic = [u8; 8];

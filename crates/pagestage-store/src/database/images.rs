@@ -5,12 +5,15 @@
 //! detected like any other corruption.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pagestage_fault::{DurableFile, check_io};
 use pagestage_proto::{PAGE_SIZE, PageHash, PageImage};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
 use super::error::{IoContext, StorageResult};
@@ -91,11 +94,16 @@ impl ImageBatch {
     }
 }
 
+/// A set of slots of one file.
+pub(super) type SlotSet = fixedbitset::FixedBitSet;
+
 /// An open image file. One thread appends at a time; any number read.
 #[derive(Debug)]
 pub(super) struct ImageFile {
     pub id: FileId,
     pub path: PathBuf,
+    /// Slots that compaction has copied. Until a checkpoint, a crash returns to the originals.
+    pub copied_slots: Mutex<SlotSet>,
     file: DurableFile,
     slot_count: AtomicU32,
     synced_slot_count: AtomicU32,
@@ -119,13 +127,12 @@ impl ImageFile {
         Ok(Self::new(id, path, file, 0))
     }
 
-    /// Opens a file that a checkpoint references. It takes no further appends.
-    pub fn open(directory: &Path, id: FileId) -> StorageResult<Self> {
+    /// Opens the first `slot_count` slots of a checkpoint's file. It takes no further appends.
+    pub fn open(directory: &Path, id: FileId, slot_count: u32) -> StorageResult<Self> {
         let path = id.to_path(directory);
-        let file = DurableFile::open(&path, File::options().read(true)).with_path("open", &path)?;
+        let file = DurableFile::open(&path, File::options().read(true).write(true))
+            .with_path("open", &path)?;
         format::read_header(&mut file.as_file(), IMAGE_MAGIC, &path)?;
-        let file_bytes = file.as_file().metadata().with_path("stat", &path)?.len();
-        let slot_count = (file_bytes / PAGE_SIZE as u64).saturating_sub(1) as u32;
         Ok(Self::new(id, path, file, slot_count))
     }
 
@@ -133,6 +140,7 @@ impl ImageFile {
         Self {
             id,
             path,
+            copied_slots: Mutex::default(),
             file,
             slot_count: slot_count.into(),
             synced_slot_count: slot_count.into(),
@@ -154,6 +162,22 @@ impl ImageFile {
             .with_path("write", &self.path)?;
         self.slot_count.store(batch.next_slot, Ordering::Release);
         Ok(())
+    }
+
+    /// Frees what an earlier run wrote after the last slot.
+    pub fn truncate_unused_slots(&self) -> StorageResult<()> {
+        self.file
+            .set_len(self.get_size_bytes())
+            .with_path("truncate", &self.path)
+    }
+
+    /// Frees the disk space of `slots`, which then read as zeros. It needs no free space.
+    pub fn punch_hole(&self, slots: Range<u32>) -> StorageResult<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let (start, end) = (get_slot_offset(slots.start), get_slot_offset(slots.end));
+        fallocate(self.file.as_file(), flags, start, end - start)
+            .map_err(std::io::Error::from)
+            .with_path("punch a hole in", &self.path)
     }
 
     /// Reads consecutive slots without verifying them.

@@ -22,6 +22,9 @@ const COPY_BATCH_SIZE: usize = 16;
 /// Minimum ratio of the time between catalog scans to the duration of one.
 const SCAN_IDLE_FACTOR: u32 = 20;
 
+/// Limit of that time, because a scan may have waited for a snapshot installation.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_mins(5);
+
 /// Owns the thread, and stops it when dropped.
 #[derive(Debug)]
 pub(super) struct MaintenanceThread {
@@ -68,6 +71,10 @@ pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
     }
 }
 
+fn log_failure(error: StorageError) {
+    tracing::warn!("database maintenance failed: {error}");
+}
+
 /// Why a maintenance task ended early.
 #[derive(Debug, thiserror::Error)]
 enum Interruption {
@@ -106,9 +113,7 @@ impl Maintainer {
             match self.run_tick() {
                 Ok(()) => {}
                 Err(Interruption::Shutdown) => return,
-                Err(Interruption::Storage(error)) => {
-                    tracing::warn!("database maintenance failed: {error}")
-                }
+                Err(Interruption::Storage(error)) => log_failure(error),
             }
         }
     }
@@ -133,7 +138,8 @@ impl Maintainer {
         let deadline = Instant::now() + duration;
         loop {
             match self.wakeups.recv_deadline(deadline) {
-                Ok(()) => self.flush_if_due()?,
+                // An error must not end a paced deletion, whose files no version lists any more.
+                Ok(()) => self.flush_if_due().unwrap_or_else(log_failure),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Err(Interruption::Shutdown),
             }
@@ -158,12 +164,22 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
+    /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
     fn reclaim_space(&mut self) -> Result<(), Interruption> {
+        let result = self.compact_files();
+        if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
+            self.storage.punch_garbage()?;
+        }
+        result
+    }
+
+    /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
+    fn compact_files(&mut self) -> Result<(), Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
         let CompactionPlan { version, file_ids } = self.storage.plan_compaction();
-        self.next_reclaim_time = start_time + start_time.elapsed() * SCAN_IDLE_FACTOR;
+        self.next_reclaim_time =
+            start_time + MAX_SCAN_INTERVAL.min(start_time.elapsed() * SCAN_IDLE_FACTOR);
         if file_ids.is_empty() {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `command`, `apply` | Log entries and the deterministic transition function |
-//! | `state`, `relation`, `build` | The catalog, as persistent trees |
+//! | `state`, `relation`, `build`, `page_index` | The catalog, as persistent trees |
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
 //! | `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
 //! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
@@ -18,6 +18,7 @@ mod format;
 mod horizon;
 mod images;
 mod maintenance;
+mod page_index;
 mod reclaim;
 mod relation;
 mod repair;
@@ -141,6 +142,15 @@ impl Database {
         self.storage.checkpoint_current_version()
     }
 
+    /// Has the maintenance thread write the next checkpoint early. It does not wait: a snapshot
+    /// installation excludes checkpoints for its whole duration.
+    pub fn request_checkpoint(&self) {
+        self.storage
+            .is_checkpoint_requested
+            .store(true, Ordering::Relaxed);
+        self.maintenance.request_write_back();
+    }
+
     /// Frees the history behind the horizon now, at the configured rates, instead of waiting for
     /// the maintenance thread.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
@@ -222,20 +232,26 @@ impl Database {
             .get_build_extents(build.generation)
     }
 
-    /// Returns the manifest of every committed build that is live or inside the retention period.
+    /// Returns the manifest of every committed build that is live or inside the retention period,
+    /// and of every prepared one: its commit can come at any time and asks no holder again (P1).
     pub fn list_retained_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let state = &self.storage.get_version().state;
-        let get_manifest = |&generation| match state.get_build_extents(generation) {
-            BuildExtents::Retained(manifest) => Some((
+        let get_manifest = |&generation| {
+            let manifest = match state.get_build_extents(generation) {
+                BuildExtents::Retained(manifest) => manifest,
+                _ => state.open_builds.get(&generation)?.manifest.clone()?,
+            };
+            let database = state.database;
+            Some((
                 BuildId {
-                    database: state.database,
+                    database,
                     generation,
                 },
                 manifest,
-            )),
-            _ => None,
+            ))
         };
-        state.ended_builds.keys().filter_map(get_manifest).collect()
+        let generations = state.ended_builds.keys().chain(state.open_builds.keys());
+        generations.filter_map(get_manifest).collect()
     }
 
     /// Captures the replica at its applied index, in constant time.

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use pagestage_proto::RelationId;
 
 use super::error::{IoContext, StorageResult};
-use super::images::{FileId, ImageFile};
-use super::relation::{PageEntry, Relation};
+use super::images::{FileId, ImageFile, SlotSet};
+use super::page_index::PageEntry;
+use super::relation::Relation;
 use super::state::split_into_batches;
 use super::storage::{Storage, Version};
 
@@ -81,10 +82,8 @@ impl Storage {
             .map(|file| (file.id, u64::from(file.get_slot_count())))
             .collect();
         let mut live_counts = BTreeMap::<FileId, u64>::new();
-        for (_, pages) in self.get_version().state.iter_page_indexes() {
-            for image in pages.values().filter(|image| !image.is_zero()) {
-                *live_counts.entry(image.file).or_default() += 1;
-            }
+        for image in self.get_version().state.iter_stored_images() {
+            *live_counts.entry(image.file).or_default() += 1;
         }
         let file_ids: BTreeSet<FileId> = slot_counts
             .into_iter()
@@ -114,10 +113,45 @@ impl Storage {
         entries: &[PageEntry],
     ) -> StorageResult<()> {
         let images = self.read_images_for_copy(version, id, entries);
+        for (_, image) in entries {
+            let mut copied_slots = version.files[&image.file].copied_slots.lock();
+            copied_slots.grow_and_insert(image.slot as usize);
+        }
         pagestage_fault::hit("database.compaction.copy");
         self.update_version(|current, batch| {
             current.state.relocate_images(id, entries, &images, batch)
         })
+    }
+
+    /// Frees the slots of pruned, overwritten and aborted images where they are, for a disk that has
+    /// no room for compaction's copies or its checkpoint.
+    ///
+    /// The last checkpoint or an open view may still reference them. Those images then fail their
+    /// hash like any damaged one, and only until the replica applies the committed entries that
+    /// released them. Copied slots stay: no log entry would release them after a crash.
+    pub fn punch_garbage(&self) -> StorageResult<()> {
+        // Without the lock, a file could have slots that only the next version references.
+        let appender = self.appender.lock();
+        let version = self.get_version();
+        let mut used_slots = BTreeMap::<FileId, SlotSet>::new();
+        for file in version.files.values() {
+            let mut slots = file.copied_slots.lock().clone();
+            slots.grow(file.get_slot_count() as usize);
+            used_slots.insert(file.id, slots);
+        }
+        drop(appender);
+        for image in version.state.iter_stored_images() {
+            used_slots
+                .entry(image.file)
+                .and_modify(|slots| slots.insert(image.slot as usize));
+        }
+        for (id, slots) in used_slots {
+            let garbage = Vec::from_iter(slots.zeroes().map(|slot| slot as u32));
+            for run in garbage.chunk_by(|slot, next_slot| slot + 1 == *next_slot) {
+                version.files[&id].punch_hole(run[0]..run[0] + run.len() as u32)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes files whose images were all copied from the current version, and returns them for

@@ -8,29 +8,7 @@ use pagestage_proto::{BlockNumber, ExtentDescriptor, Fork, ForkSizes, Lsn, Manif
 use serde::{Deserialize, Serialize};
 
 use super::images::StoredImage;
-
-/// Names the image that the record at `lsn` wrote to a block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct PageVersion {
-    pub fork: Fork,
-    pub block: BlockNumber,
-    pub lsn: Lsn,
-}
-
-impl PageVersion {
-    /// The `lsn` of a build's images. It precedes every record, so a commit rewrites no key.
-    pub const BUILD_LSN: Lsn = Lsn(0);
-
-    fn is_same_block(&self, other: &Self) -> bool {
-        (self.fork, self.block) == (other.fork, other.block)
-    }
-}
-
-/// The logged images of one relation or build.
-pub(super) type PageIndex = OrdMap<PageVersion, StoredImage>;
-
-/// One entry of a [`PageIndex`].
-pub(super) type PageEntry = (PageVersion, StoredImage);
+use super::page_index::{PageEntry, PageIndex, PageVersion};
 
 /// Where the contents of a block are.
 pub(super) enum PageSource<'a> {
@@ -77,7 +55,7 @@ impl Relation {
             visibility,
             created_lsn: lsn,
             dropped_lsn: None,
-            pages: PageIndex::new(),
+            pages: PageIndex::default(),
             manifest: None,
             is_built: false,
             modified_lsn: lsn,
@@ -164,21 +142,21 @@ impl Relation {
         let target = PageVersion { fork, block, lsn };
         let newest = self
             .pages
-            .get_prev(&target)
+            .find_floor(&target)
             .filter(|(found, _)| found.is_same_block(&target));
         let version = newest.map_or(
             PageVersion {
                 lsn: PageVersion::BUILD_LSN,
                 ..target
             },
-            |(found, _)| *found,
+            |(found, _)| found,
         );
         if self.find_truncation(version, lsn).is_some() {
             return PageSource::Zero;
         }
         match newest {
             Some((_, image)) if image.is_zero() => PageSource::Zero,
-            Some((_, image)) => PageSource::Image(version, *image),
+            Some((_, image)) => PageSource::Image(version, image),
             None => self
                 .find_extent(fork, block)
                 .map_or(PageSource::Zero, PageSource::Extent),
@@ -203,21 +181,21 @@ impl Relation {
 
     /// Yields the logged images that no read permitted at `horizon_lsn` can return.
     pub fn iter_expired_images(&self, horizon_lsn: Lsn) -> impl Iterator<Item = PageVersion> {
-        let successors = self.pages.keys().skip(1).map(Some).chain([None]);
-        self.pages
-            .keys()
+        let iter_versions = || self.pages.iter().map(|(version, _)| version);
+        let successors = iter_versions().skip(1).map(Some).chain([None]);
+        iter_versions()
             .zip(successors)
             .filter_map(move |(version, successor)| {
                 let overwritten_lsn = successor
-                    .filter(|successor| successor.is_same_block(version))
+                    .filter(|successor| successor.is_same_block(&version))
                     .map_or(Lsn(u64::MAX), |successor| successor.lsn);
                 let end_lsn = self
-                    .find_truncation(*version, overwritten_lsn)
+                    .find_truncation(version, overwritten_lsn)
                     .unwrap_or(overwritten_lsn);
                 let is_pinned = self
                     .get_pinned_lsn()
                     .is_some_and(|lsn| (version.lsn..end_lsn).contains(&lsn));
-                (end_lsn <= horizon_lsn && !is_pinned).then_some(*version)
+                (end_lsn <= horizon_lsn && !is_pinned).then_some(version)
             })
     }
 

@@ -1,6 +1,6 @@
 //! Verified reads of logged images, scrubbing, and repair from a peer replica (R4).
 
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
 use pagestage_proto::{PAGE_SIZE, PageHash, PageImage, RelationId, StoreError};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::StorageResult;
 use super::images::StoredImage;
-use super::relation::{PageEntry, PageVersion};
+use super::page_index::{PageEntry, PageVersion};
 use super::state::State;
 use super::storage::{Storage, Version};
 
@@ -27,7 +27,7 @@ pub struct ImageKey {
 impl ImageKey {
     fn find_image(&self, state: &State) -> Option<StoredImage> {
         let image = state.get_page_index(self.relation)?.get(&self.version)?;
-        (image.hash == PageHash(self.hash) && !image.is_zero()).then_some(*image)
+        (image.hash == PageHash(self.hash) && !image.is_zero()).then_some(image)
     }
 }
 
@@ -76,9 +76,12 @@ impl Storage {
         entries: &[PageEntry],
     ) -> Vec<PageImage> {
         (self.read_images(version, relation, entries).zip(entries))
-            .map(|(image, (_, stored))| {
-                image.unwrap_or(PageImage {
-                    hash: stored.hash,
+            .map(|(image, entry)| {
+                // One failed read fails its whole run, and compaction then deletes the originals.
+                let read_single_image =
+                    || self.read_images(version, relation, &[*entry]).next()?.ok();
+                image.ok().or_else(read_single_image).unwrap_or(PageImage {
+                    hash: entry.1.hash,
                     data: Bytes::from_static(&[0; PAGE_SIZE]),
                 })
             })
@@ -157,9 +160,8 @@ impl Storage {
         for (id, relation) in version.state.relations.range((first_relation, Unbounded)) {
             let start = cursor
                 .filter(|(cursor_id, _)| cursor_id == id)
-                .map_or(Unbounded, |(_, page)| Excluded(page));
-            let entries: Vec<PageEntry> = (relation.pages.range((start, Unbounded)))
-                .map(|(page, image)| (*page, *image))
+                .map(|(_, page)| page);
+            let entries: Vec<PageEntry> = (relation.pages.iter_after(start))
                 .filter(|(_, image)| !image.is_zero())
                 .take(image_limit)
                 .collect();

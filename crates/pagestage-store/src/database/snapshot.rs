@@ -14,7 +14,7 @@ use super::checkpoint::remove_unreferenced_files;
 use super::error::{IoContext, StorageError, StorageResult};
 use super::format;
 use super::images::FileId;
-use super::relation::PageEntry;
+use super::page_index::PageEntry;
 use super::state::State;
 use super::storage::{Appender, Storage, Version};
 

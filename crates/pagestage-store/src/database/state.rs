@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::build::{self, OpenBuild};
 use super::images::{ImageBatch, StoredImage};
-use super::relation::{PageEntry, PageIndex, Relation};
+use super::page_index::{PageEntry, PageIndex};
+use super::relation::Relation;
 
 /// The writer of the newest epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +120,12 @@ impl State {
             .chain(builds)
     }
 
+    /// Yields every image that occupies a slot.
+    pub fn iter_stored_images(&self) -> impl Iterator<Item = StoredImage> {
+        self.iter_page_indexes()
+            .flat_map(|(_, pages)| pages.iter_stored_images())
+    }
+
     /// Returns the page index of a stored generation or an open build.
     pub fn get_page_index(&self, id: RelationId) -> Option<&PageIndex> {
         match self.relations.get(&id) {
@@ -145,8 +152,9 @@ impl State {
         is_selected: impl Fn(&StoredImage) -> bool + Copy,
     ) -> impl Iterator<Item = (RelationId, Vec<PageEntry>)> {
         self.iter_page_indexes().flat_map(move |(id, pages)| {
-            let entries = pages.iter().map(|(version, image)| (*version, *image));
-            let selected = entries.filter(move |(_, image)| !image.is_zero() && is_selected(image));
+            let selected = pages
+                .iter()
+                .filter(move |(_, image)| !image.is_zero() && is_selected(image));
             split_into_batches(selected, batch_size).map(move |batch| (id, batch))
         })
     }
@@ -163,10 +171,20 @@ impl State {
             return;
         };
         for ((version, expected), image) in entries.iter().zip(images) {
-            if let Some(stored) = pages.get_mut(version).filter(|stored| *stored == expected) {
-                *stored = batch.add_image(image);
+            if pages.get(version) == Some(*expected) {
+                pages.insert(*version, batch.add_image(image));
             }
         }
+    }
+
+    /// Returns the manifest of a prepared build or of a stored generation.
+    pub fn get_manifest_mut(&mut self, generation: Generation) -> Option<&mut Arc<Manifest>> {
+        if let Some(build) = self.open_builds.get_mut(&generation) {
+            return Arc::make_mut(build).manifest.as_mut();
+        }
+        let number = self.ended_builds.get(&generation)?.number;
+        let relation = self.relations.get_mut(&RelationId { number, generation })?;
+        Arc::make_mut(relation).manifest.as_mut()
     }
 
     pub fn get_build_status(&self, generation: Generation) -> Result<BuildStatus, StoreError> {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -59,6 +59,7 @@ pub(super) struct Storage {
     pub durable_index: AtomicU64,
     /// The value of `appended_bytes` when the last image sync started.
     pub synced_bytes: AtomicU64,
+    pub is_checkpoint_requested: AtomicBool,
     appended_bytes: AtomicU64,
     current: ArcSwap<Version>,
     publication_lock: Mutex<()>,
@@ -83,6 +84,7 @@ impl Storage {
             corrupt_images: Mutex::default(),
             durable_index: version.state.applied_index.into(),
             synced_bytes: AtomicU64::default(),
+            is_checkpoint_requested: AtomicBool::default(),
             appended_bytes: AtomicU64::default(),
             current: ArcSwap::from_pointee(version),
             publication_lock: Mutex::default(),

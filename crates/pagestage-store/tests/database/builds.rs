@@ -218,3 +218,24 @@ fn expired_outcome_of_a_committed_build_is_not_reported_as_aborted() {
         ));
     }
 }
+
+#[test]
+fn extents_of_a_prepared_build_are_repaired_before_its_commit() {
+    let mut replica = Replica::new();
+    let build = replica.begin_build(1);
+    assert_eq!(replica.database.list_retained_builds(), []);
+    let mut manifest = make_manifest(build, &[10]);
+    replica.prepare_build(build, manifest.clone()).unwrap();
+    let relocation = ExtentRelocation {
+        expected: manifest.extents[0].clone(),
+        holders: vec![StoreNodeId(5)],
+    };
+    manifest.extents[0].holders.clone_from(&relocation.holders);
+    replica
+        .apply_command(Command::RelocateExtents(vec![relocation]))
+        .unwrap();
+    let expected = [(get_build_id(build), manifest.into())];
+    assert_eq!(replica.database.list_retained_builds(), expected);
+    replica.append_records([make_commit(build, &[10], None)]);
+    assert_eq!(replica.database.list_retained_builds(), expected);
+}

@@ -1,8 +1,8 @@
 //! Checkpoints, compaction, snapshots and repair under disk faults (R4, R5, R7).
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use pagestage_fault::{Action, ArmedFault, Rule};
@@ -274,4 +274,76 @@ fn damaged_checkpoint_is_refused_and_no_file_is_deleted() {
     let result = Database::open(replica.directory.path(), DATABASE, &replica.config);
     assert!(matches!(result, Err(StorageError::Corrupt { .. })));
     assert!(fs::exists(image_path).unwrap());
+}
+
+/// Returns the pages of disk space that the image files occupy, without their headers.
+fn count_allocated_pages(replica: &Replica) -> u64 {
+    let count_pages = |path: PathBuf| {
+        let allocated_bytes = path.metadata().unwrap().blocks() * 512;
+        allocated_bytes.div_ceil(PAGE_SIZE as u64) - 1
+    };
+    replica
+        .list_image_files()
+        .into_iter()
+        .map(count_pages)
+        .sum()
+}
+
+#[test]
+fn dropped_images_are_freed_on_a_disk_that_accepts_no_write() {
+    let mut replica = Replica::new();
+    // Both relations are in one file.
+    let live = replica.create_relation(1, &[1, 2]);
+    let relation = replica.create_relation(2, &[3; 100]);
+    replica.database.checkpoint().unwrap();
+    let faults = ["database.images.write", "database.checkpoint.write"]
+        .map(|point| inject_error(&replica, point, Errno::NOSPC));
+    let lsn = replica.append_records([Record::DropRelation { relation }]);
+    replica.advance_horizon(lsn);
+    assert!(replica.database.reclaim_space().unwrap_err().is_disk_full());
+    assert_eq!(count_allocated_pages(&replica), 2);
+
+    // The checkpoint still references the freed images.
+    let replica = replica.restart_after_power_loss();
+    assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
+    drop(faults);
+    replica.database.reclaim_space().unwrap();
+    assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
+    assert_eq!(replica.database.list_corrupt_images(), []);
+}
+
+#[test]
+fn failed_checkpoint_leaves_no_file() {
+    let replica = Replica::new();
+    let _fault = inject_error(&replica, "database.checkpoint.write", Errno::NOSPC);
+    assert!(replica.database.checkpoint().unwrap_err().is_disk_full());
+    assert_eq!(fs::read_dir(replica.directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn replay_needs_no_more_space_than_the_replica_had() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1, 2]);
+    replica.database.checkpoint().unwrap();
+    replica.append_records([make_write(relation, 2, &[3, 4])]);
+    drop(replica.database);
+    replica.database = Database::open(replica.directory.path(), DATABASE, &replica.config).unwrap();
+    replica.replay_log();
+    assert_eq!(count_allocated_pages(&replica), 4);
+    assert_eq!(replica.read_latest(relation, 0..4), Ok(vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn one_failed_read_during_compaction_destroys_no_image() {
+    let mut replica = Replica::new();
+    let live = replica.create_relation(1, &[1, 2]);
+    let relation = replica.create_relation(2, &[3; 8]);
+    let lsn = replica.append_records([Record::DropRelation { relation }]);
+    let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
+    let faults = &replica.environment.faults;
+    let fault = faults.arm_point("database.images.read", rule).unwrap();
+    replica.advance_horizon(lsn);
+    replica.database.reclaim_space().unwrap();
+    assert_eq!(fault.count_hits(), 1);
+    assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
 }
