@@ -15,18 +15,19 @@ The alternatives were reasoned about, not built.
 |---|---|---|
 | Page lookup | A hash table and one global clock. An eviction updates two chains and a frame, which needs an intent record and repair code. | Sets of 16 frames with a clock each. The frame's tag is the only mapping. |
 | Readers | Pins and shared locks, recorded per process for recovery. 64 pins can exhaust 16 frames, and a hot page's cache line is written by every reader. | Copy the page and validate a version. A killed reader leaves nothing. |
-| Writers | Modify in place with a per-process undo image. Readers wait, and the dead process's slot cannot be reused until the undo has run. | Copy into the set's spare page and switch with one store. The spare is the page that no frame uses, so it can be recomputed. |
+| Writers | Modify in place with a per-process undo image. Readers wait, and the dead process's slot cannot be reused until the undo has run. | Copy into a spare page and switch with one store. |
 
 Recovery is then only the takeover of a lock. Tests kill a process at every arrival at every fault
 point, and 200 times at random instructions, and check that no completed modification is lost or torn.
 
 ## Costs
 
-- Every access copies the page, and a modification copies it twice. Spare pages add 6.25% of memory.
+- Every access copies the page, and a modification copies it twice. Each process slot has one spare page.
 - A set can be full while others have cold pages. Consecutive blocks map to consecutive sets, so one
   relation that fits in the pool has no conflict misses.
-- A process that is paused while it holds a set lock (for one page copy at most, never for I/O) blocks
-  misses and modifications in that set until it resumes or dies. Hits continue.
+- A paused process blocks the pages whose frames it has locked. The first version also had a lock and
+  a spare page per set; [compute-review.md](compute-review.md) says why they were removed. The table
+  below is of that first version.
 
 Mean time per call with a 128 MiB pool over storage that does nothing, from one run of
 `cargo run --release -p pagestage-buffer --example measure_overhead` on a shared, loaded machine

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct BufferConfig {
-    /// Capacity, rounded down to whole pages. Spare pages and frame headers add about 7%.
+    /// Capacity, rounded down to whole pages. Headers add about 1%, and each process slot one page.
     pub size: ByteSize,
     /// Time between the starts of two checkpoints. Each spreads its writes over half of it.
     #[serde(with = "humantime_serde")]

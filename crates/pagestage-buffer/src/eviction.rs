@@ -32,11 +32,14 @@ impl<S: PageStorage> BufferPool<S> {
         loop {
             let victim = match attempt {
                 LockAttempt::Assigned(frame) => return Ok(frame),
-                LockAttempt::Cached(frame) => match self.wait_for_frame(frame)? {
+                LockAttempt::Cached(frame) => {
                     // The page may have been evicted during the wait.
-                    Some(frame) if frame.get_tag() == Some(tag) => return Ok(frame),
-                    _ => None,
-                },
+                    let frame = self.wait_for_frame(frame)?;
+                    match frame.and_then(|frame| frame.confirm_tag(tag)) {
+                        Some(frame) => return Ok(frame),
+                        None => None,
+                    }
+                }
                 LockAttempt::SetBusy(frame) => self.wait_for_frame(frame)?,
             };
             attempt = self.try_assign_frame(tag, victim)?;
@@ -68,24 +71,23 @@ impl<S: PageStorage> BufferPool<S> {
         mut victim: Option<LockedFrame<'a>>,
     ) -> Result<LockAttempt<'a>> {
         let set = self.frames.find_set(tag);
-        // At most two iterations: the victim stays locked, so it is clean after its write-back.
+        // It repeats after a write-back, and after another process has tagged a frame at the same time.
         loop {
-            let guard = set.lock(&self.process);
-            // Under the set lock, this prevents two frames with one tag.
             if let Some(frame) = set.find_frame(tag) {
                 return Ok(LockAttempt::Cached(frame));
             }
-            let Some(frame) = victim.or_else(|| set.try_lock_victim(&guard, &self.process)) else {
-                return Ok(LockAttempt::SetBusy(set.advance_clock(&guard)));
+            let Some(frame) = victim.take().or_else(|| set.try_lock_victim(&self.process)) else {
+                return Ok(LockAttempt::SetBusy(set.advance_clock()));
             };
-            if !frame.is_dirty() {
-                self.add_to_counter(Counter::Evictions, frame.is_valid().into());
-                frame.assign_tag(&guard, tag);
+            if frame.is_dirty() {
+                self.write_victim(&frame)?;
+                victim = Some(frame);
+                continue;
+            }
+            self.add_to_counter(Counter::Evictions, frame.is_valid().into());
+            if let Some(frame) = frame.assign_tag(tag) {
                 return Ok(LockAttempt::Assigned(frame));
             }
-            drop(guard);
-            self.write_victim(&frame)?;
-            victim = Some(frame);
         }
     }
 

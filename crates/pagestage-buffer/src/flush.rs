@@ -64,7 +64,7 @@ impl<S: PageStorage> BufferPool<S> {
         for tag in self.frames.iter_frames().filter_map(FrameRef::peek_tag) {
             if tag.snapshot.is_none()
                 && is_selected(tag.page)
-                && let Some(frame) = self.lock_cached_page(tag, |_| true)?
+                && let Some(frame) = self.lock_cached_page(tag, FrameRef::is_valid)?
             {
                 if frame.is_dirty() {
                     self.write_back(std::slice::from_ref(&frame), &mut [[0; PAGE_SIZE]])?;
@@ -100,8 +100,7 @@ impl<S: PageStorage> BufferPool<S> {
     /// Flushes `tags[0]` and, in the same write, the consecutive blocks after it that can be locked
     /// without waiting. Returns the number of tags handled.
     fn flush_run(&self, tags: &[Tag], images: &mut [Page]) -> Result<usize> {
-        let first_frame = self.lock_cached_page(tags[0], FrameRef::is_dirty)?;
-        let Some(first_frame) = first_frame.filter(LockedFrame::is_dirty) else {
+        let Some(first_frame) = self.lock_cached_page(tags[0], FrameRef::is_dirty)? else {
             return Ok(1);
         };
         let next_frames = tags
@@ -132,13 +131,13 @@ impl<S: PageStorage> BufferPool<S> {
         is_needed: impl Fn(FrameRef<'a>) -> bool,
     ) -> Result<Option<LockedFrame<'a>>> {
         let set = self.frames.find_set(tag);
-        while let Some(frame) = set.find_frame(tag).filter(|&frame| is_needed(frame)) {
-            // The page may have been evicted during the wait.
-            if let Some(frame) = self
-                .wait_for_frame(frame)?
-                .filter(|frame| frame.get_tag() == Some(tag))
+        while let Some(frame) = set.iter_tagged_frames(tag).find(|&frame| is_needed(frame)) {
+            // The page may have been evicted, or loaded into another frame, during the wait.
+            if let Some(locked_frame) = self.wait_for_frame(frame)?
+                && locked_frame.get_tag() == Some(tag)
+                && is_needed(frame)
             {
-                return Ok(Some(frame));
+                return Ok(Some(locked_frame));
             }
         }
         Ok(None)

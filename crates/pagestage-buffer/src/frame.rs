@@ -1,15 +1,16 @@
 //! Frames and sets in shared memory. Comments cite the rules in the crate's documentation.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, fence};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
 use std::time::Duration;
 
 use pagestage::{PAGE_SIZE, Page};
 use pagestage_shmem::{
-    Layout, LockGuard, Placement, ProcessHandle, ProcessId, Region, RobustLock, Shared,
-    SharedBytes, shared_struct,
+    CacheAligned, Layout, LockGuard, Placement, ProcessHandle, ProcessId, Region, RobustLock,
+    Shared, SharedBytes, shared_struct,
 };
+use parking_lot::Mutex;
 
 use crate::tag::{TAG_WORD_COUNT, Tag};
 
@@ -30,6 +31,8 @@ shared_struct! {
         lock: RobustLock,
         /// The `ProcessId` of the last modifier.
         modifier: AtomicU32,
+        /// One more than the slot of a process that is switching this frame to its spare page, or zero.
+        switching_slot: AtomicU16,
         usage_count: AtomicU8,
     }
 
@@ -37,10 +40,7 @@ shared_struct! {
     struct Set {
         /// A hash of each frame's tag, so that a lookup reads one cache line.
         fingerprints: [AtomicU32; MAX_SET_FRAMES],
-        lock: RobustLock,
         clock_hand: AtomicU8,
-        /// The index, among the set's pages, of the one that no frame uses.
-        spare_page: AtomicU8,
     }
 }
 
@@ -50,9 +50,9 @@ const _: () = assert!(size_of::<Frame>() == 64 && size_of::<Set>() == 128);
 #[derive(Clone, Copy, Default)]
 struct FrameState {
     /// Incremented whenever the frame's image or tag changes.
-    version: u64,
-    /// The index of the frame's image among the pages of its set.
-    page_index: u8,
+    version: u32,
+    /// The index of the frame's image among the pool's pages. It has 30 bits.
+    page_index: u32,
     is_valid: bool,
     is_dirty: bool,
 }
@@ -61,8 +61,8 @@ impl Frame {
     fn load_state(&self) -> FrameState {
         let bits = self.state.load(Acquire);
         FrameState {
-            version: bits >> 10,
-            page_index: (bits >> 2) as u8,
+            version: (bits >> 32) as u32,
+            page_index: bits as u32 >> 2,
             is_valid: bits & 2 != 0,
             is_dirty: bits & 1 != 0,
         }
@@ -71,7 +71,7 @@ impl Frame {
     fn store_state(&self, state: FrameState) {
         let flags = u64::from(state.is_valid) << 1 | u64::from(state.is_dirty);
         self.state.store(
-            state.version << 10 | u64::from(state.page_index) << 2 | flags,
+            u64::from(state.version) << 32 | u64::from(state.page_index) << 2 | flags,
             Release,
         );
     }
@@ -86,6 +86,10 @@ impl Frame {
         self.load_state().version == state.version
     }
 
+    fn get_switching_slot(&self) -> Option<usize> {
+        usize::from(self.switching_slot.load(Acquire)).checked_sub(1)
+    }
+
     fn record_use(&self) {
         // At the maximum, readers of a hot page write nothing and so keep its cache line shared.
         let usage_count = self.usage_count.load(Relaxed);
@@ -98,16 +102,17 @@ impl Frame {
 pub(crate) struct FrameLayout {
     sets: Placement<Shared<[Set]>>,
     frames: Placement<Shared<[Frame]>>,
+    spare_pages: Placement<Shared<[CacheAligned<AtomicU64>]>>,
     pages: Placement<SharedBytes>,
 }
 
 impl FrameLayout {
-    pub(crate) fn new(layout: &mut Layout, frame_count: usize) -> Self {
-        let set_count = frame_count.div_ceil(MAX_SET_FRAMES);
+    pub(crate) fn new(layout: &mut Layout, frame_count: usize, process_capacity: usize) -> Self {
         Self {
-            sets: layout.add_slice(set_count),
+            sets: layout.add_slice(frame_count.div_ceil(MAX_SET_FRAMES)),
             frames: layout.add_slice(frame_count),
-            pages: layout.add_bytes((frame_count + set_count) * PAGE_SIZE),
+            spare_pages: layout.add_slice(process_capacity),
+            pages: layout.add_bytes((frame_count + process_capacity) * PAGE_SIZE),
         }
     }
 }
@@ -116,6 +121,11 @@ impl FrameLayout {
 pub(crate) struct FrameTable {
     sets: Shared<[Set]>,
     frames: Shared<[Frame]>,
+    /// Per process slot: the index of its spare page in the low half, and during a switch the
+    /// index of the page that replaces it in the high half.
+    spare_pages: Shared<[CacheAligned<AtomicU64>]>,
+    /// Threads that share an attachment share its spare page.
+    spare_page_lock: Mutex<()>,
     pages: SharedBytes,
 }
 
@@ -124,17 +134,22 @@ impl FrameTable {
         Self {
             sets: region.view(layout.sets),
             frames: region.view(layout.frames),
+            spare_pages: region.view(layout.spare_pages),
+            spare_page_lock: Mutex::default(),
             pages: region.view(layout.pages),
         }
     }
 
-    /// Gives each frame of zero-filled memory its own page. Page 0 of each set is the spare.
+    /// Gives each frame and each process slot of zero-filled memory its own page.
     pub(crate) fn initialize(&self) {
-        for frame in self.iter_frames() {
-            frame.header().store_state(FrameState {
-                page_index: frame.index as u8 + 1,
+        for (frame, page_index) in self.frames.iter().zip(0..) {
+            frame.store_state(FrameState {
+                page_index,
                 ..FrameState::default()
             });
+        }
+        for (spare_page, page_index) in self.spare_pages.iter().zip(self.frames.len() as u64..) {
+            spare_page.store(page_index, Relaxed);
         }
     }
 
@@ -149,12 +164,10 @@ impl FrameTable {
     }
 
     fn get_set(&self, set_index: usize) -> SetRef<'_> {
-        let range = self.get_frame_range(set_index);
         SetRef {
             header: &self.sets[set_index],
-            first_page: range.start + set_index,
-            frames: &self.frames[range],
-            pages: &self.pages,
+            frames: &self.frames[self.get_frame_range(set_index)],
+            table: self,
         }
     }
 
@@ -169,18 +182,31 @@ impl FrameTable {
             .flat_map(|set| (0..set.frames.len()).map(move |index| FrameRef { set, index }))
     }
 
-    /// Releases the locks of `dead_owner` that no waiter has taken over.
+    /// Restores the spare page of `dead_owner`, and releases its locks that no waiter has taken over.
     pub(crate) fn release_dead(&self, process: &ProcessHandle, dead_owner: ProcessId) {
-        for set in (0..self.sets.len()).map(|set_index| self.get_set(set_index)) {
-            if set.header.lock.get_owner() == Some(dead_owner) {
-                drop(set.lock(process));
-            }
-        }
         for frame in self.frames.iter() {
+            if frame.get_switching_slot() == Some(dead_owner.slot_index()) {
+                self.replace_used_spare(frame, dead_owner.slot_index());
+            }
             if frame.lock.get_owner() == Some(dead_owner) {
                 drop(frame.lock.try_take_over(process));
             }
         }
+    }
+
+    /// If `frame` was switched to the spare page of a slot, gives the slot the frame's old page.
+    /// The slot's next write would otherwise overwrite the frame's image.
+    fn replace_used_spare(&self, frame: &Frame, slot_index: usize) {
+        let spare_page = &self.spare_pages[slot_index];
+        let word = spare_page.load(Acquire);
+        if word as u32 == frame.load_state().page_index {
+            // It fails if recovery and the frame's next writer both get here.
+            let _ = spare_page.compare_exchange(word, word >> 32, AcqRel, Acquire);
+        }
+    }
+
+    fn read_page(&self, page_index: u32, page: &mut Page) {
+        self.pages.read_at(page_index as usize * PAGE_SIZE, page);
     }
 }
 
@@ -193,73 +219,65 @@ fn compute_fingerprint(tag: Tag) -> u32 {
 pub(crate) struct SetRef<'a> {
     header: &'a Set,
     frames: &'a [Frame],
-    pages: &'a SharedBytes,
-    first_page: usize,
-}
-
-/// Proof that the set lock is held (rule 5).
-pub(crate) struct SetGuard<'a> {
-    _guard: LockGuard<'a>,
+    table: &'a FrameTable,
 }
 
 impl<'a> SetRef<'a> {
-    fn get_page_offset(self, page_index: u8) -> usize {
-        (self.first_page + usize::from(page_index)) * PAGE_SIZE
-    }
-
-    pub(crate) fn lock(self, process: &ProcessHandle) -> SetGuard<'a> {
-        let guard = self.header.lock.lock(process);
-        if guard.get_dead_owner().is_some() {
-            // The owner may have died between switching a frame to the spare page and recording the
-            // new spare, which is the one page index that no frame has.
-            let used_pages = self.frames.iter().fold(0_u32, |mask, frame| {
-                mask | 1 << frame.load_state().page_index
-            });
-            self.header
-                .spare_page
-                .store(used_pages.trailing_ones() as u8, Relaxed);
-        }
-        SetGuard { _guard: guard }
-    }
-
-    /// Returns the frame that has `tag`. Without the set lock, the caller must recheck the tag.
-    pub(crate) fn find_frame(self, tag: Tag) -> Option<FrameRef<'a>> {
+    /// Yields the frames that have `tag`, of which at most one is valid (rule 5). The caller must
+    /// recheck the tag under the frame lock.
+    pub(crate) fn iter_tagged_frames(self, tag: Tag) -> impl Iterator<Item = FrameRef<'a>> {
         let (fingerprint, words) = (compute_fingerprint(tag), tag.to_words());
-        let mut candidates = self.header.fingerprints.iter().zip(self.frames);
-        let index = candidates.position(|(stored, frame)| {
-            stored.load(Acquire) == fingerprint && frame.load_tag_words() == words
-        })?;
-        Some(FrameRef { set: self, index })
+        let candidates = self.header.fingerprints.iter().zip(self.frames).enumerate();
+        candidates
+            .filter(move |(_, (stored, frame))| {
+                stored.load(Acquire) == fingerprint && frame.load_tag_words() == words
+            })
+            .map(move |(index, _)| FrameRef { set: self, index })
     }
 
-    /// Returns the frame under the clock hand and advances the hand.
-    pub(crate) fn advance_clock(self, _guard: &SetGuard<'_>) -> FrameRef<'a> {
+    /// Returns a frame that has `tag`, preferably the valid one.
+    pub(crate) fn find_frame(self, tag: Tag) -> Option<FrameRef<'a>> {
+        let mut invalid_frame = None;
+        for frame in self.iter_tagged_frames(tag) {
+            if frame.is_valid() {
+                return Some(frame);
+            }
+            invalid_frame = Some(frame);
+        }
+        invalid_frame
+    }
+
+    /// Returns the frame under the clock hand and advances the hand. Concurrent calls may return
+    /// the same frame.
+    pub(crate) fn advance_clock(self) -> FrameRef<'a> {
         let index = usize::from(self.header.clock_hand.load(Relaxed));
-        self.header
-            .clock_hand
-            .store(((index + 1) % self.frames.len()) as u8, Relaxed);
+        self.move_clock_past(index);
         FrameRef { set: self, index }
     }
 
+    fn move_clock_past(self, index: usize) {
+        let next_index = (index + 1) % self.frames.len();
+        self.header.clock_hand.store(next_index as u8, Relaxed);
+    }
+
     /// Locks an untagged frame, or else the clock's victim. Returns `None` if all frames are locked.
-    pub(crate) fn try_lock_victim(
-        self,
-        guard: &SetGuard<'_>,
-        process: &'a ProcessHandle,
-    ) -> Option<LockedFrame<'a>> {
+    pub(crate) fn try_lock_victim(self, process: &'a ProcessHandle) -> Option<LockedFrame<'a>> {
         let untagged_frame = (0..self.frames.len())
             .filter(|&index| self.header.fingerprints[index].load(Relaxed) == UNTAGGED)
             .find_map(|index| FrameRef { set: self, index }.try_lock(process));
         untagged_frame.or_else(|| {
             // The last sweep ignores usage counts, which concurrent readers may keep raising.
             let aging_steps = self.frames.len() * usize::from(MAX_USAGE_COUNT);
+            let start_index = usize::from(self.header.clock_hand.load(Relaxed));
             (0..aging_steps + self.frames.len()).find_map(|step| {
-                let frame = self.advance_clock(guard);
+                let index = (start_index + step) % self.frames.len();
+                let frame = FrameRef { set: self, index };
                 let usage_count = frame.header().usage_count.load(Relaxed);
                 if usage_count > 0 && step < aging_steps {
                     frame.header().usage_count.store(usage_count - 1, Relaxed);
                     return None;
                 }
+                self.move_clock_past(index);
                 frame.try_lock(process)
             })
         })
@@ -285,9 +303,7 @@ impl<'a> FrameRef<'a> {
         if !state.is_valid || frame.load_tag_words() != tag.to_words() {
             return false;
         }
-        self.set
-            .pages
-            .read_at(self.set.get_page_offset(state.page_index), page);
+        self.set.table.read_page(state.page_index, page);
         frame.record_use();
         frame.is_unchanged(state)
     }
@@ -295,10 +311,12 @@ impl<'a> FrameRef<'a> {
     /// Returns the tag of a valid frame. It may be torn if the frame is being evicted, so the
     /// caller must recheck it under the frame lock.
     pub(crate) fn peek_tag(self) -> Option<Tag> {
-        self.header()
-            .load_state()
-            .is_valid
+        self.is_valid()
             .then(|| Tag::from_words(self.header().load_tag_words()))
+    }
+
+    pub(crate) fn is_valid(self) -> bool {
+        self.header().load_state().is_valid
     }
 
     pub(crate) fn is_dirty(self) -> bool {
@@ -352,7 +370,7 @@ impl LockedFrame<'_> {
 
     /// A tagged frame is invalid until its page is loaded, and stays so if the load fails.
     pub(crate) fn is_valid(&self) -> bool {
-        self.frame.header().load_state().is_valid
+        self.frame.is_valid()
     }
 
     pub(crate) fn is_dirty(&self) -> bool {
@@ -364,11 +382,8 @@ impl LockedFrame<'_> {
     }
 
     pub(crate) fn read_image(&self, page: &mut Page) {
-        let set = self.frame.set;
-        set.pages.read_at(
-            set.get_page_offset(self.frame.header().load_state().page_index),
-            page,
-        );
+        let page_index = self.frame.header().load_state().page_index;
+        self.frame.set.table.read_page(page_index, page);
     }
 
     pub(crate) fn mark_clean(&self) {
@@ -381,10 +396,10 @@ impl LockedFrame<'_> {
 
     /// Removes the frame's tag and image, even if it is dirty.
     pub(crate) fn discard(self) {
-        self.clear(&self.frame.set.lock(self.process));
+        self.clear();
     }
 
-    fn clear(&self, _guard: &SetGuard<'_>) {
+    fn clear(&self) {
         let frame = self.frame.header();
         let FrameState {
             version,
@@ -392,17 +407,17 @@ impl LockedFrame<'_> {
             ..
         } = frame.load_state();
         frame.store_state(FrameState {
-            version: version + 1,
+            version: version.wrapping_add(1),
             page_index,
             ..FrameState::default()
         });
         self.fingerprint().store(UNTAGGED, Release);
     }
 
-    /// Gives a clean frame a new tag, without an image.
-    pub(crate) fn assign_tag(&self, guard: &SetGuard<'_>, tag: Tag) {
+    /// Gives a clean frame a new tag, without an image. See [`Self::confirm_tag`] for the result.
+    pub(crate) fn assign_tag(self, tag: Tag) -> Option<Self> {
         // Untagged meanwhile: a process that is killed here would otherwise leave a torn tag.
-        self.clear(guard);
+        self.clear();
         // A reader that sees any part of the new tag or image must also see the new version.
         fence(Release);
         pagestage_fault::hit("buffer.assign.before_tag");
@@ -412,6 +427,30 @@ impl LockedFrame<'_> {
         }
         frame.usage_count.store(0, Relaxed);
         self.fingerprint().store(compute_fingerprint(tag), Release);
+        pagestage_fault::hit("buffer.assign.after_tag");
+        self.confirm_tag(tag)
+    }
+
+    /// Returns the frame if it has `tag` and holds or may receive that page's image (rule 5).
+    pub(crate) fn confirm_tag(self, tag: Tag) -> Option<Self> {
+        if self.get_tag() != Some(tag) {
+            return None;
+        }
+        if !self.is_valid() {
+            // Of two processes that tag different frames, at least one sees the other's.
+            fence(SeqCst);
+            let FrameRef { set, index } = self.frame;
+            if set
+                .iter_tagged_frames(tag)
+                .any(|other| other.index != index)
+            {
+                self.discard();
+                return None;
+            }
+            // The load must see the write-back of a frame that the scan found retagged.
+            fence(Acquire);
+        }
+        Some(self)
     }
 
     /// Fills an invalid frame with the image that storage returned.
@@ -427,20 +466,39 @@ impl LockedFrame<'_> {
         if !old_state.is_valid {
             return self.fill_page(old_state.page_index, page, true);
         }
-        let _guard = set.lock(self.process);
-        self.fill_page(set.header.spare_page.load(Relaxed), page, true);
+        // The previous writer may have been killed during its switch.
+        self.complete_switch();
+
+        let _guard = set.table.spare_page_lock.lock();
+        let slot_index = self.process.id().slot_index();
+        let spare_page = &set.table.spare_pages[slot_index];
+        let spare_index = spare_page.load(Acquire) as u32;
+        spare_page.store(
+            u64::from(old_state.page_index) << 32 | u64::from(spare_index),
+            Release,
+        );
+        frame.switching_slot.store(slot_index as u16 + 1, Release);
+        self.fill_page(spare_index, page, true);
         pagestage_fault::hit("buffer.store.after_switch");
-        set.header.spare_page.store(old_state.page_index, Relaxed);
+        self.complete_switch();
     }
 
-    fn fill_page(&self, page_index: u8, page: &Page, is_dirty: bool) {
-        let (frame, set) = (self.frame.header(), self.frame.set);
+    fn complete_switch(&self) {
+        let frame = self.frame.header();
+        if let Some(slot_index) = frame.get_switching_slot() {
+            self.frame.set.table.replace_used_spare(frame, slot_index);
+            frame.switching_slot.store(0, Release);
+        }
+    }
+
+    fn fill_page(&self, page_index: u32, page: &Page, is_dirty: bool) {
+        let (frame, table) = (self.frame.header(), self.frame.set.table);
         // A slow reader of this page's previous image must see the version change that retired it.
         fence(Release);
-        set.pages.write_at(set.get_page_offset(page_index), page);
+        table.pages.write_at(page_index as usize * PAGE_SIZE, page);
         pagestage_fault::hit("buffer.store.before_switch");
         frame.store_state(FrameState {
-            version: frame.load_state().version + 1,
+            version: frame.load_state().version.wrapping_add(1),
             page_index,
             is_valid: true,
             is_dirty,

@@ -8,10 +8,11 @@
 //! 1. A reader takes no lock or pin. It copies the page and validates the frame's version.
 //! 2. Loading, modifying, writing back or evicting a page requires the frame lock. A waiter takes
 //!    over the lock of a dead process.
-//! 3. A valid image is never overwritten. A writer copies the new image into the set's spare page
-//!    and switches the frame to it with one store.
+//! 3. A valid image is never overwritten. A writer copies the new image into its own spare page,
+//!    switches the frame to it with one store, and takes the old page as its next spare.
 //! 4. A frame stays dirty until its write-back has returned, so an unfinished one is redone (S6).
-//! 5. Changing a frame's tag or using the spare page requires the set lock, which spans no I/O.
+//! 5. Tagging a frame takes no other lock, so two frames can have one tag. Before a frame gets an
+//!    image, its lock holder looks for another frame with that tag, and yields if there is one.
 //! 6. A process waits for a frame lock only while it holds no other lock of the pool.
 //!
 //! ```no_run
@@ -51,6 +52,7 @@ pub use tag::{PageId, Snapshot};
 /// The fault points of this crate.
 pub const FAULT_POINTS: &[&str] = &[
     "buffer.assign.before_tag",
+    "buffer.assign.after_tag",
     "buffer.load.after_read",
     "buffer.store.before_switch",
     "buffer.store.after_switch",

@@ -13,7 +13,7 @@ use crate::{BufferConfig, PageId, PageStorage, Snapshot};
 
 const FORMAT: Format = Format {
     magic: *b"PGSTGBUF",
-    version: 1,
+    version: 2,
 };
 
 /// The most frames that one process locks for one vectored read or write.
@@ -36,7 +36,7 @@ impl PoolLayout {
             header: layout.add(),
             processes: layout.add_region(ProcessTable::get_memory_size(process_capacity)),
             counters: layout.add_slice(process_capacity),
-            frames: FrameLayout::new(&mut layout, config.get_frame_count()),
+            frames: FrameLayout::new(&mut layout, config.get_frame_count(), process_capacity),
             size: layout.size(),
         })
     }

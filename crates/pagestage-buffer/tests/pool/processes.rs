@@ -132,6 +132,81 @@ fn paused_evictor_blocks_flush_but_not_readers_or_other_pages() {
 }
 
 #[test]
+fn process_paused_at_any_fault_point_blocks_no_other_page() {
+    for &point in pagestage_buffer::FAULT_POINTS {
+        let (mut test, layout) = start_test(2, |pool, _| run_fixed_sequence(pool));
+        let (faults, _directory) = enable_faults(&mut test);
+        let pool = layout.initialize_pool(&test.region);
+        let fault = faults.arm_point(point, Rule::once(Action::Pause)).unwrap();
+        let child = test.spawn_child("");
+        fault.wait_for_hit(TIMEOUT).unwrap();
+
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            (10..20).for_each(|block| increment_page(&pool, block));
+            let _ = sender.send(pool);
+        });
+        let pool = receiver.recv_timeout(TIMEOUT).expect(point);
+
+        drop(fault);
+        assert!(child.wait_for_exit().success());
+        assert_eq!(count_unreported_increments(&pool), 0, "{point}");
+    }
+}
+
+#[test]
+fn concurrent_misses_of_one_page_share_one_image() {
+    for is_killed in [false, true] {
+        let (mut test, layout) = start_test(2, |pool, _| increment_page(pool, 0));
+        let (faults, _directory) = enable_faults(&mut test);
+        let pool = layout.initialize_pool(&test.region);
+        let [before_tag, after_tag] = ["buffer.assign.before_tag", "buffer.assign.after_tag"]
+            .map(|point| faults.arm_point(point, Rule::once(Action::Pause)).unwrap());
+        let child = test.spawn_child("");
+        before_tag.wait_for_hit(TIMEOUT).unwrap();
+        increment_page(&pool, 0);
+        drop(before_tag);
+        after_tag.wait_for_hit(TIMEOUT).unwrap();
+
+        // Both frames now have the tag, and the child's comes first.
+        pool.flush_page(get_page_id(0)).unwrap();
+        assert_eq!(pool.storage().read_value(get_page_id(0)), 1);
+        increment_page(&pool, 0);
+        if is_killed {
+            child.kill();
+        }
+        drop(after_tag);
+        assert_eq!(child.wait_for_exit().success(), !is_killed);
+
+        pool.evict_pages(|_| true).unwrap();
+        assert_eq!(read_value(&pool, get_page_id(0)), 3 - u64::from(is_killed));
+    }
+}
+
+#[test]
+fn next_user_of_a_slot_does_not_overwrite_the_page_of_a_killed_writer() {
+    let (mut test, layout) = start_test(2, |pool, block| {
+        increment_page(pool, block.parse().unwrap())
+    });
+    let (faults, _directory) = enable_faults(&mut test);
+    let pool = layout.initialize_pool(&test.region);
+    let _fault = faults
+        .arm_point("buffer.store.after_switch", Rule::once(Action::Kill))
+        .unwrap();
+    increment_page(&pool, 0);
+    assert_eq!(
+        test.spawn_child("0").wait_for_exit().signal(),
+        Some(SIGKILL)
+    );
+    pool.recover_dead_processes();
+    assert!(test.spawn_child("1").wait_for_exit().success());
+    assert_eq!(
+        [0, 1].map(|block| read_value(&pool, get_page_id(block))),
+        [2, 1]
+    );
+}
+
+#[test]
 fn recovery_frees_the_slot_of_a_dead_process_only() {
     let (test, layout) = start_test(2, |_, _| wait_until_killed());
     let pool = layout.initialize_pool(&test.region);
