@@ -8,13 +8,15 @@ use std::str::FromStr;
 use pagestage_transport::Role;
 
 use crate::config_file::{CLIENT_FILE_NAME, load_client_config};
-use crate::error::{ClusterError, Result};
+use crate::error::{ClusterError, PathContext, Result};
 use crate::files::write_private_file;
 use crate::templates::{ConfigWriter, NodeSettings, get_node_role};
 use crate::{ClusterLayout, Node};
 
 const DEFAULT_STORE_PORT: u16 = 7400;
 const DEFAULT_COMPUTE_MONITORING_PORT: u16 = 7402;
+/// In a compute node's directory: the `host:port` for which its files were written.
+const HOST_FILE_NAME: &str = "host";
 
 /// A machine, written as `name`, `name:port`, `10.0.0.1:port` or `[fd00::1]:port`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,6 +129,7 @@ impl Deployment {
         let admin_directory = output_directory.join("admin");
         self.validate_hosts()?;
         self.check_existing_cluster(output_directory, &admin_directory)?;
+        self.check_existing_compute_nodes(output_directory)?;
         let mut writer = ConfigWriter::new(
             &admin_directory,
             self.list_store_addresses(),
@@ -162,6 +165,10 @@ impl Deployment {
             listen_address: store_port.map(|port| host.get_listen_address(port)),
             monitoring_address: host.get_listen_address(monitoring_port),
         };
+        if matches!(node, Node::Compute(_)) {
+            let address = host.format_address(monitoring_port);
+            write_private_file(&directory.join(HOST_FILE_NAME), &format!("{address}\n"))?;
+        }
         writer.write_node_files(&directory, &settings)?;
         writer.write_client_files(&directory, get_node_role(node), Some(&host.name))?;
         let join_address = store_port
@@ -217,6 +224,27 @@ impl Deployment {
                         "{node} and another node would both listen on {address}"
                     )));
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A node's certificate names its host and its configuration has the port, and both are kept.
+    fn check_existing_compute_nodes(&self, output_directory: &Path) -> Result<()> {
+        for (node, host) in (0..).map(Node::Compute).zip(&self.compute_hosts) {
+            let directory = output_directory.join(node.to_string());
+            let path = directory.join(HOST_FILE_NAME);
+            if !path.exists() {
+                continue;
+            }
+            let existing_address = std::fs::read_to_string(&path).with_path("read", &path)?;
+            let address = host.format_address(host.get_ports(node).1);
+            if existing_address.trim() != address {
+                return Err(ClusterError::Refused(format!(
+                    "{node} is {}, not {address}; list the existing hosts first, in their order, or delete {} to move the node",
+                    existing_address.trim(),
+                    directory.display()
+                )));
             }
         }
         Ok(())

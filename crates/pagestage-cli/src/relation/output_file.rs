@@ -2,20 +2,27 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, fallocate, fcntl_setfl, linkat};
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
+
+const TEMPORARY_PREFIX: &str = ".pagestage-export-";
 
 pub enum OutputFile {
     /// A pipe or a device.
     Stream(OrderedStream),
     /// A temporary file that becomes `path` when it is complete, so a failed export loses nothing.
-    Regular { file: NamedTempFile, path: PathBuf },
+    Regular {
+        file: File,
+        /// `None` if `file` has no name, so that not even SIGKILL leaves it behind.
+        temporary_path: Option<TempPath>,
+        path: PathBuf,
+    },
 }
 
 pub fn is_standard_output(path: &Path) -> bool {
@@ -45,12 +52,7 @@ impl OutputFile {
             Err(error) => return Err(error),
         };
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        // The error for a missing directory would otherwise name the temporary file.
-        fs::metadata(directory)?;
-        let file = tempfile::Builder::new()
-            .prefix(".pagestage-export-")
-            .permissions(permissions)
-            .tempfile_in(directory)?;
+        let (file, temporary_path) = create_temporary_file(directory, permissions)?;
         // Preallocation reports a full disk at once, and lets direct writes run concurrently.
         if let Err(errno @ (Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) =
             fallocate(&file, FallocateFlags::empty(), 0, byte_count)
@@ -60,7 +62,11 @@ impl OutputFile {
         // Direct writes keep a large export from evicting the page cache of running queries.
         // A file system that does not support them gets buffered writes.
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
-        Ok(Self::Regular { file, path })
+        Ok(Self::Regular {
+            file,
+            temporary_path,
+            path,
+        })
     }
 
     pub fn is_stream(&self) -> bool {
@@ -71,7 +77,7 @@ impl OutputFile {
     pub fn write_pages(&self, pages: &[u8], offset: u64) -> io::Result<()> {
         match self {
             Self::Stream(stream) => stream.write_pages(pages, offset),
-            Self::Regular { file, .. } => file.as_file().write_all_at(pages, offset),
+            Self::Regular { file, .. } => file.write_all_at(pages, offset),
         }
     }
 
@@ -84,13 +90,57 @@ impl OutputFile {
     }
 
     pub fn commit(self) -> io::Result<()> {
-        if let Self::Regular { file, path } = self {
-            // Without the sync, a power loss after the rename could leave neither the old nor the
-            // new contents.
-            file.as_file().sync_data()?;
-            file.persist(path)?;
+        let Self::Regular {
+            file,
+            temporary_path,
+            path,
+        } = self
+        else {
+            return Ok(());
+        };
+        // Without the sync, a power loss after the rename could leave neither the old nor the
+        // new contents.
+        file.sync_data()?;
+        match temporary_path {
+            Some(temporary_path) => Ok(temporary_path.persist(path)?),
+            None => link_unnamed_file(&file, &path),
         }
-        Ok(())
+    }
+}
+
+fn create_temporary_file(
+    directory: &Path,
+    permissions: Permissions,
+) -> io::Result<(File, Option<TempPath>)> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    match rustix::fs::open(directory, flags, Mode::from_raw_mode(permissions.mode())) {
+        Ok(descriptor) => Ok((descriptor.into(), None)),
+        // Some file systems, such as NFS, lack O_TMPFILE.
+        Err(Errno::OPNOTSUPP) => {
+            let (file, path) = tempfile::Builder::new()
+                .prefix(TEMPORARY_PREFIX)
+                .permissions(permissions)
+                .tempfile_in(directory)?
+                .into_parts();
+            Ok((file, Some(path)))
+        }
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+/// Atomically creates or replaces `path` with `file`, which was opened with `O_TMPFILE`.
+fn link_unnamed_file(file: &File, path: &Path) -> io::Result<()> {
+    let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let create_link = |link_path: &Path| {
+        linkat(CWD, &source, CWD, link_path, AtFlags::SYMLINK_FOLLOW).map_err(io::Error::from)
+    };
+    match create_link(path) {
+        // Only a rename can replace a file.
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .make_in(path.with_file_name("."), create_link)?
+            .persist(path)?),
+        result => result,
     }
 }
 

@@ -3,7 +3,9 @@
 use std::fs;
 
 use pagestage_cluster::Node;
+use pagestage_fault::{Action, FaultController, Rule};
 use pagestage_proto::PAGE_SIZE;
+use rustix::process::Signal;
 
 use crate::harness::{TestCluster, generate_pages, list_paths};
 
@@ -198,4 +200,29 @@ fn failed_export_leaves_the_output_file_untouched() {
     std::os::unix::fs::symlink("output", cluster.get_path("link")).unwrap();
     cluster.run_json("relation export --database 0 --relation 7 --output link");
     assert!(cluster.read_file("output") == pages);
+}
+
+#[test]
+fn killed_export_leaves_no_file() {
+    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
+    cluster.import_pages(7, &generate_pages(1, 5));
+    fs::create_dir(cluster.get_path("exports")).unwrap();
+    let faults = [0, 1, 2].map(|index| {
+        FaultController::new(cluster.get_fault_directory(Node::Store(index)))
+            .and_then(|faults| {
+                faults.arm_point("database.images.read", Rule::always(Action::Pause))
+            })
+            .unwrap()
+    });
+    let export =
+        cluster.spawn_command("relation export --database 0 --relation 7 --output exports/7");
+    crate::harness::wait_until("the export reads pages", || {
+        faults.iter().any(|fault| fault.count_hits() > 0)
+    });
+    export.send_signal(Signal::KILL);
+    export.wait_for_exit();
+    assert_eq!(
+        fs::read_dir(cluster.get_path("exports")).unwrap().count(),
+        0
+    );
 }

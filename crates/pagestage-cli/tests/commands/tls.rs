@@ -176,3 +176,29 @@ fn invalid_host_lists_are_refused() {
     std::fs::remove_dir_all(directory.path().join("site/ca")).unwrap();
     initialize_deployment(&[10, 20, 30, 40]).assert_error(1, "certificate authority is missing");
 }
+
+#[test]
+fn init_refuses_a_changed_compute_host_until_its_directory_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let initialize_deployment = |compute_hosts: &str| {
+        let store_hosts = "127.0.0.1,127.0.0.2,127.0.0.3";
+        run_command(
+            directory.path(),
+            &format!(
+                "cluster init --dir site --store-hosts {store_hosts} --compute-hosts {compute_hosts}"
+            ),
+        )
+    };
+    let read_file = |path| std::fs::read_to_string(directory.path().join(path)).unwrap();
+    initialize_deployment("127.0.0.4").assert_success();
+    initialize_deployment("127.0.0.4:7402,127.0.0.5").assert_success();
+    let targets = read_file("site/reader/targets.json");
+    for compute_hosts in ["127.0.0.6", "127.0.0.4:9000", "127.0.0.5,127.0.0.4"] {
+        initialize_deployment(compute_hosts).assert_error(1, "compute-0 is 127.0.0.4:7402");
+    }
+    assert_eq!(read_file("site/reader/targets.json"), targets);
+
+    std::fs::remove_dir_all(directory.path().join("site/compute-0")).unwrap();
+    initialize_deployment("127.0.0.6,127.0.0.5").assert_success();
+    assert!(read_file("site/compute-0/compute-0.toml").contains("127.0.0.6:7402"));
+}
