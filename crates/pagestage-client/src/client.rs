@@ -70,6 +70,12 @@ impl StoreClient {
         self.interrupt_check = Some(Box::new(check));
     }
 
+    /// Calls `reclaim` when a connection fails for lack of a file descriptor, and tries again at
+    /// once if it returns true.
+    pub fn set_descriptor_reclaimer(&mut self, reclaim: impl Fn() -> bool + Send + 'static) {
+        self.pool.reclaim_descriptor = Box::new(reclaim);
+    }
+
     /// Returns the connector, for connections on other channels.
     pub fn connector(&self) -> &Connector {
         &self.pool.connector

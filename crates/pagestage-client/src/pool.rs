@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
+use rustix::io::Errno;
 
 use crate::routing::RoutingTable;
 
@@ -42,10 +43,21 @@ struct Prefetch {
 pub(crate) struct ConnectionPool {
     pub(crate) connector: Connector,
     pub(crate) routing: RoutingTable,
+    pub(crate) reclaim_descriptor: Box<dyn Fn() -> bool + Send>,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
     prefetches: VecDeque<Prefetch>,
     next_sequence: u64,
+}
+
+/// It probes, because a name lookup without a free descriptor does not report that cause.
+fn is_at_descriptor_limit() -> bool {
+    std::fs::File::open("/dev/null").is_err_and(|error| {
+        matches!(
+            Errno::from_io_error(&error),
+            Some(Errno::MFILE | Errno::NFILE)
+        )
+    })
 }
 
 impl ConnectionPool {
@@ -53,6 +65,7 @@ impl ConnectionPool {
         Self {
             connector,
             routing,
+            reclaim_descriptor: Box::new(|| false),
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),
             prefetches: VecDeque::new(),
@@ -72,7 +85,11 @@ impl ConnectionPool {
                 io::Error::new(io::ErrorKind::NotFound, "not a known member of the store").into(),
             );
         };
-        self.connector.start_connect(node, address, channel)
+        let connect = || self.connector.start_connect(node, address, channel);
+        match connect() {
+            Err(_) if is_at_descriptor_limit() && (self.reclaim_descriptor)() => connect(),
+            result => result,
+        }
     }
 
     /// Sends `request` without blocking.

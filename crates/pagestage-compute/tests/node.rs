@@ -179,7 +179,16 @@ fn attached_process_gets_a_typed_error_when_the_node_is_killed() {
     let relation = create_relation(&attachment);
     attachment.pool().run_checkpoint().unwrap();
 
+    let read_cached_page = || {
+        attachment
+            .pool()
+            .read_page(get_first_page_id(relation), &mut [0; PAGE_SIZE])
+    };
+    read_cached_page().unwrap();
     node_process.kill();
+
+    // The node's next life may overwrite the page, so not even a hit may succeed (P5).
+    assert!(matches!(read_cached_page(), Err(Error::NodeStopped { .. })));
     let write_result = attachment
         .pool()
         .write_page(get_first_page_id(relation), &[0; PAGE_SIZE]);

@@ -94,6 +94,9 @@ pub enum Record {
         relation: RelationId,
         reason: AbortReason,
     },
+    /// Has no effect. A writer sends it in place of a record that took its LSN after the drop or
+    /// replacement of `relation`.
+    Skip { relation: RelationId },
 }
 
 impl Record {

@@ -41,6 +41,7 @@
 
 mod bytes;
 mod event;
+mod exit_flag;
 mod fence;
 mod format;
 mod futex;
@@ -58,6 +59,7 @@ mod writeback;
 
 pub use bytes::SharedBytes;
 pub use event::Event;
+pub use exit_flag::{ExitFlag, ExitWatch};
 pub use fence::{ExclusiveFenceGuard, FenceTable, SharedFenceGuard};
 pub use format::{Format, FormatError, FormatHeader};
 pub use identity::ProcessIdentity;

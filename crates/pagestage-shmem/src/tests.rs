@@ -349,3 +349,36 @@ fn cached_pages_are_not_dirty_after_fsync() {
         ),
     }
 }
+
+#[test]
+fn exit_flag_is_set_by_a_kill_or_a_drop_but_not_by_a_pause() {
+    let get_flags = |region: &Region| {
+        let mut layout = Layout::new();
+        [(); 2].map(|()| region.view(layout.add::<ExitFlag>()))
+    };
+    let get_state = |region: &Region| {
+        let mut layout = Layout::new();
+        layout.add_bytes(2 * REGION_ALIGNMENT);
+        region.view(layout.add::<TestState>())
+    };
+    let test = ProcessTest::start(REGION_SIZE, |region, _| {
+        let _watch = ExitWatch::start(get_flags(region)[0].clone()).unwrap();
+        get_state(region).ready_count.store(1, SeqCst);
+        wait_until_killed();
+    });
+    let ([child_flag, own_flag], state) = (get_flags(&test.region), get_state(&test.region));
+    let (child, watch) = (
+        test.spawn_child(""),
+        ExitWatch::start(own_flag.clone()).unwrap(),
+    );
+    assert!(
+        state
+            .became_ready
+            .wait_until(LONG_TIMEOUT, || state.ready_count.load(SeqCst) == 1)
+    );
+    child.stop();
+    assert!(!child_flag.is_set() && !own_flag.is_set());
+    child.kill();
+    drop(watch);
+    assert!(child_flag.is_set() && own_flag.is_set());
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pagestage_proto::{BuildId, Epoch, FORK_COUNT, Fork, Generation, PAGE_SIZE, RelationId};
 use pagestage_shmem::{
-    CacheAligned, Event, FenceTable, Format, FormatError, FormatHeader, Layout, ProcessIdentity,
-    ProcessTable, Region, Shared, SharedBytes, shared_struct,
+    CacheAligned, Event, ExitFlag, FenceTable, Format, FormatError, FormatHeader, Layout,
+    ProcessIdentity, ProcessTable, Region, Shared, SharedBytes, shared_struct,
 };
 
 use crate::cache::PersistenceCache;
@@ -116,6 +116,7 @@ pub(crate) struct Node {
     pub config: NodeConfig,
     pub segments: SegmentLayout,
     pub header: Shared<Header>,
+    pub service_exit: Shared<ExitFlag>,
     pub processes: ProcessTable,
     pub fences: FenceTable,
     pub catalog: Catalog,
@@ -142,6 +143,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
 
     let mut layout = Layout::new();
     let header = layout.add();
+    let service_exit = layout.add();
     let stop_detail = layout.add_bytes(STOP_DETAIL_CAPACITY);
     let processes = layout.add_region(ProcessTable::get_memory_size(slot_count));
     let fences = layout.add_region(FenceTable::get_memory_size(relation_count, slot_count));
@@ -165,6 +167,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
         config: config.clone(),
         segments: SegmentLayout::new(config),
         header: region.view(header),
+        service_exit: region.view(service_exit),
         processes: ProcessTable::attach(&region.view(processes), slot_count),
         fences: FenceTable::attach(&region.view(fences), relation_count, slot_count),
         catalog: Catalog {
@@ -317,9 +320,12 @@ impl Node {
         self.wait_for_lifecycle(Lifecycle::Stopping, duration)
     }
 
+    /// Every call checks this. Without `service_exit`, a process that outlived a killed service
+    /// would keep serving pages and sizes that the node's next life has changed (P5).
     #[inline]
     pub fn is_running(&self) -> bool {
         self.header.lifecycle.load(SeqCst) == Lifecycle::Running as u32
+            && !self.service_exit.is_set()
     }
 
     pub fn wait_for_admission(&self, timeout: Duration) -> bool {
@@ -337,7 +343,7 @@ impl Node {
     /// Like [`Self::check_not_stopped`], and also detects a dead service. It reads `/proc`.
     pub fn check_service(&self) -> Result<()> {
         let identity = ProcessIdentity::from_bits(self.header.service_identity.load(SeqCst));
-        if identity.is_some_and(ProcessIdentity::is_dead) {
+        if self.service_exit.is_set() || identity.is_some_and(ProcessIdentity::is_dead) {
             self.stop("its service process died");
         }
         self.check_not_stopped()

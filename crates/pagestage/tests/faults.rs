@@ -1,6 +1,8 @@
 //! Interleavings and I/O errors forced with fault points. Tests that kill whole nodes are in the
 //! `pagestage-cli` crate.
 
+#[path = "faults/races.rs"]
+mod races;
 mod support;
 
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
@@ -41,7 +43,13 @@ impl Faults {
     }
 
     fn arm_once(&self, name: &str, action: Action) -> ArmedFault {
-        assert!(PROCESS_FAULT_POINTS.contains(&name) || SERVICE_FAULT_POINTS.contains(&name));
+        let points = [
+            PROCESS_FAULT_POINTS,
+            SERVICE_FAULT_POINTS,
+            LOG_FAULT_POINTS,
+            pagestage_client::bulk::FAULT_POINTS,
+        ];
+        assert!(points.concat().contains(&name));
         self.controller.arm_point(name, Rule::once(action)).unwrap()
     }
 

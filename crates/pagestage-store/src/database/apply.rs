@@ -245,6 +245,7 @@ impl State {
                 visibility,
             } => self.commit_build(lsn, relation, fork_sizes, digest, replaces, visibility),
             Record::AbortBuild { relation, reason } => self.abort_build(relation, reason),
+            Record::Skip { .. } => Ok(()),
         }
     }
 

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagestage_client::{ClientError, LogAppender, Waker};
-use pagestage_proto::DecodeError;
+use pagestage_proto::{DecodeError, Record};
 
 use super::NodeLog;
 use super::reader::LogReader;
@@ -35,7 +35,12 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     /// Opens the empty `log` after the durable LSN of a new `appender`, and starts sending.
-    pub(crate) fn start(log: &NodeLog, appender: LogAppender) -> io::Result<Self> {
+    /// `filter_record` sees each record before it is sent, in LSN order.
+    pub(crate) fn start(
+        log: &NodeLog,
+        appender: LogAppender,
+        filter_record: impl FnMut(&mut Record) + Send + 'static,
+    ) -> io::Result<Self> {
         let reader = LogReader::open(log.clone(), appender.get_durable_lsn());
         let mut writer = Self {
             log: log.clone(),
@@ -45,7 +50,7 @@ impl LogWriter {
         let waker = Waker::new()?;
         let (sender_waker, failure) = (waker.clone(), Arc::clone(&writer.failure));
         writer.spawn_thread("log-writer", move |log| {
-            if let Err(error) = send_records(log, reader, appender, &sender_waker) {
+            if let Err(error) = send_records(log, reader, appender, &sender_waker, filter_record) {
                 tracing::error!(%error, "the log writer has stopped");
                 failure.get_or_init(|| error);
             }
@@ -98,13 +103,15 @@ fn send_records(
     mut reader: LogReader,
     mut appender: LogAppender,
     waker: &Waker,
+    mut filter_record: impl FnMut(&mut Record),
 ) -> Result<(), LogWriterError> {
     let can_submit = |appender: &LogAppender| {
         appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
     };
     while !log.is_closed() {
         if can_submit(&appender) {
-            let batch = reader.read_batch()?;
+            let mut batch = reader.read_batch()?;
+            batch.iter_mut().for_each(&mut filter_record);
             pagestage_fault::hit("log.writer.before_submit");
             appender.submit_records(batch);
         }

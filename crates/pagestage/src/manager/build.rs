@@ -124,8 +124,13 @@ impl Build {
             request = match inner.call_service(request)? {
                 Response::Committed(report) => return Ok(report),
                 Response::FlushBuffers => {
+                    inner.wait_for_other_threads();
                     hit("manager.finish.before_flush");
                     let flushed = flush_buffers(self.relation());
+                    if flushed.is_err() {
+                        // `FlushFailed` would hide from the host that it must reset the node.
+                        inner.node.check_service()?;
+                    }
                     flushed.map_err(|error| Error::FlushFailed {
                         build,
                         detail: error.to_string(),
@@ -206,6 +211,12 @@ impl Participation {
             joined_builds.swap_remove(index);
         }
         drop(joined_builds);
+        if let Request::LeaveBuild {
+            is_complete: true, ..
+        } = request
+        {
+            self.manager.inner.wait_for_other_threads();
+        }
         self.manager.inner.call_service(request)
     }
 }

@@ -52,7 +52,7 @@ struct Attachment {
     node: Node,
     process: ProcessHandle,
     /// Locked during a shared fence hold, of which a process slot can announce only one.
-    handles: Mutex<HandleCache>,
+    handles: Arc<Mutex<HandleCache>>,
     remote: Mutex<RemoteReader>,
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
@@ -85,10 +85,15 @@ impl StorageManager {
     pub fn attach(region: &Region, config: &NodeConfig) -> Result<Self> {
         let node = Node::attach(region, config)?;
         let interrupt = InterruptCheck::default();
+        let handles = Arc::new(Mutex::new(HandleCache::new(&node)));
         let attachment = Attachment {
             process: node.processes.register()?,
-            handles: Mutex::new(HandleCache::new(&node)),
-            remote: Mutex::new(RemoteReader::new(config, interrupt.clone())?),
+            remote: Mutex::new(RemoteReader::new(
+                config,
+                interrupt.clone(),
+                Arc::clone(&handles),
+            )?),
+            handles,
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
             interrupt,
@@ -137,6 +142,12 @@ impl Attachment {
         self.node
             .statistics
             .add_for_slot(self.process.id().slot_index(), statistic, amount);
+    }
+
+    /// Waits for an extension or truncation that another thread of this attachment began before
+    /// the seal. It would otherwise resize a fork after the publisher has read the sizes.
+    fn wait_for_other_threads(&self) {
+        drop(self.handles.lock());
     }
 
     /// Fails if a wait must end.

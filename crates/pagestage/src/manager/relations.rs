@@ -21,6 +21,8 @@ impl StorageManager {
     /// Shrinks a fork to at most `block_count`. The host first discards the buffers past it.
     pub fn truncate(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
         check_fork(fork)?;
+        // See `wait_for_other_threads`.
+        let _handles = self.inner.handles.lock();
         self.check_modifiable(relation)?;
         self.inner
             .call_service(Request::Truncate {

@@ -1,12 +1,16 @@
 //! Reads from the page store.
 
+use std::sync::Arc;
+
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
     PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
 };
+use parking_lot::Mutex;
 
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
+use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
 use crate::{NodeConfig, Result};
 
@@ -19,9 +23,19 @@ pub(super) struct RemoteReader {
 }
 
 impl RemoteReader {
-    pub fn new(config: &NodeConfig, interrupt: InterruptCheck) -> Result<Self> {
+    pub fn new(
+        config: &NodeConfig,
+        interrupt: InterruptCheck,
+        handles: Arc<Mutex<HandleCache>>,
+    ) -> Result<Self> {
         let mut client = StoreClient::new(&config.store)?;
         client.set_interrupt_check(move || interrupt.is_interrupted());
+        // Cached handles may have taken every descriptor, and a read would then never connect.
+        client.set_descriptor_reclaimer(move || {
+            handles
+                .try_lock()
+                .is_some_and(|mut handles| handles.close_oldest_handle())
+        });
         Ok(Self {
             client,
             buffer: Vec::new(),

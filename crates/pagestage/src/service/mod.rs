@@ -5,6 +5,7 @@ mod cleanup;
 mod context;
 mod directories;
 mod heartbeat;
+mod late_records;
 mod metrics;
 mod recovery;
 mod registry;
@@ -24,11 +25,12 @@ use std::time::Duration;
 use pagestage_client::{LogAppender, StoreClient};
 use pagestage_fault::hit;
 use pagestage_proto::{AbortReason, Epoch, ReadPoint};
-use pagestage_shmem::{ProcessHandle, ProcessIdentity, Region};
+use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex};
 
 pub(crate) use self::context::BuildContext;
 use self::directories::NodeDirectories;
+use self::late_records::LateRecordFilter;
 use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
 use crate::log::{LogClass, LogWriter, Reservation};
@@ -42,6 +44,7 @@ const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Service {
     core: Arc<Core>,
     threads: Vec<JoinHandle<()>>,
+    _exit_watch: ExitWatch,
 }
 
 /// What the service's threads share.
@@ -71,10 +74,16 @@ impl Service {
         let mut client = StoreClient::new(&config.store)?;
         client.set_interrupt_check(is_interrupted);
         let (core, epoch) = Core::recover(Node::attach(region, config)?, client)?;
+        let exit_watch = ExitWatch::start(core.node.service_exit.clone()).map_err(|error| {
+            Error::NodeStopped {
+                detail: format!("cannot register the service's exit flag: {error}"),
+            }
+        })?;
         core.node.admit_processes(epoch);
         let mut service = Self {
             core: Arc::new(core),
             threads: Vec::new(),
+            _exit_watch: exit_watch,
         };
         service.spawn_thread("requests", requests::serve_requests)?;
         service.spawn_thread("recovery", recovery::watch_processes)?;
@@ -165,9 +174,11 @@ impl Core {
         directories.remove_segments()?;
         hit("manager.start.staging_emptied");
 
+        let mut filter = LateRecordFilter::new(&node.catalog, &relations);
         let log_writer = LogWriter::start(
             &node.log,
             LogAppender::new(&client, database, epoch, last_lsn),
+            move |record| filter.filter_record(record),
         )
         .map_err(|error| Error::NodeStopped {
             detail: format!("cannot start the log writer: {error}"),

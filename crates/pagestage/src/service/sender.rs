@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use pagestage_client::bulk::{BlockRange, CreditPacer, UploadError, Uploader};
+use pagestage_client::bulk::{BlockRange, CreditPacer, RESPONSE_TIMEOUT, UploadError, Uploader};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{
@@ -129,7 +129,7 @@ impl<'a> PageSender<'a> {
                 break;
             };
             build.check_running(&self.core.node)?;
-            unsent = UnsentPages(uploader.find_lost_ranges());
+            unsent = self.find_lost_pages(&uploader)?;
             match error {
                 ClientError::Timeout { .. } => build.set_wait_reason(Some(WaitReason::Store)),
                 ClientError::Store(StoreError::BuildIncomplete { .. })
@@ -146,11 +146,28 @@ impl<'a> PageSender<'a> {
         Ok(())
     }
 
-    fn prepare_manifest(&self, uploader: &Uploader) -> Result<(), ClientError> {
+    /// Returns the blocks of the extents that lack copies. While the database has no reachable
+    /// leader, silent holders prove no loss, and the whole build would be uploaded again.
+    fn find_lost_pages(&self, uploader: &Uploader) -> Result<UnsentPages> {
+        let mut client = self.create_client()?;
+        client.set_timeout(Some(RESPONSE_TIMEOUT));
+        let mut has_leader = || client.find_leader(self.build.id.database).is_ok();
+        let ranges = has_leader().then(|| uploader.find_lost_ranges());
+        Ok(UnsentPages(
+            ranges.filter(|_| has_leader()).unwrap_or_default(),
+        ))
+    }
+
+    fn create_client(&self) -> Result<StoreClient, ClientError> {
         let mut client = StoreClient::new(&self.core.node.config.store)?;
-        client.set_timeout(Some(PREPARE_TIMEOUT));
         let control = Arc::clone(&self.build.control);
         client.set_interrupt_check(move || control.check_not_cancelled().is_err());
+        Ok(client)
+    }
+
+    fn prepare_manifest(&self, uploader: &Uploader) -> Result<(), ClientError> {
+        let mut client = self.create_client()?;
+        client.set_timeout(Some(PREPARE_TIMEOUT));
         let manifest = Manifest {
             fork_sizes: self.source.fork_sizes,
             extents: uploader.get_extents(),

@@ -201,16 +201,21 @@ impl PageSource for SealedRelation<'_> {
             .add_for_service(Statistic::UploadedBuildBytes, pages.len() as u64);
         let pages = pages.as_chunks_mut().0;
         let blocks = first_block.0..first_block.0 + pages.len() as u32;
-        hashes.fill(PageHash::ZERO_PAGE);
-        self.take_pages(fork, blocks, pages, |block, hash, _| {
-            hashes[(block.0 - first_block.0) as usize] = hash
+        let mut taken_hashes = vec![None; hashes.len()];
+        self.take_pages(fork, blocks.clone(), pages, |block, hash, _| {
+            taken_hashes[(block.0 - first_block.0) as usize] = Some(hash)
         })?;
-        for (page, _) in pages
-            .iter_mut()
-            .zip(hashes)
-            .filter(|(_, hash)| **hash == PageHash::ZERO_PAGE)
-        {
-            page.fill(0);
+        for (index, block) in blocks.map(BlockNumber).enumerate() {
+            hashes[index] = taken_hashes[index].unwrap_or(PageHash::ZERO_PAGE);
+            if taken_hashes[index].is_none() {
+                pages[index].fill(0);
+                // If this extent replaces a lost one, the digest still counts that one's image.
+                let sent_hash = &self.sent_hashes[usize::from(fork.0)][block.0 as usize];
+                let previous_hash = PageHash(sent_hash.swap(PageHash::ZERO_PAGE.0, Relaxed));
+                let mut digest_change = Digest::from_page(fork, block, PageHash::ZERO_PAGE);
+                digest_change -= Digest::from_page(fork, block, previous_hash);
+                self.digest.fetch_add(digest_change.0, Relaxed);
+            }
         }
         Ok(())
     }

@@ -37,6 +37,12 @@ impl HandleCache {
         }
     }
 
+    /// Closes a handle and returns `true`, unless the next eviction needs its descriptor (S2).
+    pub fn close_oldest_handle(&mut self) -> bool {
+        let kept_count = usize::from(self.spare_descriptor.is_none());
+        self.handles.len() > kept_count && self.handles.pop_lru().is_some()
+    }
+
     /// Returns the file of `run`. It is borrowed from `access`, so it is used only under the fence.
     #[inline]
     pub fn get_file<'a>(

@@ -40,7 +40,14 @@ pub struct TestNode {
 impl TestNode {
     /// Segments have four pages, and a streamed build of any size uses extents.
     pub fn start(configure: impl FnOnce(&mut NodeConfig)) -> Self {
-        let (cluster, directory) = (TestCluster::start(3), TempDir::new().unwrap());
+        Self::start_with_cluster(TestCluster::start(3), configure)
+    }
+
+    pub fn start_with_cluster(
+        cluster: TestCluster,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Self {
+        let directory = TempDir::new().unwrap();
         let store = ClientConfig::new(cluster.cluster_id(), cluster.list_addresses());
         let mut config = NodeConfig::new(DatabaseId(0), directory.path(), store);
         config.staging.segment_size = convert_to_size(4);

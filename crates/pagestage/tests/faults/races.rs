@@ -1,0 +1,150 @@
+//! Pauses, kills and outages that must cost neither the epoch nor the build.
+
+use pagestage_proto::{StoreError, WaitReason};
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use super::*;
+
+#[test]
+fn writer_paused_past_the_retention_of_a_dropped_relation_does_not_end_the_epoch() {
+    let faults = Faults::acquire();
+    let cluster =
+        TestCluster::start_with_config(3, |config| config.database.retention = Duration::ZERO);
+    let node = TestNode::start_with_cluster(cluster, |_| {});
+    for is_replaced in [true, false] {
+        let report = node.stage_build(NUMBER, 2).finish(|_| Ok(())).unwrap();
+        let (relation, evictor) = (report.relation, node.attach());
+        let writer = faults.run_until("manager.write.state_rechecked", move || {
+            write_pages(&evictor, relation, 0..1, 2)
+        });
+        match is_replaced {
+            true => drop(node.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap()),
+            false => node.manager.drop_relation(relation).unwrap(),
+        }
+        let at = ReadPoint::At(report.commit_lsn);
+        wait_until(|| {
+            match node
+                .manager
+                .lookup_remote_relation(node.config.database, NUMBER, at)
+            {
+                Err(Error::Store(StoreError::HistoryReclaimed { .. })) => Ok(()),
+                other => Err(format!("{other:?}")),
+            }
+        });
+        writer.run_to_end().unwrap();
+        node.manager.flush_log().unwrap();
+        assert_eq!(
+            node.read_published(NUMBER, MAIN),
+            is_replaced.then(|| vec![1; 3])
+        );
+    }
+}
+
+#[test]
+fn lost_extent_is_uploaded_again_while_a_writer_holds_one_of_its_pages() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    let (build, evictor) = (node.stage_build(NUMBER, 3), node.attach());
+    let relation = build.relation();
+    let _loss = faults.arm_once("upload.extent.withhold", Action::Trigger);
+    let finisher = faults.run_until("manager.finish.uploaded", || build.finish(|_| Ok(())));
+    let writer = faults.run_until("manager.write.page_locked", move || {
+        write_pages(&evictor, relation, 1..2, 2)
+    });
+    let prepared = faults.arm_once("manager.finish.prepared", Action::Pause);
+    drop(finisher.fault);
+    wait_until(|| {
+        (prepared.count_hits() > 0 || finisher.thread.is_finished())
+            .then_some(())
+            .ok_or("uploading")
+    });
+    drop(prepared);
+    writer.run_to_end().unwrap();
+    let report = finisher.thread.join().unwrap().unwrap();
+    assert_eq!(report.uploaded_bytes, convert_to_size(6).0);
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1, 2, 1]));
+}
+
+#[test]
+fn store_outage_during_the_prepare_uploads_nothing_again() {
+    let faults = Faults::acquire();
+    let mut node = TestNode::start(|_| {});
+    let build = node.stage_build(NUMBER, 100);
+    let finisher = faults.run_until("manager.finish.uploaded", || build.finish(|_| Ok(())));
+    (0..3).for_each(|index| node.cluster.stop_node(index));
+    drop(finisher.fault);
+    wait_until(
+        || match node.manager.list_builds().unwrap()[0].wait_reason {
+            Some(WaitReason::Store) => Ok(()),
+            other => Err(other),
+        },
+    );
+    (0..3).for_each(|index| node.cluster.start_node(index));
+    let report = finisher.thread.join().unwrap().unwrap();
+    assert_eq!(report.uploaded_bytes, convert_to_size(100).0);
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 100]));
+}
+
+#[test]
+fn extension_that_another_thread_began_before_the_seal_is_published() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    for is_worker in [false, true] {
+        let build = node.stage_build(NUMBER, 2);
+        let participant = if is_worker {
+            node.attach()
+        } else {
+            node.manager.clone()
+        };
+        let worker = is_worker.then(|| participant.join_build(build.id()).unwrap());
+        let relation = build.relation();
+        let extender = faults.run_until("manager.extend.file_created", move || {
+            participant.zero_extend(relation, MAIN, 6)
+        });
+        let before_fence = faults.arm_once("manager.finish.before_fence", Action::Pause);
+        let finisher = thread::spawn(|| {
+            worker.map_or(Ok(()), BuildWorker::leave)?;
+            build.finish(|_| Ok(()))
+        });
+        let overtaking_pid = before_fence.wait_for_hit(Duration::from_secs(1)).ok();
+        drop(before_fence);
+        extender.run_to_end().unwrap();
+        assert_eq!(finisher.join().unwrap().unwrap().page_count, 6);
+        assert_eq!(overtaking_pid, None);
+        assert_eq!(
+            node.read_published(NUMBER, MAIN),
+            Some(vec![1, 1, 0, 0, 0, 0])
+        );
+    }
+}
+
+#[test]
+fn store_is_readable_after_segment_handles_took_every_descriptor() {
+    let processes = ProcessTest::start(1 << 30, |region, argument| {
+        let (config, permanent, building) = serde_json::from_str(argument).unwrap();
+        let manager = StorageManager::attach(region, &config).unwrap();
+        let limit = Rlimit {
+            current: Some(24),
+            maximum: Some(24),
+        };
+        setrlimit(Resource::Nofile, limit).unwrap();
+        write_pages(&manager, building, 0..200, 2).unwrap();
+        let start_time = std::time::Instant::now();
+        manager.set_interrupt_callback(move || start_time.elapsed() > TIMEOUT / 4);
+        assert_eq!(read_versions(&manager, permanent, 0..2), Ok(vec![1, 1]));
+        write_pages(&manager, building, 0..200, 3).unwrap();
+    });
+    let _faults = Faults::acquire();
+    let mut node = TestNode::start(|_| {});
+    node.restart_in_region(&processes.region);
+    let permanent = node
+        .stage_build(NUMBER, 2)
+        .finish(|_| Ok(()))
+        .unwrap()
+        .relation;
+    let build = node.stage_build(NUMBER, 200);
+    let argument = serde_json::to_string(&(&node.config, permanent, build.relation())).unwrap();
+    assert!(processes.spawn_child(&argument).wait_for_exit().success());
+    build.finish(|_| Ok(())).unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![3; 200]));
+}
