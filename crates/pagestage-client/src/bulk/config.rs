@@ -27,7 +27,7 @@ impl Default for UploadConfig {
         Self {
             extent_page_count: MAX_EXTENT_PAGES,
             worker_count: 16,
-            worker_nice: 10,
+            worker_nice: 5,
             codec: Codec::default(),
             store_full_timeout: Duration::from_secs(60),
         }

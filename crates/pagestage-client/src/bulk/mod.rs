@@ -20,7 +20,7 @@ pub use error::{BulkError, SourceError, UploadError};
 pub use inventory::Inventory;
 pub use pacer::CreditPacer;
 pub use pool::BulkPool;
-pub use priority::lower_thread_priority;
+pub use priority::{lower_thread_priority, yield_cpu_if_due};
 pub use uploader::{BlockRange, PageSource, Uploader};
 
 use std::time::Duration;

@@ -15,7 +15,8 @@ use pagestage_transport::{Connection, TransportError, wait_readable};
 
 use super::placement::{NodeLease, NodeSelector};
 use super::{
-    BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT, UploadError,
+    BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
+    UploadError, yield_cpu_if_due,
 };
 
 /// Time that a node has to make an extent durable while its other transfers succeed.
@@ -165,6 +166,7 @@ impl<'a> Transfer<'a> {
         let verify_pages = *self.verifier.get_or_insert(node) == node;
         (copy.connection).enqueue(&BulkRequest::PutExtent { verify_pages })?;
         for chunk in self.extent.chunks(SEND_CHUNK_BYTES) {
+            yield_cpu_if_due();
             (copy.connection).send_raw(chunk, Instant::now() + RESPONSE_TIMEOUT)?;
         }
         copy.is_sent = true;

@@ -20,7 +20,7 @@ use super::placement::NodeSelector;
 use super::transfer::Transfer;
 use super::{
     BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, SourceError, UploadConfig, UploadError,
-    lower_thread_priority,
+    lower_thread_priority, yield_cpu_if_due,
 };
 use crate::{ClientConfig, ClientError, StoreClient};
 
@@ -44,9 +44,6 @@ pub trait PageSource: Sync {
         pages: &mut [u8],
         hashes: &mut [PageHash],
     ) -> Result<(), SourceError>;
-
-    /// Announces that the pass is about to read `blocks`, the range of one extent.
-    fn prefetch_pages(&self, _fork: Fork, _blocks: Range<u32>) {}
 }
 
 /// Uploads the extents of one build. It waits for an unreachable store until it is cancelled.
@@ -243,7 +240,6 @@ fn encode_pages(
     page_buffer: &mut [u8],
     writer: &mut ExtentWriter<'_>,
 ) -> Result<(), SourceError> {
-    source.prefetch_pages(fork, blocks.clone());
     let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
     for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
         let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);
@@ -256,6 +252,7 @@ fn encode_pages(
         )?;
         for (page, hash) in pages.chunks_exact(PAGE_SIZE).zip(hashes) {
             writer.push_page(page, hash);
+            yield_cpu_if_due();
         }
     }
     Ok(())

@@ -220,6 +220,15 @@ impl ExtentIndex {
     /// Parses a whole extent, and checks its size, every frame's checksum and the digest. With
     /// `verify_pages`, also decompresses each page and checks its hash.
     pub fn validate(extent: &[u8], verify_pages: bool) -> Result<Self, ExtentFormatError> {
+        Self::validate_in_steps(extent, verify_pages, || {})
+    }
+
+    /// Like [`Self::validate`], and calls `after_page` after each page, so that a caller can yield.
+    pub fn validate_in_steps(
+        extent: &[u8],
+        verify_pages: bool,
+        mut after_page: impl FnMut(),
+    ) -> Result<Self, ExtentFormatError> {
         let index = Self::parse(extent)?;
         if extent.len() != index.header.stored_bytes as usize {
             return Err(ExtentFormatError::SizeMismatch {
@@ -235,6 +244,7 @@ impl ExtentIndex {
                 frame.decode(&mut page)?;
             }
             digest += Digest::from_page(index.header.fork, block, frame.hash);
+            after_page();
         }
         (digest == index.header.digest)
             .then_some(index)

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{RESPONSE_TIMEOUT, lower_thread_priority};
+use pagestage_client::bulk::{RESPONSE_TIMEOUT, lower_thread_priority, yield_cpu_if_due};
 use pagestage_proto::bulk::{BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest};
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES, merge_copies};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
@@ -16,7 +16,10 @@ use super::reclaim::get_local_disposition;
 use crate::database::BuildExtents;
 
 /// Nice value of the threads that serve bulk connections.
-const CONNECTION_NICE: i32 = 10;
+const CONNECTION_NICE: i32 = 5;
+
+/// Bytes received between two chances to yield the CPU.
+const RECEIVE_CHUNK_BYTES: usize = 256 << 10;
 
 /// A connection without a request for this long is closed, which ends its thread.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -187,7 +190,10 @@ impl Session<'_> {
         let BulkRequest::PutExtent { verify_pages } = self.connection.receive(deadline)? else {
             return Err(self.reject_sequence());
         };
-        self.connection.receive_raw(extent, deadline)?;
+        for chunk in extent.chunks_mut(RECEIVE_CHUNK_BYTES) {
+            self.connection.receive_raw(chunk, deadline)?;
+            yield_cpu_if_due();
+        }
         Ok(verify_pages)
     }
 
@@ -278,10 +284,12 @@ fn validate_upload(
     extent: &[u8],
     verify_pages: bool,
 ) -> Result<ExtentIndex, StoreError> {
-    let index = ExtentIndex::validate(extent, verify_pages).map_err(|error| {
-        let detail = format!("an extent of build {build} arrived damaged: {error}");
-        StoreError::Corrupt { detail }
-    })?;
+    let index = ExtentIndex::validate_in_steps(extent, verify_pages, yield_cpu_if_due).map_err(
+        |error| {
+            let detail = format!("an extent of build {build} arrived damaged: {error}");
+            StoreError::Corrupt { detail }
+        },
+    )?;
     // The role was checked against the credit's build only.
     let extent_build = index.header.id.build;
     if extent_build != build {
