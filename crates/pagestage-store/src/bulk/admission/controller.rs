@@ -1,8 +1,14 @@
 //! Finds the highest bulk rate at which one kind of foreground request keeps its p99 (R6).
 //!
-//! The controller learns the p99 while no bulk traffic runs, and derives a latency threshold from
-//! it. Under bulk traffic it raises the rate while fewer than 1% of the requests exceed the
-//! threshold, and lowers it while more do. It counts ticks and reads no clock.
+//! The controller works on the p99 of short windows. Their median without bulk traffic is the
+//! baseline. Under bulk traffic, each window moves the rate towards the point where the p99 is the
+//! allowed multiple of the baseline.
+//!
+//! Latency also rises for other reasons, such as cold reads of an index that was just committed. So
+//! when the rate has halved, a probe holds it at the floor and measures the baseline again. If the
+//! latency stays high, bulk traffic was not the cause and gets its rate back.
+//!
+//! The controller counts ticks and reads no clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,23 +21,26 @@ const TICKS_PER_SECOND: u32 = 1000 / TICK_INTERVAL.as_millis() as u32;
 /// With fewer requests than this in the last second, the node is idle and bulk is unlimited.
 const MIN_REQUESTS_PER_SECOND: u32 = 10;
 
-/// The baseline is the median p99 of this many windows, so that a stall does not raise it.
-const BASELINE_WINDOW_COUNT: usize = 31;
-
-/// A window ends when it has this many samples and ticks, or after `MAX_WINDOW_TICKS`.
+/// A window ends when it has both minimums, or any sample after `MAX_WINDOW_TICKS`.
 const MIN_WINDOW_SAMPLES: u32 = 100;
-const MIN_BASELINE_WINDOW_TICKS: u32 = TICKS_PER_SECOND / 2;
-const MAX_WINDOW_TICKS: u32 = TICKS_PER_SECOND / 2;
+const MIN_WINDOW_TICKS: u32 = TICKS_PER_SECOND / 10;
+const MAX_WINDOW_TICKS: u32 = TICKS_PER_SECOND / 5;
+
+/// Windows that the baseline spans: a minute or more, so that it predates a short build.
+const BASELINE_WINDOW_COUNT: usize = 600;
+
+/// Windows that a probe measures, after one in which the granted extents drain.
+const PROBE_WINDOW_COUNT: usize = 3;
+/// Ticks for which the result of a probe applies.
+const PROBE_LIFETIME_TICKS: u32 = 10 * TICKS_PER_SECOND;
 
 /// Rate at the start of the first publish. Later ones start where the last one ended.
-const INITIAL_RATE: f64 = (128 << 20) as f64;
+const INITIAL_RATE: f64 = (256 << 20) as f64;
 
-const TARGET_SLOW_FRACTION: f64 = 0.01;
-
-/// Change of the rate's logarithm after a window without a slow request.
-const GAIN: f64 = 0.05;
-/// Bound on one decrease, so that a single stall with another cause costs little.
-const MAX_DECREASE: f64 = 0.25;
+/// A window multiplies the rate by (threshold / p99) to this power.
+const GAIN: f64 = 0.4;
+/// Bound on that factor. It is the same in both directions, so that noise causes no drift.
+const MAX_RATE_FACTOR: f64 = 1.15;
 
 /// The rate grows only up to this multiple of what the builds use, so that a decrease has effect.
 const MAX_UNUSED_RATE_FACTOR: f64 = 1.5;
@@ -49,20 +58,28 @@ pub(super) struct BulkLoad {
 struct Window {
     samples: Histogram,
     tick_count: u32,
+    has_bulk_traffic: bool,
 }
 
 impl Window {
-    /// Adds one tick, and returns the samples if that ends a window that has any.
-    fn add_tick(&mut self, samples: &Histogram, min_tick_count: u32) -> Option<Histogram> {
+    /// Adds one tick, and returns the window if that ends it.
+    fn add_tick(&mut self, samples: &Histogram, load: BulkLoad) -> Option<Self> {
         self.samples.add_samples(samples);
         self.tick_count += 1;
-        let min_sample_count = match self.tick_count {
-            MAX_WINDOW_TICKS.. => 1,
-            _ => MIN_WINDOW_SAMPLES,
+        self.has_bulk_traffic |= load.is_active;
+        let is_complete = match self.tick_count {
+            ..MIN_WINDOW_TICKS => false,
+            MAX_WINDOW_TICKS.. => self.samples.count_samples() > 0,
+            _ => self.samples.count_samples() >= MIN_WINDOW_SAMPLES,
         };
-        (self.tick_count >= min_tick_count && self.samples.count_samples() >= min_sample_count)
-            .then(|| std::mem::take(self).samples)
+        is_complete.then(|| std::mem::take(self))
     }
+}
+
+fn compute_median<'a>(latencies: impl IntoIterator<Item = &'a Duration>) -> Option<Duration> {
+    let mut latencies = Vec::from_iter(latencies.into_iter().copied());
+    latencies.sort_unstable();
+    latencies.get(latencies.len() / 2).copied()
 }
 
 pub(super) struct RateController {
@@ -71,81 +88,112 @@ pub(super) struct RateController {
     latency_slack: Duration,
     /// Request count of each tick of the last second.
     request_counts: VecDeque<u32>,
-    baseline_window: Window,
+    window: Window,
+    /// The p99 of recent windows without bulk traffic.
     baseline_p99s: VecDeque<Duration>,
-    /// `None` until a baseline window has ended.
-    threshold: Option<Duration>,
-    control_window: Window,
+    /// The p99 of each window of the running probe.
+    probe_p99s: Option<Vec<Duration>>,
+    /// The baseline that the last probe measured, and the ticks until it expires.
+    probe_result: Option<(Duration, u32)>,
     rate: f64,
+    /// The highest rate since the last probe.
+    peak_rate: f64,
 }
 
 impl RateController {
     pub fn new(config: &BulkConfig) -> Self {
         let min_rate = config.min_rate.0 as f64;
+        let rate = INITIAL_RATE.max(min_rate);
         Self {
             min_rate,
             latency_ratio: config.latency_ratio,
             latency_slack: config.latency_slack,
             request_counts: VecDeque::from([0; TICKS_PER_SECOND as usize]),
-            baseline_window: Window::default(),
+            window: Window::default(),
             baseline_p99s: VecDeque::new(),
-            threshold: None,
-            control_window: Window::default(),
-            rate: INITIAL_RATE.max(min_rate),
+            probe_p99s: None,
+            probe_result: None,
+            rate,
+            peak_rate: rate,
         }
     }
 
     /// Processes the latencies of one tick, and returns the rate in bytes per second, or `None` if
     /// there are no foreground requests to protect.
     pub fn advance(&mut self, samples: &Histogram, load: BulkLoad) -> Option<f64> {
+        self.probe_result = (self.probe_result)
+            .and_then(|(baseline, tick_count)| Some((baseline, tick_count.checked_sub(1)?)));
         self.request_counts.pop_front();
         self.request_counts.push_back(samples.count_samples());
         if self.request_counts.iter().sum::<u32>() < MIN_REQUESTS_PER_SECOND {
             return None;
         }
-        // Near the floor, bulk traffic is not the cause of the latency. Learning there keeps a
-        // change of the foreground workload from holding a long publish at the floor.
-        if !load.is_active || self.threshold.is_none() || self.rate < 2.0 * self.min_rate {
-            self.update_baseline(samples);
+        if let Some(window) = self.window.add_tick(samples, load) {
+            let p99 = window.samples.compute_p99();
+            if let Some(probe_p99s) = self.probe_p99s.take() {
+                self.advance_probe(probe_p99s, p99);
+            } else if window.has_bulk_traffic {
+                self.adjust_rate(p99, load);
+            } else {
+                self.record_baseline(p99);
+            }
         }
-        let Some(threshold) = self.threshold else {
-            return Some(self.min_rate);
-        };
-        if load.is_active {
-            self.adjust_rate(samples, threshold, load);
-        }
-        Some(self.rate)
+        Some(match self.probe_p99s {
+            Some(_) => self.min_rate,
+            None => self.rate,
+        })
     }
 
-    fn update_baseline(&mut self, samples: &Histogram) {
-        let Some(window) = (self.baseline_window).add_tick(samples, MIN_BASELINE_WINDOW_TICKS)
-        else {
-            return;
-        };
-        self.baseline_p99s.push_front(window.compute_p99());
+    /// Returns the highest acceptable p99, once a baseline exists.
+    fn compute_threshold(&self) -> Option<Duration> {
+        let probe_baseline = self.probe_result.map(|(baseline, _)| baseline);
+        let baseline = compute_median(&self.baseline_p99s).max(probe_baseline)?;
+        Some((baseline.mul_f64(self.latency_ratio)).max(baseline + self.latency_slack))
+    }
+
+    fn record_baseline(&mut self, p99: Duration) {
+        self.baseline_p99s.push_front(p99);
         self.baseline_p99s.truncate(BASELINE_WINDOW_COUNT);
-        let mut p99s = Vec::from(self.baseline_p99s.clone());
-        let baseline = *p99s.select_nth_unstable(self.baseline_p99s.len() / 2).1;
-        self.threshold =
-            Some((baseline.mul_f64(self.latency_ratio)).max(baseline + self.latency_slack));
     }
 
-    fn adjust_rate(&mut self, samples: &Histogram, threshold: Duration, load: BulkLoad) {
-        let Some(window) = self.control_window.add_tick(samples, 1) else {
+    fn adjust_rate(&mut self, p99: Duration, load: BulkLoad) {
+        let Some(threshold) = self.compute_threshold() else {
+            self.probe_p99s = Some(Vec::new());
             return;
         };
-        let slow_fraction =
-            f64::from(window.count_samples_above(threshold)) / f64::from(window.count_samples());
-        let step = (GAIN * (1.0 - slow_fraction / TARGET_SLOW_FRACTION)).max(-MAX_DECREASE);
-        if step < 0.0 || self.rate < MAX_UNUSED_RATE_FACTOR * load.bytes_per_second {
-            self.rate = (self.rate * step.exp()).max(self.min_rate);
+        let factor = (threshold.div_duration_f64(p99).powf(GAIN))
+            .clamp(MAX_RATE_FACTOR.recip(), MAX_RATE_FACTOR);
+        if factor < 1.0 || self.rate < MAX_UNUSED_RATE_FACTOR * load.bytes_per_second {
+            self.rate = (self.rate * factor).max(self.min_rate);
+        }
+        self.peak_rate = self.peak_rate.max(self.rate);
+        // Close to the floor the rate cannot halve, so reaching the floor also starts a probe.
+        let is_at_floor = self.rate == self.min_rate && self.probe_result.is_none();
+        if self.rate <= self.peak_rate / 2.0 || is_at_floor {
+            self.probe_p99s = Some(Vec::new());
         }
         tracing::trace!(
             ?threshold,
-            slow_fraction,
+            ?p99,
             rate = self.rate,
             "adjusted the credit rate"
         );
+    }
+
+    fn advance_probe(&mut self, mut probe_p99s: Vec<Duration>, p99: Duration) {
+        probe_p99s.push(p99);
+        if probe_p99s.len() <= PROBE_WINDOW_COUNT {
+            self.probe_p99s = Some(probe_p99s);
+            return;
+        }
+        let baseline = compute_median(&probe_p99s[1..]).unwrap_or(p99);
+        if (self.compute_threshold()).is_some_and(|threshold| baseline > threshold) {
+            self.rate = self.peak_rate;
+        }
+        self.peak_rate = self.rate;
+        self.probe_result = Some((baseline, PROBE_LIFETIME_TICKS));
+        self.record_baseline(baseline);
+        tracing::trace!(?baseline, rate = self.rate, "probed the foreground latency");
     }
 }
 
@@ -201,21 +249,37 @@ mod tests {
         for limit_rate in [40.0 * MIB, 900.0 * MIB] {
             let mut controller = RateController::new(&BulkConfig::default());
             simulate_load(&mut controller, 5, false, create_latency_model(limit_rate));
-            let rate = simulate_load(&mut controller, 3, true, create_latency_model(limit_rate));
+            let rate = simulate_load(&mut controller, 6, true, create_latency_model(limit_rate));
             assert!((0.7..1.3).contains(&(rate / limit_rate)), "{rate}");
         }
     }
 
     #[test]
-    fn rate_stops_at_the_floor_and_recovers_after_a_workload_change() {
+    fn rate_stops_at_the_floor() {
+        let config = BulkConfig {
+            min_rate: bytesize::ByteSize::mib(200),
+            ..BulkConfig::default()
+        };
+        let mut controller = RateController::new(&config);
+        simulate_load(&mut controller, 5, false, |_| Duration::from_millis(2));
+        let latency = std::cell::Cell::new(Duration::from_millis(3));
+        let get_rising_latency = |_| latency.replace(latency.get().mul_f64(1.05));
+        assert_eq!(
+            simulate_load(&mut controller, 3, true, get_rising_latency),
+            200.0 * MIB
+        );
+    }
+
+    #[test]
+    fn latency_with_another_cause_costs_the_builds_one_probe() {
         let mut controller = RateController::new(&BulkConfig::default());
         simulate_load(&mut controller, 20, false, |_| Duration::from_millis(2));
         let get_new_latency = |_| Duration::from_millis(20);
-        assert_eq!(
-            simulate_load(&mut controller, 3, true, get_new_latency),
-            8.0 * MIB
-        );
-        assert!(simulate_load(&mut controller, 12, true, get_new_latency) > 500.0 * MIB);
+        assert!(simulate_load(&mut controller, 1, true, get_new_latency) >= INITIAL_RATE);
+
+        // The probe's baseline expires, so it does not hide later interference.
+        let rate = simulate_load(&mut controller, 30, true, create_latency_model(400.0 * MIB));
+        assert!((280.0 * MIB..520.0 * MIB).contains(&rate), "{rate}");
     }
 
     #[test]

@@ -51,10 +51,6 @@ impl Histogram {
         self.0.iter().sum()
     }
 
-    pub fn count_samples_above(&self, latency: Duration) -> u32 {
-        self.0[get_bucket_index(latency) + 1..].iter().sum()
-    }
-
     /// Returns the lower bound of the bucket that holds the 99th percentile.
     pub fn compute_p99(&self) -> Duration {
         let tail_count = self.count_samples() / 100;

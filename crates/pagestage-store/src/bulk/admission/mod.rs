@@ -113,18 +113,22 @@ impl Admission {
         data: &[u8],
         mut write_chunk: impl FnMut(&[u8], u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let Some(rate) = self.credits.get_rate() else {
-            return write_chunk(data, 0);
-        };
-        let chunk_bytes = ((rate * WRITE_CHUNK_SECONDS) as usize)
-            .clamp(MIN_WRITE_CHUNK_BYTES, MAX_WRITE_CHUNK_BYTES)
-            .next_multiple_of(EXTENT_ALIGNMENT);
         let deadline = Instant::now() + MAX_WRITE_DELAY;
-        for (offset, chunk) in (0..).step_by(chunk_bytes).zip(data.chunks(chunk_bytes)) {
-            let duration =
-                Duration::from_secs_f64(chunk.len() as f64 / (rate * WRITE_RATE_HEADROOM));
-            thread::sleep(self.reserve_write_time(duration, deadline) - Instant::now());
-            write_chunk(chunk, offset)?;
+        let mut offset = 0;
+        while offset < data.len() {
+            let mut chunk_bytes = data.len() - offset;
+            if let Some(rate) = self.credits.get_rate() {
+                chunk_bytes = ((rate * WRITE_CHUNK_SECONDS) as usize)
+                    .clamp(MIN_WRITE_CHUNK_BYTES, MAX_WRITE_CHUNK_BYTES)
+                    .next_multiple_of(EXTENT_ALIGNMENT)
+                    .min(chunk_bytes);
+                let seconds = chunk_bytes as f64 / (rate * WRITE_RATE_HEADROOM);
+                let write_time =
+                    self.reserve_write_time(Duration::from_secs_f64(seconds), deadline);
+                thread::sleep(write_time - Instant::now());
+            }
+            write_chunk(&data[offset..][..chunk_bytes], offset as u64)?;
+            offset += chunk_bytes;
         }
         Ok(())
     }
