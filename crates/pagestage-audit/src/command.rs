@@ -2,6 +2,7 @@
 
 use std::fs::DirBuilder;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,7 +16,11 @@ use pagestage_proto::{DatabaseId, ReadPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::check::{CheckOptions, CheckReport, Property, check_history};
-use crate::history::read_history;
+use crate::faults::RunOptions;
+use crate::faults::report::{RunReport, run_in_parallel};
+use crate::faults::schedule::run_schedule;
+use crate::faults::sweep::{crash_at_point, list_points};
+use crate::history::{Operation, read_history};
 use crate::load::{Load, LoadConfig, list_relation_numbers, run_client};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,12 +28,84 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
 /// The subcommands of `pagestage fault`.
 #[derive(Debug, clap::Subcommand)]
 pub enum FaultCommand {
+    /// Run seeded fault schedules on temporary clusters under load, and check each history
+    Run {
+        /// One seed, or a range such as 0..1000 that excludes its end
+        #[arg(long, default_value = "0..20", value_parser = parse_seeds)]
+        seeds: Range<u64>,
+        /// The number of faults in each schedule
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(..=100_000))]
+        faults: u32,
+        #[command(flatten)]
+        arguments: RunArguments,
+    },
+    /// Crash at every named fault point under load, and check each history
+    Sweep {
+        /// Only the points whose names start with this
+        #[arg(
+            long,
+            value_name = "PREFIX",
+            default_value = "",
+            hide_default_value = true
+        )]
+        points: String,
+        #[command(flatten)]
+        arguments: RunArguments,
+    },
     /// Run clients that record every call, on a compute node of a running test cluster
     Load(LoadArguments),
     /// Check a recorded history against the promises
     Check(CheckArguments),
     #[command(hide = true)]
     Client { task: String },
+}
+
+/// Arguments of `pagestage fault run` and `pagestage fault sweep`.
+#[derive(Debug, clap::Args)]
+pub struct RunArguments {
+    /// The number of clusters that run at once [default: half of the CPU cores]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    jobs: Option<u16>,
+    /// The parent of the temporary clusters [default: $TMPDIR]
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    temporary_parent: Option<PathBuf>,
+    /// Keep the logs, history and data of each failed run in a subdirectory of this
+    #[arg(long = "output", value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+    /// How long a cluster without faults may make no progress
+    #[arg(long, default_value = "1m", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+impl RunArguments {
+    fn run_jobs<T>(
+        self,
+        inputs: impl Iterator<Item = T> + Send,
+        json_output: bool,
+        run: impl Fn(T, &RunOptions) -> Result<RunReport> + Sync,
+    ) -> Result<ExitCode> {
+        let job_count = self.jobs.map_or(
+            std::thread::available_parallelism()?.get().div_ceil(2),
+            usize::from,
+        );
+        let options = RunOptions {
+            executable: std::env::current_exe()?,
+            temporary_parent: self.temporary_parent,
+            output_directory: self.output_directory,
+            timeout: self.timeout,
+        };
+        let summary = run_in_parallel(inputs, job_count, |input| run(input, &options))?;
+        print_report(&summary, summary.failed_runs.is_empty(), json_output)
+    }
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    ensure!(!seeds.is_empty(), "the range is empty");
+    Ok(seeds)
 }
 
 /// Arguments of `pagestage fault load`.
@@ -87,27 +164,39 @@ pub struct CheckArguments {
 pub fn run_command(command: FaultCommand, json_output: bool) -> Result<ExitCode> {
     let report = match command {
         FaultCommand::Client { task } => return run_client(&serde_json::from_str(&task)?),
+        FaultCommand::Run {
+            seeds,
+            faults,
+            arguments,
+        } => {
+            return arguments.run_jobs(seeds, json_output, |seed, options| {
+                run_schedule(seed, faults, options)
+            });
+        }
+        FaultCommand::Sweep {
+            points: prefix,
+            arguments,
+        } => {
+            let mut points = list_points();
+            points.retain(|point| point.starts_with(&prefix));
+            ensure!(!points.is_empty(), "no fault point starts with {prefix:?}");
+            return arguments.run_jobs(points.into_iter(), json_output, crash_at_point);
+        }
         FaultCommand::Load(arguments) => run_load(arguments)?,
         FaultCommand::Check(arguments) => run_check(arguments)?,
     };
-    print_report(
-        &report,
-        &format_check_report(&report),
-        report.violation_count == 0,
-        json_output,
-    )
+    print_report(&report, report.violation_count == 0, json_output)
 }
 
 fn print_report(
-    report: &impl Serialize,
-    text: &str,
+    report: &(impl Serialize + ToString),
     is_success: bool,
     json_output: bool,
 ) -> Result<ExitCode> {
     let output = if json_output {
-        &serde_json::to_string(report)?
+        serde_json::to_string(report)?
     } else {
-        text
+        report.to_string()
     };
     match writeln!(io::stdout(), "{output}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -117,19 +206,6 @@ fn print_report(
             ExitCode::FAILURE
         }),
     }
-}
-
-fn format_check_report(report: &CheckReport) -> String {
-    let counts = report
-        .counts
-        .iter()
-        .map(|(name, count)| format!("{name:<32}{count}"));
-    let violations = report
-        .violations
-        .iter()
-        .map(|violation| format!("{}: {}", violation.property, violation.detail));
-    let total = format!("{:<32}{}", "violations", report.violation_count);
-    Vec::from_iter(counts.chain([total]).chain(violations)).join("\n")
 }
 
 fn create_load_config(arguments: &LoadArguments) -> Result<LoadConfig> {
@@ -158,8 +234,7 @@ fn check_relation_ownership(config: &LoadConfig) -> Result<()> {
     let mut client = StoreClient::new(&load_client_config(&config.cluster_directory)?)?;
     let history = read_history(&config.history_directory)?;
     if history.iter().any(|event| {
-        event.database == config.database
-            && matches!(event.operation, crate::history::Operation::LookupLocal(_))
+        event.database == config.database && matches!(event.operation, Operation::LookupLocal(_))
     }) {
         return Ok(());
     }

@@ -56,4 +56,5 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.delete.unlinked",
     "manager.recovery.process_found",
     "manager.recovery.process_released",
+    "manager.heartbeat.before_send",
 ];

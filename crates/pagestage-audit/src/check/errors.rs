@@ -91,12 +91,17 @@ fn is_permitted_on_writer(error: &Error, builds: &Builds<'_>, is_staging_damaged
         // The build of a killed predecessor has not ended yet.
         Error::RelationBuilding(_) => true,
         Error::RelationNotFound(relation) => builds.is_aborted(relation.generation),
-        Error::BuildNotFound(build) => builds.is_aborted(build.generation),
+        // The second is the store's answer to the upload of a replaced writer.
+        Error::BuildNotFound(build) | Error::Store(StoreError::BuildEnded(build)) => {
+            builds.is_aborted(build.generation)
+        }
         Error::BuildAborted { reason, .. } => match reason {
             AbortReason::StagingIo | AbortReason::StagingCorrupt => is_staging_damaged,
             AbortReason::StoreRefused => false,
             _ => true,
         },
+        // A publisher without a free descriptor can open neither its TLS files nor a segment.
+        Error::InvalidConfig { .. } => is_staging_damaged,
         Error::Io { .. }
         | Error::PageCorrupt { .. }
         | Error::LocalRelationFailed { .. }

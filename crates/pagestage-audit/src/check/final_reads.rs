@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pagestage::Error;
-use pagestage_client::StoreClient;
+use pagestage_client::bulk::{BulkError, BulkPool};
+use pagestage_client::{Route, StoreClient};
 use pagestage_cluster::load_client_config;
+use pagestage_proto::bulk::{BulkRequest, BulkResponse};
 use pagestage_proto::{
-    BuildOutcome, DatabaseId, ReadPoint, RelationId, RelationNumber, StoreError,
+    BuildId, BuildOutcome, DatabaseId, MAX_READ_BLOCKS, ReadPoint, RelationId, RelationNumber,
+    Request, StoreError, StoreNodeId,
 };
 
 use super::{CheckReport, Property, retry_until_timeout};
@@ -45,6 +48,8 @@ pub fn read_final_state(
                 Property::Liveness,
                 format!("database {database}, after {timeout:?}: {error:#}"),
             );
+            // Each further database could take the whole timeout too.
+            break;
         }
     }
     Ok(())
@@ -74,15 +79,18 @@ fn read_database(
                 (Operation::Begin(..), Output::Created(relation)) => Some(*relation),
                 _ => None,
             });
-    for (index, relation) in builds.take(MAX_QUERIED_BUILDS).enumerate() {
+    let builds = Vec::from_iter(builds);
+    for (index, &relation) in builds.iter().take(MAX_QUERIED_BUILDS).enumerate() {
         retry_until_timeout(timeout, || {
             read_build(store, database, relation, index < MAX_REREAD_BUILDS)
         })
         .with_context(|| format!("cannot read the build of relation {relation}"))?;
     }
     for number in list_relation_numbers() {
-        retry_until_timeout(timeout, || read_from_all_replicas(store, database, number))
-            .with_context(|| format!("cannot read relation {number}"))?;
+        retry_until_timeout(timeout, || {
+            read_from_all_replicas(store, database, number, &builds)
+        })
+        .with_context(|| format!("cannot read relation {number}"))?;
     }
     Ok(())
 }
@@ -111,8 +119,10 @@ fn read_from_all_replicas(
     store: &mut StoreReader,
     database: DatabaseId,
     number: RelationNumber,
+    builds: &[RelationId],
 ) -> Result<()> {
     let (latest_lsn, found) = store.read_relation(database, number, ReadPoint::Latest, None)?;
+    let build = found.filter(|info| builds.contains(&info.relation));
     let replicas = store.list_replicas(database)?;
     ensure!(
         replicas.len() >= REPLICA_COUNT,
@@ -120,11 +130,54 @@ fn read_from_all_replicas(
     );
     for replica in replicas {
         // R5: a live relation stays readable at its commit LSN.
-        for lsn in std::iter::once(latest_lsn).chain(found.map(|info| info.created_lsn)) {
+        for lsn in std::iter::once(latest_lsn).chain(build.map(|info| info.created_lsn)) {
             store
                 .read_relation(database, number, ReadPoint::At(lsn), Some(replica))
                 .with_context(|| format!("store node {replica} at LSN {lsn}"))?;
         }
     }
+    build.map_or(Ok(()), |info| {
+        check_extent_copies(
+            &mut store.client,
+            BuildId {
+                database,
+                generation: info.relation.generation,
+            },
+        )
+    })
+}
+
+/// Requires that repair has restored three readable copies of each extent of `build` (R2, R7).
+fn check_extent_copies(client: &mut StoreClient, build: BuildId) -> Result<()> {
+    let pool = BulkPool::new(client.connector().clone());
+    let mut holders = BTreeMap::<u32, Vec<StoreNodeId>>::new();
+    for member in client.get_cluster_map()?.members {
+        let headers = match pool.call(&member, &BulkRequest::ListExtents(build), REQUEST_TIMEOUT) {
+            Ok(BulkResponse::Extents(headers)) => headers,
+            // Only the database's writer and an administrator may list its extents.
+            Err(BulkError::Store(StoreError::PermissionDenied { .. })) => return Ok(()),
+            // The copies of a lost member must have been rebuilt on the others.
+            _ => continue,
+        };
+        for header in headers {
+            let request = Request::ReadExtent {
+                extent: header.id,
+                first_block: header.first_block,
+                block_count: header.block_count.min(MAX_READ_BLOCKS),
+            };
+            let is_readable = client
+                .send_request(Route::Nodes(&[member.id]), &request)
+                .is_ok();
+            holders
+                .entry(header.id.sequence)
+                .or_default()
+                .extend(is_readable.then_some(member.id));
+        }
+    }
+    holders.retain(|_, nodes| nodes.len() < REPLICA_COUNT);
+    ensure!(
+        holders.is_empty(),
+        "extents of build {build} have too few holders: {holders:?}"
+    );
     Ok(())
 }

@@ -11,6 +11,7 @@ mod tests;
 mod timeline;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use pagestage_proto::DatabaseId;
 use serde::Serialize;
 
 use self::builds::Builds;
+pub use self::disks::list_files;
 use self::timeline::Timeline;
 use crate::history::{Event, Operation, read_history};
 
@@ -47,10 +49,19 @@ pub enum Property {
     Liveness,
 }
 
+/// One wrong answer, leftover file or hang.
 #[derive(Debug, Clone, Serialize)]
 pub struct Violation {
+    /// The promise that it contradicts.
     pub property: Property,
+    /// The events or files that show it.
     pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.property, self.detail)
+    }
 }
 
 /// What was checked, and what was wrong.
@@ -61,8 +72,20 @@ pub struct CheckReport {
     pub violations: Vec<Violation>,
 }
 
+impl fmt::Display for CheckReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in &self.counts {
+            writeln!(formatter, "{name:<32}{count}")?;
+        }
+        write!(formatter, "{:<32}{}", "violations", self.violation_count)?;
+        self.violations
+            .iter()
+            .try_for_each(|violation| write!(formatter, "\n{violation}"))
+    }
+}
+
 impl CheckReport {
-    pub fn add_violation(&mut self, property: Property, detail: String) {
+    pub(crate) fn add_violation(&mut self, property: Property, detail: String) {
         self.violation_count += 1;
         let listed = self
             .violations
@@ -73,7 +96,7 @@ impl CheckReport {
         }
     }
 
-    pub fn add_count(&mut self, name: &'static str, amount: usize) {
+    pub(crate) fn add_count(&mut self, name: &'static str, amount: usize) {
         *self.counts.entry(name).or_default() += amount as u64;
     }
 }
@@ -171,7 +194,7 @@ fn check_events<'a>(
 }
 
 /// Repeats `attempt` until it succeeds, and returns its last error after `timeout`.
-fn retry_until_timeout<T, E>(
+pub fn retry_until_timeout<T, E>(
     timeout: Duration,
     mut attempt: impl FnMut() -> Result<T, E>,
 ) -> Result<T, E> {

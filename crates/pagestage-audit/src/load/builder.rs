@@ -12,7 +12,7 @@ use rand::RngExt;
 
 use super::reader::choose_range;
 use super::session::{BATCH_PAGES, Session};
-use super::{ClientTask, EXIT_NODE_STOPPED, Role, WORKER_POINT};
+use super::{BUILDER_POINT, ClientTask, EXIT_NODE_STOPPED, LATE_WRITER_POINT, Role, WORKER_POINT};
 use crate::history::{Blocks, Operation, Output};
 
 /// The fork that the late writer changes. It never enters the buffer pool.
@@ -127,6 +127,7 @@ impl Session<'_> {
         }
         let blocks = Blocks::new(relation, Fork::MAIN, worker_count * part_pages..page_count);
         self.extend_fork(&blocks)?;
+        pagestage_fault::hit(BUILDER_POINT);
         self.fill_blocks(&blocks)?;
         helpers.clear();
         self.modify_relation(relation, page_count)?;
@@ -217,6 +218,7 @@ impl Session<'_> {
     }
 
     pub fn run_late_writer(&mut self, relation: RelationId) -> Result<()> {
+        pagestage_fault::hit(LATE_WRITER_POINT);
         report_readiness();
         for write_count in 0..MAX_LATE_WRITE_COUNT {
             let range = choose_range(&mut self.rng, LATE_FORK_PAGES, 2);

@@ -11,6 +11,7 @@ mod session;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -24,6 +25,11 @@ use crate::history::Blocks;
 
 /// Fault point in a worker that has joined a build.
 pub const WORKER_POINT: &str = "load.worker.joined";
+
+/// Fault point in a builder that has extended its relation and not yet filled it.
+pub const BUILDER_POINT: &str = "load.builder.extended";
+/// Fault point before a late writer's first write. Its builder waits meanwhile.
+pub const LATE_WRITER_POINT: &str = "load.late_writer.started";
 
 /// Exit code of a client whose compute node has stopped.
 const EXIT_NODE_STOPPED: u8 = 75;
@@ -149,7 +155,6 @@ impl Load {
     /// Starts each client that was killed or has lost its node. Fails if one has crashed. A client
     /// dies with the calling thread.
     pub fn restart_clients(&mut self) -> Result<()> {
-        use std::os::unix::process::ExitStatusExt;
         for index in (0..self.clients.len()).rev() {
             let client = &mut self.clients[index];
             if let Some(process) = &mut client.process {
@@ -207,6 +212,17 @@ impl Load {
             format!("the {} of database {}", task.role, task.config.database)
         };
         self.clients.iter().map(describe).collect()
+    }
+
+    /// Returns the pids of the running clients, or of those with `role`.
+    pub fn list_pids(&self, role: Option<Role>) -> Vec<u32> {
+        let clients = self
+            .clients
+            .iter()
+            .filter(|client| role.as_ref().is_none_or(|role| *role == client.task.role));
+        clients
+            .filter_map(|client| client.process.as_ref().map(Child::id))
+            .collect()
     }
 
     /// Kills all clients. The next [`Self::restart_clients`] starts them again.

@@ -21,6 +21,7 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     let log = node.log.clone();
     client.set_interrupt_check(move || log.is_closed());
     while !node.wait_for_stop(HEARTBEAT_INTERVAL) {
+        pagestage_fault::hit("manager.heartbeat.before_send");
         match client.send_heartbeat(node.config.database, node.get_epoch(), core.list_builds()) {
             Ok(controls) => controls
                 .into_iter()

@@ -1,0 +1,190 @@
+//! For each deliberate bug, a schedule under which the checker must detect it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use pagestage::RelationKind;
+use pagestage_cluster::Node;
+use pagestage_fault::{Action, Mutation, Rule};
+use pagestage_proto::{Fork, RelationNumber};
+
+use super::RunOptions;
+use super::catalog::TARGET_TIMEOUT;
+use super::compute::HEARTBEAT_POINT;
+use super::process::read_status_field;
+use super::report::RunReport;
+use super::settings::ClusterSettings;
+use super::testbed::{Testbed, run_testbed};
+use crate::history::{Blocks, Operation, Output, Recorder};
+use crate::load::BUILDER_POINT;
+
+/// How often a schedule repeats its interleaving.
+const REPEAT_COUNT: usize = 3;
+/// How long a correct store is given the chance to elect a leader that it must not elect.
+const ELECTION_DURATION: Duration = Duration::from_secs(2);
+
+/// Runs the schedule that exposes `mutation`. Without `is_active` the system is unchanged, and the
+/// same schedule must pass. The executable needs the `mutations` feature of `pagestage-fault`.
+pub fn run_mutation_schedule(
+    mutation: Mutation,
+    is_active: bool,
+    options: &RunOptions,
+) -> Result<RunReport> {
+    // With a long retention, the final reads reach every build.
+    let settings = ClusterSettings {
+        has_short_retention: false,
+        mutation: is_active.then_some(mutation),
+        ..ClusterSettings::default()
+    };
+    run_testbed(
+        mutation.to_string(),
+        0,
+        settings,
+        options,
+        |testbed| match mutation {
+            Mutation::SkipStateRecheck => repeat_fault(testbed, |testbed| {
+                delay_late_write(testbed, "manager.write.state_read", true)
+            }),
+            Mutation::SkipFence => repeat_fault(testbed, |testbed| {
+                delay_late_write(testbed, "manager.write.state_rechecked", is_active)
+            }),
+            Mutation::SkipCachePin => repeat_fault(testbed, miss_cache_during_build),
+            Mutation::AcknowledgeBeforeFsync | Mutation::CommitBeforeExtentsDurable => {
+                testbed.wait_for_commits(12)?;
+                testbed.cut_all_power(false).map(drop)
+            }
+            Mutation::SkipEpochCheck => write_after_replacement(testbed),
+            Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
+        },
+    )
+}
+
+/// Calls `attempt` until it has returned true [`REPEAT_COUNT`] times.
+fn repeat_fault(
+    testbed: &mut Testbed,
+    attempt: impl Fn(&mut Testbed) -> Result<bool>,
+) -> Result<()> {
+    for _ in 0..REPEAT_COUNT {
+        let start_time = Instant::now();
+        while !attempt(testbed)? {
+            ensure!(
+                start_time.elapsed() < testbed.timeout,
+                "the interleaving did not occur in {:?}",
+                testbed.timeout
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Holds a late write at `point` until its build has committed, if that is possible.
+fn delay_late_write(testbed: &mut Testbed, point: &str, can_commit: bool) -> Result<bool> {
+    let node = Node::Compute(0);
+    let held_reports = testbed.arm_point(
+        node,
+        "manager.finish.durable",
+        Rule::always(Action::Delay(Duration::from_millis(50))),
+    )?;
+    let Some((pid, _held_write)) = testbed.stop_late_writer(node, point, Action::Pause)? else {
+        return Ok(false);
+    };
+    let builder_pid = read_status_field(pid, "PPid").unwrap_or_default().parse()?;
+    let commit = testbed.wait_for_point(
+        node,
+        "manager.finish.reported",
+        Rule::once(Action::Trigger).with_pid(builder_pid),
+        TARGET_TIMEOUT,
+    )?;
+    drop(held_reports);
+    Ok(commit.is_some() || !can_commit)
+}
+
+/// Holds a builder while other processes insert entries into the persistence cache.
+fn miss_cache_during_build(testbed: &mut Testbed) -> Result<bool> {
+    let (node, timeout) = (Node::Compute(0), testbed.timeout);
+    let held_builder =
+        testbed.wait_for_point(node, BUILDER_POINT, Rule::once(Action::Pause), timeout)?;
+    let misses = testbed.wait_for_point(
+        node,
+        "manager.cache.resolved",
+        Rule::once(Action::Trigger).with_skip_count(2),
+        timeout,
+    )?;
+    Ok(held_builder.is_some() && misses.is_some())
+}
+
+/// Extends a relation on a node that has not noticed its replacement.
+fn write_after_replacement(testbed: &mut Testbed) -> Result<()> {
+    let (old_node, timeout) = (Node::Compute(0), testbed.timeout);
+    let attachment = pagestage_compute::attach(testbed.cluster.get_node_directory(old_node))?;
+    let (storage, database) = (attachment.storage(), attachment.database());
+    let mut recorder = Recorder::create(&testbed.get_history_directory(), "old-writer", false)?;
+    let (number, kind) = (RelationNumber(1), RelationKind::Permanent);
+    let relation = storage.create(number, kind)?;
+    recorder.epoch = relation.generation.epoch();
+
+    // The store would reject the records of the old clients' builds for other reasons.
+    drop(testbed.switch_to_spare_node(database)?);
+    let new_node = testbed.get_writer(database).node;
+    let stopped_successor = testbed.kill_nodes(&[new_node])?;
+    testbed.run_until(timeout, |_| {
+        storage.list_builds().is_ok_and(|builds| builds.is_empty())
+    })?;
+    storage.flush_log()?;
+    // While the successor appends nothing, only the epoch tells the two writers apart.
+    let _held_log = testbed.arm_point(
+        new_node,
+        "log.writer.before_submit",
+        Rule::always(Action::Pause),
+    )?;
+    let _held_heartbeat =
+        testbed.arm_point(old_node, HEARTBEAT_POINT, Rule::always(Action::Pause))?;
+    drop(stopped_successor);
+    let takeover = testbed.wait_for_point(
+        new_node,
+        BUILDER_POINT,
+        Rule::once(Action::Trigger),
+        timeout,
+    )?;
+    ensure!(
+        takeover.is_some(),
+        "{new_node} did not take over in {timeout:?}"
+    );
+
+    let extension = Operation::Extend(Blocks::new(relation, Fork::MAIN, 0..1));
+    let _ = recorder.record_call(
+        database,
+        extension,
+        || storage.zero_extend(relation, Fork::MAIN, 1),
+        |()| Output::Done,
+    );
+    let _ = recorder.record_call(
+        database,
+        Operation::Flush(relation),
+        || storage.flush_log(),
+        |lsn| Output::Durable(*lsn),
+    );
+    testbed.kill_nodes(&[old_node]).map(drop)
+}
+
+/// Leaves a majority that lacks acknowledged writes: a node that missed them, and one whose disk
+/// went back to before them.
+fn outvote_with_old_disk(testbed: &mut Testbed, can_elect: bool) -> Result<()> {
+    let mut other_nodes = testbed.cluster.list_store_nodes();
+    other_nodes.retain(|node| *node != testbed.faulty_disk_node);
+    testbed.wait_for_readiness()?;
+    let lagging_node = testbed.kill_nodes(&other_nodes[..1])?;
+    testbed.back_up_disk()?;
+    testbed.wait_for_commits(6)?;
+    let _complete_node = testbed.kill_nodes(&other_nodes[1..])?;
+    drop((
+        testbed.replace_disk(true)?,
+        testbed.kill_nodes(&[Node::Compute(0)])?,
+        lagging_node,
+    ));
+    if can_elect {
+        testbed.wait_for_commits(1)
+    } else {
+        testbed.run_for(ELECTION_DURATION)
+    }
+}

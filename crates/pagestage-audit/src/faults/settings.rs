@@ -1,0 +1,149 @@
+//! Cluster settings small enough that a few seconds of load reach every limit.
+
+use pagestage_cluster::ClusterOptions;
+use pagestage_fault::{MUTATION_VARIABLE, Mutation};
+use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use serde::Serialize;
+use toml::toml;
+
+use super::RunOptions;
+
+pub const DATABASE_COUNT: usize = 2;
+
+/// What differs between the clusters of two runs.
+#[derive(Debug, Clone, Serialize)]
+pub struct ClusterSettings {
+    pub store_node_count: usize,
+    pub tls: bool,
+    /// Whether checkpoints, log compaction and the reclamation of history happen during the run.
+    pub has_short_retention: bool,
+    pub segment_pages: u32,
+    pub pool_pages: u32,
+    pub max_fenced_pages: u32,
+    pub mutation: Option<Mutation>,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            store_node_count: 3,
+            tls: false,
+            has_short_retention: true,
+            segment_pages: 4,
+            pool_pages: 16,
+            max_fenced_pages: 1,
+            mutation: None,
+        }
+    }
+}
+
+impl ClusterSettings {
+    pub fn generate(rng: &mut StdRng) -> Self {
+        Self {
+            store_node_count: if rng.random_ratio(1, 3) { 5 } else { 3 },
+            tls: rng.random_ratio(1, 8),
+            has_short_retention: rng.random_ratio(2, 3),
+            segment_pages: 1 << rng.random_range(1..=4),
+            pool_pages: 16 << rng.random_range(0..=2),
+            max_fenced_pages: if rng.random() { 1 } else { 32 },
+            mutation: None,
+        }
+    }
+
+    /// The cluster has one spare compute node, which can replace a writer.
+    pub fn to_cluster_options(&self, options: &RunOptions) -> ClusterOptions {
+        let environment = self
+            .mutation
+            .map(|mutation| (MUTATION_VARIABLE.into(), mutation.to_string().into()));
+        ClusterOptions {
+            store_node_count: self.store_node_count,
+            compute_node_count: DATABASE_COUNT + 1,
+            tls: self.tls,
+            fault_injection: true,
+            store_overrides: self.to_store_overrides(),
+            compute_overrides: self.to_compute_overrides(),
+            environment: environment.into_iter().collect(),
+            temporary_parent: options.temporary_parent.clone(),
+            ..ClusterOptions::new(&options.executable)
+        }
+    }
+
+    /// Returns the keys that make any compute node the writer of `database`.
+    pub fn to_writer_overrides(&self, DatabaseId(database): DatabaseId) -> toml::Table {
+        let mut overrides = toml! { database = database };
+        if self.tls {
+            let [certificate, private_key] =
+                ["pem", "key"].map(|extension| format!("tls/writer-{database}.{extension}"));
+            overrides.extend(
+                toml! { store.tls = { certificate = certificate, private_key = private_key } },
+            );
+        }
+        overrides
+    }
+
+    fn to_store_overrides(&self) -> toml::Table {
+        let (retention, file_size) = if self.has_short_retention {
+            ("500ms", "256 KiB")
+        } else {
+            ("1h", "8 MiB")
+        };
+        toml! {
+            [replication]
+            election_timeout = "300ms"
+            writer_lease = "500ms"
+            node_timeout = "1s"
+            log_file_size = file_size
+            log_purge_threshold = file_size
+            max_retained_log = file_size
+            disk_reserve = "64 KiB"
+            min_free_space = 0
+            [database]
+            retention = retention
+            checkpoint_interval = retention
+            image_file_size = file_size
+            scrub_interval = "1s"
+            scrub_rate = "64 MiB"
+            [bulk]
+            min_free_space = 0
+            credit_timeout = "2s"
+            maintenance_interval = "200ms"
+            node_loss_timeout = "1s"
+            scrub_interval = "1s"
+            max_open_files = 4
+        }
+    }
+
+    fn to_compute_overrides(&self) -> toml::Table {
+        let [segment_size, pool_size] =
+            [self.segment_pages, self.pool_pages].map(|page_count| page_count * PAGE_SIZE as u32);
+        let max_fenced_pages = self.max_fenced_pages;
+        toml! {
+            [limits]
+            max_processes = 64
+            max_relations = 256
+            cache_entries = 6
+            max_builds = 4
+            max_open_segments = 4
+            page_lsn_buckets = 64
+            [staging]
+            segment_size = segment_size
+            quota = "256 MiB"
+            min_free_space = 0
+            [publish]
+            min_upload_size = "32 KiB"
+            max_fenced_pages = max_fenced_pages
+            host_timeout = "1s"
+            [upload]
+            extent_page_count = 12
+            worker_count = 2
+            [log]
+            foreground_capacity = "256 KiB"
+            bulk_capacity = "128 KiB"
+            [buffer]
+            size = pool_size
+            checkpoint_interval = "300ms"
+        }
+    }
+}
