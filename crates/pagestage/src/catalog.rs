@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use pagestage_proto::{
     FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
 };
-use pagestage_shmem::{CacheAligned, Shared, shared_struct};
+use pagestage_shmem::{CacheAligned, RobustLock, Shared, shared_struct};
 
 use crate::state::{AtomicState, State};
 use crate::{Persistence, RelationDescriptor};
@@ -34,6 +34,10 @@ shared_struct! {
         pub page_table_roots: [AtomicU32; FORK_COUNT],
         /// Blocks of each fork that have space in segment files (S3).
         pub allocated_block_counts: [AtomicU32; FORK_COUNT],
+        /// Spans the log record and the size change of an extension of a permanent relation.
+        pub extension_lock: RobustLock,
+        /// The fork + 1 whose extension may be in the log and not yet in `sizes`, or zero.
+        pub extending_fork: AtomicU32,
         is_provisional: AtomicU32,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
@@ -178,6 +182,7 @@ impl Catalog {
         {
             word.store(0, SeqCst);
         }
+        entry.extending_fork.store(0, SeqCst);
         entry.set_visibility(descriptor.visibility);
         entry.base_lsn.store(lsn.0, SeqCst);
         entry.last_written_lsn.store(lsn.0, SeqCst);

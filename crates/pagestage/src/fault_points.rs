@@ -9,6 +9,7 @@ pub const PROCESS_FAULT_POINTS: &[&str] = &[
     "manager.extend.state_read",
     "manager.extend.granted",
     "manager.extend.file_created",
+    "manager.extend.logged",
     "manager.extend.size_set",
     "manager.read.state_read",
     "manager.write.state_read",

@@ -31,6 +31,7 @@ mod cache;
 mod catalog;
 mod config;
 mod error;
+mod extension;
 mod fault_points;
 mod fence;
 mod finish;

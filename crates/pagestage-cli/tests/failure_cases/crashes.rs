@@ -1,7 +1,8 @@
 //! SIGKILL at each step of replacing a relation, and of restart cleanup (P1, P2, F3, F5, S7).
 
 use pagestage::{
-    AbortReason, Error, PROCESS_FAULT_POINTS, PublishMode, RelationId, SERVICE_FAULT_POINTS,
+    AbortReason, Error, PROCESS_FAULT_POINTS, PublishMode, RelationId, RelationKind,
+    SERVICE_FAULT_POINTS,
 };
 use pagestage_fault::{Action, Rule};
 use pagestage_proto::BuildOutcome;
@@ -16,14 +17,16 @@ test_in_both_modes!(
 
 const PAGE_COUNT: u32 = 40;
 
-/// Points that only contention, a failure or a drop reaches.
+/// Points that a build without contention or failures does not reach.
 const CONDITIONAL_POINTS: &[&str] = &[
     "manager.cache.resolved",
     "manager.drop.marked",
+    "manager.extend.logged",
     "manager.fence.blocked",
     "manager.fence.timed_out",
     "manager.finish.pass_logged",
     "manager.finish.write_incomplete",
+    "manager.heartbeat.before_send",
 ];
 const FENCED_POINTS: &[&str] = &[
     "manager.finish.withhold_batch",
@@ -242,4 +245,32 @@ fn number_of_a_killed_builder_is_free_before_recovery_runs() {
     builder.finish_build(rebuilt);
     cluster.assert_aborted(aborted, AbortReason::ProcessDied);
     cluster.assert_stored(rebuilt, &[2; PAGE_COUNT as usize]);
+}
+
+#[test]
+fn logged_extension_of_a_killed_process_is_undone() {
+    let cluster = TestCluster::start(PublishMode::default());
+    let mut writer = cluster.spawn_process();
+    let table = writer.create_relation(1, RelationKind::Permanent, 0);
+    let kill_extender = || {
+        let _kill = cluster.arm_point("manager.extend.logged", Rule::once(Action::Kill));
+        let mut extender = cluster.spawn_process();
+        extender.send_command(Command::Extend(table, 10));
+        assert!(extender.receive_unless_killed::<()>().is_none());
+    };
+
+    // First by the next extension, and then by recovery.
+    let pause = cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
+    kill_extender();
+    writer.run_command(Command::Extend(table, 2));
+    writer.run_command(Command::FlushLog);
+    cluster.assert_stored(table, &[0; 2]);
+
+    let rule = Rule::once(Action::Trigger).with_skip_count(1);
+    let second_recovery = cluster.arm_point("manager.recovery.process_released", rule);
+    drop(pause);
+    kill_extender();
+    second_recovery.wait_for_hit(TIMEOUT).unwrap();
+    writer.run_command(Command::FlushLog);
+    cluster.assert_stored(table, &[0; 2]);
 }

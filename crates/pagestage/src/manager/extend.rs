@@ -1,15 +1,15 @@
 //! Growing a fork.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use pagestage_fault::hit;
-use pagestage_proto::{BlockNumber, Fork, Page, Record, RelationId};
+use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 
 use super::{Attachment, Attempt, StorageManager};
+use crate::extension::ExtensionLock;
 use crate::fence::SharedFence;
-use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
+use crate::node::WAIT_SLICE;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
 use crate::state::State;
@@ -98,7 +98,8 @@ impl Attachment {
         fork: Fork,
         compute_target: impl Fn(u32) -> u64,
     ) -> Result<Attempt<Growth>> {
-        let (entry, relation) = (fence.entry, fence.access.relation);
+        let entry = fence.entry;
+        let mut extension_lock: Option<ExtensionLock<'_>> = None;
         loop {
             let size = entry.get_size(fork);
             let old_block_count = size.unwrap_or(0);
@@ -111,33 +112,24 @@ impl Attachment {
             if size >= Some(block_count) {
                 return Ok(Attempt::Done(Growth::Done { old_block_count }));
             }
-            // The blocks exist before the size admits them, so a kill in between harms no reader.
-            if fence.state == State::Permanent {
-                let record = Record::ExtendFork {
-                    relation,
-                    fork,
-                    block_count,
-                };
-                let appended = self.node.log.append(
-                    &self.process,
-                    LogClass::Foreground,
-                    &record,
-                    Duration::ZERO,
-                );
-                let Some(lsn) = self.node.convert_log_result(appended)? else {
+            let is_size_set = if let Some(lock) = &extension_lock {
+                if !lock.extend_fork(fork, block_count)? {
                     return Ok(Attempt::LogFull { page_count: 1 });
-                };
-                self.node.page_lsns.raise_bound(
-                    entry,
-                    relation,
-                    fork,
-                    old_block_count..block_count,
-                    lsn,
-                );
+                }
+                true
+            } else if fence.state == State::Permanent {
+                extension_lock =
+                    ExtensionLock::acquire(&self.node, &self.process, entry, WAIT_SLICE);
+                if extension_lock.is_none() {
+                    self.check_wait()?;
+                }
+                false
             } else if block_count > entry.allocated_block_counts[usize::from(fork.0)].load(SeqCst) {
                 return Ok(Attempt::Done(Growth::NeedsGrant { block_count }));
-            }
-            if entry.compare_and_set_size(fork, size, block_count) {
+            } else {
+                entry.compare_and_set_size(fork, size, block_count)
+            };
+            if is_size_set {
                 hit("manager.extend.size_set");
                 return Ok(Attempt::Done(Growth::Done { old_block_count }));
             }

@@ -1,5 +1,6 @@
 //! Recovery from dead processes (F6), and other periodic checks.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagestage_fault::hit;
@@ -8,6 +9,9 @@ use pagestage_shmem::DeadProcess;
 
 use super::Core;
 use crate::Result;
+use crate::catalog::CatalogEntry;
+use crate::extension::ExtensionLock;
+use crate::state::State;
 use crate::statistics::Statistic;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,9 +56,32 @@ fn recover_process(core: &Core, process: DeadProcess) {
         return mailbox.cancel_request();
     }
     node.log.release_dead(&process);
+    if !node
+        .catalog
+        .entries
+        .iter()
+        .all(|entry| recover_extension(core, entry))
+    {
+        // The next round finds the process again.
+        return;
+    }
     tracing::warn!(pid = process.pid(), "recovered the locks of a dead process");
     node.processes.release_dead(process);
     node.statistics
         .add_for_service(Statistic::RecoveredProcesses, 1);
     hit("manager.recovery.process_released");
+}
+
+/// Returns false if the log is full.
+fn recover_extension(core: &Core, entry: &CatalogEntry) -> bool {
+    drop(entry.extension_lock.try_take_over(&core.process));
+    if entry.extending_fork.load(SeqCst) == 0 {
+        return true;
+    }
+    // A drop must not precede the records, and the entry must not be reused meanwhile.
+    let _registry = core.registry.lock();
+    // A live owner of the lock undoes the extension itself.
+    entry.state.load() != State::Permanent
+        || ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO)
+            .is_none_or(|lock| lock.undo_unfinished_extension() == Ok(true))
 }

@@ -41,6 +41,8 @@ pub enum Command {
     Abort(RelationId),
     /// Adds this many pages through the pool, one at a time.
     Append(RelationId, u32, Version),
+    /// Grows the relation to this many pages.
+    Extend(RelationId, u32),
     /// Dirties pages in the pool.
     Write(RelationId, Range<u32>, Version),
     /// Replaces each page in the pool with its next version.
@@ -146,6 +148,9 @@ impl Session<'_> {
                         version,
                     )
                 })?)
+            }
+            Command::Extend(relation, block_count) => {
+                json!(storage.zero_extend(relation, Fork::MAIN, block_count)?)
             }
             Command::Write(relation, mut blocks, version) => {
                 json!(blocks.try_for_each(|block| self.write_page(relation, block, version))?)
