@@ -73,6 +73,8 @@ shared_struct! {
         pub attached_count: AtomicU32,
         /// Signals changes of `load_state`.
         pub load_changed: Event,
+        /// The `Timestamp` at which a request last completed with a latency that shows a backlog.
+        pub last_backlog_time: AtomicU64,
         violation_counts: [AtomicU64; Promise::COUNT],
     }
 

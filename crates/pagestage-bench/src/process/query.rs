@@ -20,6 +20,8 @@ use crate::workload::Burst;
 
 /// The longest sleep between two checks for the end of the run.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A latency above this delays the next cycle.
+const BACKLOG_LATENCY: Duration = Duration::from_secs(1);
 
 /// Poisson arrivals whose rate is higher during bursts.
 struct ArrivalSchedule {
@@ -130,10 +132,11 @@ pub fn run_queries(
             return Ok(samples.flush()?);
         }
         if let Some(class) = runner.run_request()? {
-            let latency_us = (Timestamp::now() - arrival)
-                .as_micros()
-                .try_into()
-                .unwrap_or(u32::MAX);
+            let end = Timestamp::now();
+            if end - arrival > BACKLOG_LATENCY {
+                model.run.last_backlog_time.store(end.0, Relaxed);
+            }
+            let latency_us = (end - arrival).as_micros().try_into().unwrap_or(u32::MAX);
             Sample {
                 class,
                 arrival,

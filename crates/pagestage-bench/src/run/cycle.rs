@@ -49,10 +49,7 @@ impl Run<'_> {
         // The last cycle's indexes are verified after the load has stopped.
         if cycle + 1 < schedule.cycles {
             observations.verified_page_count += self.verify_commits(&attempts)?;
-            if load.has_queries() {
-                // Requests that queued behind the verification must not count against the next cycle.
-                std::thread::sleep(schedule.warm_up);
-            }
+            load.wait_for_steady_state();
         }
 
         let bytes = final_bytes.subtract(&initial_bytes);

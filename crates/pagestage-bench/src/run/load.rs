@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::fs::{MemfdFlags, Mode};
 
+use crate::clock::{Timestamp, sleep_until};
 use crate::latency::{LatencyAggregator, Sample};
 use crate::model::{LoadState, Model};
 use crate::process::{ChildProcess, ModelAddress, Role, Task, get_descriptor_path};
@@ -98,6 +99,23 @@ impl<'a> ForegroundLoad<'a> {
             requests_per_second: rate,
             capacity_requests_per_second: capacity,
         })
+    }
+
+    /// Waits until `run.warm_up` has passed without a backlog of requests, so that an earlier
+    /// stall does not count against the next interval.
+    pub fn wait_for_steady_state(&self) {
+        if !self.has_queries() {
+            return;
+        }
+        let mut start = Timestamp::now();
+        loop {
+            sleep_until(start + self.model.plan.workload.run.warm_up);
+            let last_backlog_time = Timestamp(self.model.run.last_backlog_time.load(SeqCst));
+            if last_backlog_time <= start {
+                return;
+            }
+            start = last_backlog_time;
+        }
     }
 
     /// Returns the closed-loop requests per second in the second half of `duration`.

@@ -273,7 +273,7 @@ impl<'a> Run<'a> {
                 "warm-up and control interval at {:.0} requests/s",
                 observations.load.requests_per_second
             );
-            thread::sleep(self.model.plan.workload.run.warm_up);
+            load.wait_for_steady_state();
         }
 
         self.origin = Timestamp::now();
