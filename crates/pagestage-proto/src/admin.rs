@@ -67,6 +67,9 @@ pub struct NodeStatus {
     pub raft_log_bytes: u64,
     pub page_image_bytes: u64,
     pub extent_bytes: u64,
+    /// Extents of the databases that the node leads with too few good copies. `None` until it has
+    /// counted them since the last restart of a member and its last change of leadership.
+    pub under_replicated_extents: Option<u64>,
     pub members: Vec<MemberStatus>,
     pub replicas: Vec<ReplicaStatus>,
 }

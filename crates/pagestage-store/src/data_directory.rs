@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use pagestage_fault::DurableFile;
 use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode, encode};
@@ -21,6 +21,9 @@ use crate::{NodeError, StoreConfig};
 const FORMAT_VERSION: u32 = 1;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Time that an operator has to inspect corrupt data that the peers have replaced.
+const CORRUPT_COPY_LIFETIME: Duration = Duration::from_hours(24);
 
 /// Size and free space of a file system.
 #[derive(Debug, Default, Clone, Copy)]
@@ -126,6 +129,25 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Deletes what [`open_or_replace`] renamed more than [`CORRUPT_COPY_LIFETIME`] ago.
+    pub(crate) fn remove_old_corrupt_copies(&self) -> io::Result<()> {
+        let parse_rename_time = |path: &Path| {
+            let milliseconds = path.extension()?.to_str()?.strip_prefix("corrupt-")?;
+            milliseconds.parse().ok().map(Duration::from_millis)
+        };
+        for entry in fs::read_dir(&self.path)?.chain(fs::read_dir(self.path.join("databases"))?) {
+            let path = entry?.path();
+            match parse_rename_time(&path)
+                .map(|time| time + CORRUPT_COPY_LIFETIME < get_unix_time())
+            {
+                Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
+                Some(true) => fs::remove_file(path)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Repeats `operation` while the disk is full and the node runs, after releasing the reserve
     /// (R5). `operation` must write all its data again: a failed fsync alone is never retried (R7).
     pub(crate) fn retry_while_full<T, E>(
@@ -156,6 +178,10 @@ fn measure_space(directory: &File) -> io::Result<DiskSpace> {
     })
 }
 
+fn get_unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
@@ -179,8 +205,8 @@ pub(crate) fn remove_directory(path: &Path) -> Result<(), NodeError> {
     }
 }
 
-/// Calls `open`. If the replicated data at `path` is corrupt, renames it to `path.corrupt-N` and
-/// calls `open` again, so that the peers rebuild it as they would an empty disk (R7).
+/// Calls `open`. If the replicated data at `path` is corrupt, renames it to `path.corrupt-TIME`
+/// and calls `open` again, so that the peers rebuild it as they would an empty disk (R7).
 pub(crate) fn open_or_replace<T>(
     path: &Path,
     has_peers: bool,
@@ -188,7 +214,8 @@ pub(crate) fn open_or_replace<T>(
 ) -> Result<T, NodeError> {
     match open() {
         Err(error) if error.is_corrupt() && has_peers => {
-            let saved_path = path.with_extension(format!("corrupt-{:08x}", rand::random::<u32>()));
+            let saved_path =
+                path.with_extension(format!("corrupt-{}", get_unix_time().as_millis()));
             tracing::error!(%error, saved_path = %saved_path.display(), "rebuilding corrupt data from peers");
             fs::rename(path, &saved_path).map_err(NodeError::for_file("rename", path))?;
             open()

@@ -96,6 +96,10 @@ impl StateMachine for Database {
         Ok(self.checkpoint().map(drop)?)
     }
 
+    fn estimate_snapshot_bytes(&self) -> u64 {
+        self.get_statistics().image_file_bytes
+    }
+
     fn take_snapshot(&self) -> (u64, SnapshotWriter) {
         let snapshot = self.export_snapshot();
         (

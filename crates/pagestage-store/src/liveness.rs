@@ -100,6 +100,20 @@ impl Liveness {
             .collect()
     }
 
+    /// Returns whether every reachable majority of `replicas` includes a node that is low on space.
+    pub(crate) fn is_quorum_low_on_space(&self, replicas: &[StoreNodeId]) -> bool {
+        let reports = self.reports.read();
+        let current_reports = replicas
+            .iter()
+            .filter_map(|node| reports.get(node))
+            .filter(|(_, arrival_time)| arrival_time.elapsed() < self.report_lifetime);
+        let low_count = current_reports
+            .clone()
+            .filter(|(report, _)| report.is_low_on_space)
+            .count();
+        low_count > 0 && current_reports.count() <= low_count + replicas.len() / 2
+    }
+
     /// Returns the one of `replicas` whose disk is far slower than the others', if any.
     pub(crate) fn find_slow_node(&self, replicas: &[StoreNodeId]) -> Option<StoreNodeId> {
         let all_latencies = self.collect_values(|report| report.log_write_latency);

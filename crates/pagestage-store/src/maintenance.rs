@@ -105,6 +105,7 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
             .get(&node_id)
             .map(|member| member.address.clone()),
         log_write_latency,
+        is_low_on_space: groups.context.is_low_on_space(),
         is_drained: service.is_drained(),
         led_groups: groups
             .list_groups()
@@ -200,7 +201,7 @@ fn purge_log(groups: &Groups) -> Result<(), NodeError> {
         .filter_map(|id| groups.get_database(id))
     {
         if replica.database.get_durable_index() < replica.group.get_status().first_index {
-            replica.database.checkpoint()?;
+            replica.database.request_checkpoint();
         }
     }
     Ok(())
@@ -220,7 +221,14 @@ fn run_database_maintenance(service: &Service) {
             .metrics
             .corrupt_images
             .set(corrupt_counts.sum::<u64>() as i64);
-        context.metrics.update_gauges(&service.get_status());
+        let status = service.get_status();
+        context.metrics.update_gauges(&status);
+        // Until the replicas have caught up, a corrupt copy may be all that is left of some record.
+        if status.unready_reason.is_none()
+            && let Err(error) = context.directory.remove_old_corrupt_copies()
+        {
+            tracing::warn!(%error, "cannot delete a copy of corrupt data");
+        }
     }
 }
 

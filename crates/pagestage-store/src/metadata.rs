@@ -270,6 +270,10 @@ impl StateMachine for Metadata {
         Ok(())
     }
 
+    fn estimate_snapshot_bytes(&self) -> u64 {
+        0
+    }
+
     fn take_snapshot(&self) -> (u64, SnapshotWriter) {
         let state = self.get_state();
         (

@@ -11,7 +11,8 @@ use std::time::Duration;
 use harness::*;
 use pagestage_client::ClientError;
 use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
-use pagestage_proto::admin::ReplicaRole;
+use pagestage_proto::DatabaseId;
+use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_store::testing::{TestCluster, wait_until};
 use rustix::io::Errno;
 
@@ -100,6 +101,45 @@ fn check_full_disks_serve_reads_and_recover(faults: &FaultController) {
     writer.verify_replicas(0..3);
 }
 
+/// Without the entries after its snapshot, the follower would need another snapshot after each one.
+fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    cluster.wait_until_ready();
+    cluster.stop_node(2);
+    writer.append_pages(1000);
+    let snapshot_index = wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Leader && replica.first_index > 900
+    })
+    .last_index;
+    let pause = faults
+        .arm_point("database.snapshot.checkpoint", Rule::always(Action::Pause))
+        .unwrap();
+    cluster.start_node(2);
+    pause.wait_for_hit(TIMEOUT).unwrap();
+
+    // Node 1 keeps nothing for node 2, so it shows when a compaction would have happened.
+    for _ in 0..3 {
+        let last_lsn = writer.append_pages(100);
+        wait_for_replica(&cluster, 1, GROUP, |replica| {
+            replica.first_index + 50 > last_lsn.0
+        });
+    }
+    let leader = wait_for_replica(&cluster, 0, GROUP, |_| true);
+    assert!(leader.first_index <= snapshot_index + 1, "{leader:?}");
+
+    // The installation does not keep node 2 from compacting the logs of its other databases.
+    let mut other_writer = Writer::attach(&cluster, DatabaseId(1));
+    for _ in 0..8 {
+        let last_lsn = other_writer.append_pages(100);
+        wait_for_replica(&cluster, 2, GroupId::Database(DatabaseId(1)), |replica| {
+            replica.first_index + 50 > last_lsn.0
+        });
+    }
+    drop(pause);
+    writer.verify_replicas([2]);
+}
+
 #[test]
 fn disk_faults_lose_no_acknowledged_page() {
     let directory = tempfile::tempdir().unwrap();
@@ -108,4 +148,5 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_acknowledged_pages_survive_power_loss(&faults);
     check_failed_fsync_stops_the_node(&faults);
     check_full_disks_serve_reads_and_recover(&faults);
+    check_log_is_kept_during_a_long_snapshot(&faults);
 }

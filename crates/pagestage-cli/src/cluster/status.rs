@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -19,6 +19,9 @@ use crate::output::{Report, format_optional, format_table};
 use crate::parallel::map_concurrently;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time that the leaders have to count their extents' copies after a restart or an election.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+const AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default, Serialize)]
 struct ClusterStatus {
@@ -59,7 +62,12 @@ pub fn get_cluster_status(cluster: &ClusterDirectory) -> Result<Report> {
     let layout = ClusterLayout::exists(&cluster.path)
         .then(|| ClusterLayout::open(&cluster.path))
         .transpose()?;
-    let probes = probe_members(&config);
+    let mut probes = probe_members(&config);
+    let deadline = Instant::now() + AUDIT_TIMEOUT;
+    while is_audit_pending(&probes) && Instant::now() < deadline {
+        std::thread::sleep(AUDIT_POLL_INTERVAL);
+        probes = probe_members(&config);
+    }
 
     let mut status = ClusterStatus::default();
     for probe in &probes {
@@ -74,6 +82,16 @@ pub fn get_cluster_status(cluster: &ClusterDirectory) -> Result<Report> {
         is_success: status.healthy,
         ..Report::new(status.format_text(), &status)
     })
+}
+
+/// Returns whether all nodes are ready, but some leader has not found its extents complete yet.
+fn is_audit_pending(probes: &[StoreProbe]) -> bool {
+    let is_ready = |status: &NodeStatus| status.unready_reason.is_none();
+    let mut statuses = probes.iter().flat_map(|probe| &probe.result);
+    probes
+        .iter()
+        .all(|probe| probe.result.as_ref().is_ok_and(is_ready))
+        && statuses.any(|status| status.under_replicated_extents != Some(0))
 }
 
 pub fn fetch_node_status(
@@ -144,6 +162,14 @@ impl ClusterStatus {
             row.stored_bytes =
                 Some(status.raft_log_bytes + status.page_image_bytes + status.extent_bytes);
             row.disk_available_bytes = Some(status.disk_available_bytes);
+            let name = &row.name;
+            self.problems.extend(match status.under_replicated_extents {
+                Some(0) => None,
+                Some(count) => Some(format!(
+                    "{name} leads databases with {count} under-replicated extents"
+                )),
+                None => Some(format!("{name} is still checking or repairing extents")),
+            });
         }
         let (state, problem) = match &probe.result {
             Ok(status) => classify_store_node(status),

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use pagestage_cluster::Node;
@@ -78,6 +78,23 @@ fn status_names_the_failed_node_and_up_restores_its_lost_disk() {
     cluster.wait_for_status(|status| status["healthy"] == true);
     cluster.run_json("relation verify --database 0 --relation 7 --all-replicas");
     cluster.run_json("cluster down --node store-0");
+    cluster.assert_contents(7, &pages);
+}
+
+#[test]
+fn replacing_each_disk_as_soon_as_status_is_healthy_loses_no_extent() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 2000);
+    cluster.import_pages(7, &pages);
+    for node in (0..3).map(Node::Store) {
+        cluster.kill_node(node).unwrap();
+        let directory = cluster.get_node_directory(node);
+        fs::remove_dir_all(&directory).unwrap();
+        cluster.run_json("cluster up");
+        cluster.wait_for_status(|status| status["healthy"] == true);
+        let is_extent_file = |path: &PathBuf| path.extension() == Some("extents".as_ref());
+        assert!(list_paths(&directory).iter().any(is_extent_file), "{node}");
+    }
     cluster.assert_contents(7, &pages);
 }
 

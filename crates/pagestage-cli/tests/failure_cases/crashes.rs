@@ -107,8 +107,11 @@ impl Replacements {
                 matches!(builder.receive_unless_killed::<Value>(), Some(Ok(_)))
             })
         });
-        // Its death is what takes the service to the recovery points.
-        drop(builder);
+        // Only the builder's death takes the service to the recovery points. It must reach the
+        // others while the builder lives and holds its segment handles (S7).
+        if point.starts_with("manager.recovery.") {
+            drop(builder);
+        }
         kill.wait_for_hit(TIMEOUT).unwrap();
         Attempt {
             relation,

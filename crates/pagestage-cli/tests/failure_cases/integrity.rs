@@ -140,7 +140,7 @@ fn rebuild_with_duplicates(cluster: &TestCluster, page_count: u32, version: Vers
         let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
         appender
             .append_records(records[..record_count].to_vec(), TIMEOUT)
-            .expect("R1 violated: a late record displaced one of the new writer");
+            .unwrap();
     }
     relation
 }

@@ -66,6 +66,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 
+    /// Returns a value that changes when a member restarts or the node's leaderships change.
+    fn get_topology_version(&self) -> u64;
+
     /// Proposes `relocations` to the log of `database`, and waits until they are applied.
     fn relocate_extents(
         &self,
@@ -84,6 +87,8 @@ struct BulkNode {
     admission: Admission,
     buffers: BufferPool,
     metrics: BulkMetrics,
+    /// [`ClusterView::get_topology_version`] at the start of the last complete round of repair.
+    audited_topology: Mutex<Option<u64>>,
     /// Disconnects at shutdown.
     stop_receiver: Receiver<()>,
 }
@@ -151,6 +156,7 @@ impl BulkStore {
                 storage: ExtentStorage::open(directory, &config, metrics.clone())?,
                 admission: Admission::new(&config, metrics.clone()),
                 buffers: BufferPool::default(),
+                audited_topology: Mutex::default(),
                 config,
                 metrics,
                 stop_receiver,
@@ -212,6 +218,14 @@ impl BulkStore {
     /// Returns how many extents of the databases that this node leads lack a good copy.
     pub fn count_under_replicated_extents(&self) -> u64 {
         self.node.metrics.under_replicated_extents.get() as u64
+    }
+
+    /// Returns whether [`Self::count_under_replicated_extents`] reflects every known restart, which
+    /// may have been with an empty disk, and every database that this node leads.
+    pub fn is_audit_current(&self) -> bool {
+        let (cluster, audited_topology) = (&self.node.cluster, *self.node.audited_topology.lock());
+        audited_topology == Some(cluster.get_topology_version())
+            || cluster.list_led_builds().is_empty()
     }
 
     /// Adds the metrics of the bulk store to `registry`.

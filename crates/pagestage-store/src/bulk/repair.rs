@@ -48,6 +48,7 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
     let mut unreachable_since = HashMap::new();
     loop {
         node.sleep(node.config.maintenance_interval)?;
+        let topology_version = node.cluster.get_topology_version();
         let builds = node.cluster.list_led_builds();
         let mut previous_audits = std::mem::take(&mut audits);
         if builds.is_empty() {
@@ -64,6 +65,7 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
         }
         let counts = audits.values().map(|audit| audit.under_replicated_count);
         (node.metrics.under_replicated_extents).set(counts.sum::<usize>() as i64);
+        *node.audited_topology.lock() = Some(topology_version);
     }
 }
 
@@ -131,6 +133,9 @@ impl<'a> Round<'a> {
                 plans.push((confirmed_holders.len(), plan));
             }
         }
+        // A round can take a time slice per build, and the gauge must not read zero until it ends.
+        let gauge = &self.node.metrics.under_replicated_extents;
+        gauge.set(gauge.get().max(under_replicated_count as i64));
         // Extents with one copy go first. Those with none may be beyond repair, and go last.
         plans.sort_by_key(|(copy_count, _)| (*copy_count == 0, *copy_count));
         let mut plans = Vec::from_iter(plans.into_iter().map(|(_, plan)| plan));

@@ -23,6 +23,9 @@ use crate::error::build_unavailable_error;
 /// Raft drops a read index request silently, for example before a leader's first commit.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Least factor by which the retention limit rises while a follower is catching up.
+const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+
 /// This node's replica of a Raft group.
 pub(crate) struct Group {
     pub(crate) id: GroupId,
@@ -296,8 +299,22 @@ impl Group {
             GroupId::Database(_) => self.context.config.max_retained_log.as_u64(),
         };
         let durable_index = self.machine.get_durable_index();
+        // A follower needs every entry that is appended while it receives a snapshot, or it would
+        // need one snapshot after another. Below `snapshot_rate`, they are fewer bytes than that.
+        let catch_up_bytes = match max_retained_bytes {
+            0 => 0,
+            bytes => self
+                .machine
+                .estimate_snapshot_bytes()
+                .max(bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR)),
+        };
         self.update_replica(|replica| {
-            replica.compact_log(durable_index, replicated_index, max_retained_bytes)
+            let limit_bytes = if replica.has_active_lagging_follower(durable_index) {
+                catch_up_bytes
+            } else {
+                max_retained_bytes
+            };
+            replica.compact_log(durable_index, replicated_index, limit_bytes)
         });
     }
 

@@ -88,6 +88,7 @@ pub(crate) struct NodeReport {
     /// Lets a node with an empty disk answer members that its configuration does not list.
     pub(crate) address: Option<String>,
     pub(crate) log_write_latency: Duration,
+    pub(crate) is_low_on_space: bool,
     pub(crate) is_drained: bool,
     pub(crate) led_groups: Vec<LeaderReport>,
 }

@@ -60,6 +60,8 @@ pub(crate) trait StateMachine: Send + Sync {
     /// Makes the applied state durable.
     fn write_checkpoint(&self) -> Result<(), NodeError>;
 
+    /// Returns about how many bytes a snapshot has.
+    fn estimate_snapshot_bytes(&self) -> u64;
     /// Returns the applied index and the state at that index.
     fn take_snapshot(&self) -> (u64, SnapshotWriter);
 
@@ -76,6 +78,8 @@ pub(crate) struct Context {
     pub(crate) log: LogStore,
     pub(crate) network: Network,
     pub(crate) directory: Arc<DataDirectory>,
+    /// The `members` of the configuration.
+    configured_nodes: Vec<StoreNodeId>,
     is_sending_snapshot: AtomicBool,
 }
 
@@ -96,6 +100,7 @@ impl Context {
             metrics,
             network,
             directory,
+            configured_nodes: config.members.iter().map(|member| member.id).collect(),
             is_sending_snapshot: AtomicBool::new(false),
         }))
     }

@@ -100,11 +100,8 @@ impl Replica {
     }
 
     pub(super) fn send_probes(&self) {
-        let mut receivers = [
-            &self.find_newest_configuration().voters[..],
-            &self.target.voters,
-        ]
-        .concat();
+        let mut receivers = self.list_required_peers();
+        receivers.extend(&self.target.voters);
         // An empty replica of the metadata group knows only the nodes that have contacted it.
         receivers.extend(self.peers.keys().filter(|peer| self.is_responsive(**peer)));
         receivers.sort();
@@ -167,9 +164,12 @@ impl Replica {
 
     fn require_reported_position(&mut self) {
         let term = self.iterate_summaries().map(|summary| summary.term).max();
+        // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
+        // voter from campaigning.
         let position = self
-            .iterate_summaries()
-            .map(|summary| summary.last_position)
+            .list_required_peers()
+            .into_iter()
+            .filter_map(|peer| Some(self.get_summary(peer)?.last_position))
             .max();
         self.require_position(term.unwrap_or(0), position.unwrap_or_default());
     }
@@ -207,15 +207,26 @@ impl Replica {
         if self.is_released() || self.get_leader().is_some() {
             return Vec::new();
         }
-        let voters = &self.find_newest_configuration().voters;
-        let mut peers = if voters.is_empty() {
-            &self.target.voters
-        } else {
-            voters
-        }
-        .clone();
-        peers.retain(|peer| *peer != self.context.node_id && self.get_summary(*peer).is_none());
+        let mut peers = self.list_required_peers();
+        peers.retain(|peer| self.get_summary(*peer).is_none());
         peers
+    }
+
+    /// Lists the peers whose logs together hold whatever this replica may have forgotten.
+    fn list_required_peers(&self) -> Vec<StoreNodeId> {
+        let node_id = self.context.node_id;
+        let voters = &self.find_newest_configuration().voters;
+        let nodes = match voters[..] {
+            [] => &self.target.voters,
+            // The disk of a sole voter may date from before the group had other members.
+            [voter] if voter == node_id => &self.context.configured_nodes,
+            _ => voters,
+        };
+        nodes
+            .iter()
+            .copied()
+            .filter(|node| *node != node_id)
+            .collect()
     }
 
     /// Returns the newest configuration among this replica's and its peers'. An old disk's own

@@ -27,10 +27,6 @@ pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Ticks after which a follower forgets a proposal that it forwarded without result.
 const FORWARDED_PROPOSAL_TICKS: u64 = 4 * ELECTION_TICKS as u64;
 
-/// Raises the retention limit while a follower is catching up. It would otherwise need one
-/// snapshot after another under load.
-const CATCH_UP_RETENTION_FACTOR: u64 = 8;
-
 /// Receives the result of a proposal. A retryable error means that the outcome is unknown.
 pub(super) type Callback = Box<dyn FnOnce(CommandResult) + Send>;
 
@@ -316,12 +312,7 @@ impl Replica {
         max_retained_bytes: u64,
     ) {
         let mut index = durable_index.min(self.get_applied_index());
-        let factor = if self.has_active_lagging_follower(index) {
-            CATCH_UP_RETENTION_FACTOR
-        } else {
-            1
-        };
-        if self.node.store().get_retained_bytes() / factor < max_retained_bytes {
+        if self.node.store().get_retained_bytes() < max_retained_bytes {
             index = index.min(replicated_index);
         }
         if index > self.node.store().state.compacted.index {
@@ -330,7 +321,7 @@ impl Replica {
         }
     }
 
-    fn has_active_lagging_follower(&self, index: u64) -> bool {
+    pub(super) fn has_active_lagging_follower(&self, index: u64) -> bool {
         self.is_leader()
             && self.node.raft.prs().iter().any(|(raft_id, progress)| {
                 progress.matched < index

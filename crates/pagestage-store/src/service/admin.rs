@@ -35,6 +35,14 @@ impl Service {
                     groups.map(|group| group.id).collect(),
                 ));
             }
+            // With an empty or old disk, this node would later start a second cluster by itself (R7).
+            AdminRequest::AddNode(member) if !self.groups.config.has_peers() => {
+                let detail = format!(
+                    "members in the configuration of store node {} lists no other node; add store node {} there and restart it first",
+                    self.groups.config.node_id, member.id
+                );
+                return Err(StoreError::InvalidRequest { detail });
+            }
             AdminRequest::AddNode(member) => {
                 validate_address(&member.address)
                     .map_err(|detail| StoreError::InvalidRequest { detail })?;
@@ -107,6 +115,8 @@ impl Service {
             raft_log_bytes: groups.context.log.get_used_bytes(),
             page_image_bytes: image_bytes.sum(),
             extent_bytes: self.bulk.get_stored_bytes(),
+            under_replicated_extents: (self.bulk.is_audit_current())
+                .then(|| self.bulk.count_under_replicated_extents()),
             members: members.collect(),
             replicas: groups
                 .list_groups()

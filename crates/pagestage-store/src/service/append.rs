@@ -4,8 +4,10 @@ use std::time::Instant;
 
 use crossbeam_channel::Sender;
 use pagestage_fault::is_triggered;
+use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
-    AppendRequest, AppendResponse, MAX_APPEND_BYTES, Record, StoreError, encode_into,
+    AppendRequest, AppendResponse, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, StoreError,
+    encode_into,
 };
 use pagestage_transport::{Connection, Role, Waker, wait_readable};
 
@@ -92,7 +94,9 @@ impl Service {
         let deadline = arrival_time + REQUEST_TIMEOUT;
         let replica = self.groups.route_request(request.database, deadline)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
-        if self.groups.context.is_low_on_space() && has_record(|record| record.count_pages() > 0) {
+        if self.is_low_on_space(request.database)
+            && has_pages_after(&request, replica.database.get_last_lsn())
+        {
             replica.group.check_leadership()?;
             return Err(StoreError::StoreFull);
         }
@@ -123,6 +127,14 @@ impl Service {
             })
     }
 
+    /// Returns whether page images could use up the space that the group needs to log a drop (R5).
+    fn is_low_on_space(&self, database: DatabaseId) -> bool {
+        let state = self.groups.metadata.get_state();
+        let replicas = state.get_replicas(GroupId::Database(database));
+        self.groups.context.is_low_on_space()
+            || self.groups.liveness.is_quorum_low_on_space(replicas)
+    }
+
     fn record_append_latency(&self, completion: &Completion) {
         let duration = completion.arrival_time.elapsed();
         self.groups
@@ -135,6 +147,13 @@ impl Service {
                 .record_foreground_latency(ForegroundKind::Append, duration);
         }
     }
+}
+
+/// Returns whether `request` has page images other than resent ones, up to `last_lsn`.
+fn has_pages_after(request: &AppendRequest, last_lsn: Lsn) -> bool {
+    let resent_count = last_lsn.next().0.saturating_sub(request.first_lsn.0);
+    let mut new_records = request.records.iter().skip(resent_count as usize);
+    new_records.any(|record| record.count_pages() > 0)
 }
 
 /// Sends `error`, and discards input until the client closes the connection. Closing with unread

@@ -1,5 +1,6 @@
 //! What the bulk store learns from the Raft groups.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -30,6 +31,15 @@ impl ClusterView for Groups {
         led_replicas
             .flat_map(|replica| replica.database.list_retained_builds())
             .collect()
+    }
+
+    fn get_topology_version(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.liveness.collect_incarnations().hash(&mut hasher);
+        for replica in self.list_databases() {
+            (replica.id, replica.group.check_leadership().ok()).hash(&mut hasher);
+        }
+        hasher.finish()
     }
 
     fn relocate_extents(

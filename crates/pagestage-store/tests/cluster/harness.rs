@@ -54,6 +54,20 @@ pub fn send_admin_request(
     create_client(cluster).send_admin_request(Route::Nodes(&[StoreNodeId(node)]), request)
 }
 
+/// Several election timeouts, in which a stalled group must not answer.
+pub const STALL_DURATION: Duration = Duration::from_secs(3);
+
+#[track_caller]
+pub fn assert_stalled(cluster: &TestCluster) {
+    let mut client = create_client(cluster);
+    client.set_timeout(Some(STALL_DURATION));
+    let result = client.get_latest_lsn(DATABASE);
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "{result:?}"
+    );
+}
+
 /// Waits until the node has a replica of `group` that satisfies `predicate`.
 #[track_caller]
 pub fn wait_for_replica(

@@ -20,6 +20,17 @@ fn add_node(cluster: &mut TestCluster) {
     send_admin_request(cluster, address.id.0 - 1, AdminRequest::AddNode(address)).unwrap();
 }
 
+/// Adds two nodes to a cluster of one.
+fn grow_single_node(cluster: &mut TestCluster) {
+    let address = cluster.start_new_node(|_| {});
+    cluster.stop_node(0);
+    cluster.get_config_mut(0).members = cluster.list_addresses();
+    cluster.start_node(0);
+    send_admin_request(cluster, 0, AdminRequest::AddNode(address)).unwrap();
+    add_node(cluster);
+    wait_for_full_replication(cluster, &[0, 1, 2]);
+}
+
 #[test]
 fn every_founding_node_is_replaced_while_appends_continue() {
     let mut cluster = TestCluster::start(3);
@@ -99,10 +110,40 @@ fn a_single_node_grows_to_three_copies() {
     let mut cluster = TestCluster::start(1);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(100);
-    add_node(&mut cluster);
-    add_node(&mut cluster);
-    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    grow_single_node(&mut cluster);
     writer.client.get_cluster_map().unwrap();
     cluster.stop_node(0);
     writer.verify_replicas(1..3);
+}
+
+#[test]
+fn the_first_node_of_a_grown_cluster_does_not_lead_alone_from_an_old_disk() {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let directory = cluster.get_config_mut(0).data_directory.clone();
+    let backup_directory = directory.with_extension("backup");
+    cluster.stop_node(0);
+    copy_directory(&directory, &backup_directory);
+    cluster.start_node(0);
+    grow_single_node(&mut cluster);
+    writer.append_pages(10);
+    writer.client.get_cluster_map().unwrap();
+
+    (0..3).for_each(|node| cluster.stop_node(node));
+    copy_directory(&backup_directory, &directory);
+    cluster.start_node(0);
+    assert_stalled(&cluster);
+    (1..3).for_each(|node| cluster.start_node(node));
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn a_node_whose_configuration_lists_no_peer_adds_none() {
+    let mut cluster = TestCluster::start(1);
+    let request = AdminRequest::AddNode(cluster.start_new_node(|_| {}));
+    let refusal = get_refusal(send_admin_request(&cluster, 0, request));
+    assert!(
+        matches!(refusal, StoreError::InvalidRequest { .. }),
+        "{refusal}"
+    );
 }

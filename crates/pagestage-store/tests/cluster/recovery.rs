@@ -3,25 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
-use pagestage_client::ClientError;
+use pagestage_client::{ClientError, Route};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
-
-/// Several election timeouts, in which a stalled group must not answer.
-const STALL_DURATION: Duration = Duration::from_secs(3);
-
-fn assert_stalled(cluster: &TestCluster) {
-    let mut client = create_client(cluster);
-    client.set_timeout(Some(STALL_DURATION));
-    let result = client.get_latest_lsn(DATABASE);
-    assert!(
-        matches!(result, Err(ClientError::Timeout { .. })),
-        "{result:?}"
-    );
-}
 
 #[test]
 fn appends_continue_while_each_node_restarts() {
@@ -205,4 +192,56 @@ fn a_node_rebuilds_missing_and_corrupt_parts_of_its_directory() {
             wait_for_full_replication(&cluster, &[0, 1, 2]);
         }
     }
+}
+
+#[test]
+fn an_entry_that_only_a_learner_holds_does_not_stall_the_voters() {
+    // The leader accepts a proposal until it misses its quorum, after `election_timeout`.
+    let mut cluster = TestCluster::start_with_config(4, |config| {
+        config.replication.election_timeout = STALL_DURATION
+    });
+    wait_for_replica(&cluster, 0, GroupId::Metadata, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    let mut client = create_client(&cluster);
+    client.set_timeout(Some(Duration::from_secs(1)));
+    let request = AdminRequest::AddNode(cluster.list_addresses().remove(3));
+    client
+        .send_admin_request(Route::Nodes(&[StoreNodeId(0)]), request)
+        .unwrap_err();
+    cluster.stop_node(0);
+    fs::remove_dir_all(&cluster.get_config_mut(0).data_directory).unwrap();
+    wait_for_replica(&cluster, 3, GroupId::Metadata, |replica| {
+        replica.last_index > replica.commit_index && replica.leader.is_none()
+    });
+
+    cluster.start_node(1);
+    cluster.start_node(2);
+    assert_stalled(&cluster);
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+}
+
+#[test]
+fn a_ready_node_deletes_corrupt_copies_after_a_day() {
+    let mut cluster = TestCluster::start(3);
+    let directory = cluster.get_config_mut(0).data_directory.clone();
+    let old_path = directory.join("databases/0.corrupt-1000");
+    cluster.stop_node(0);
+    fs::write(directory.join("metadata"), []).unwrap();
+    fs::create_dir(&old_path).unwrap();
+    fs::write(old_path.join("checkpoint"), []).unwrap();
+    cluster.start_node(0);
+    wait_until(|| {
+        (!old_path.exists())
+            .then_some(())
+            .ok_or("the old copy exists")
+    });
+    let names = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name());
+    let new_copies = names.filter(|name| name.to_str().unwrap().starts_with("metadata.corrupt-"));
+    assert_eq!(new_copies.count(), 1);
 }

@@ -192,30 +192,14 @@ fn a_full_store_refuses_pages_and_serves_reads_aborts_and_drops() {
     let mut writer = Writer::attach(&cluster, DATABASE);
     let build = begin_build(&mut writer);
     let last_lsn = writer.append_pages(4);
-    cluster.stop_node(0);
-    cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
-    cluster.start_node(0);
+    restart_without_space(&mut cluster, 0);
     writer.verify_replicas([0]);
-
-    let relation = writer.relation;
-    let images = vec![PageImage::new(vec![1; PAGE_SIZE].into())];
-    let records = vec![Record::WritePages {
-        relation,
-        fork: Fork::MAIN,
-        first_block: BlockNumber(0),
-        images,
-    }];
-    let request = AppendRequest {
-        database: DATABASE,
-        epoch: writer.epoch,
-        first_lsn: last_lsn.next(),
-        records,
-    };
     assert_eq!(
-        exchange_message::<AppendResponse>(&cluster, Channel::Log, &request),
+        send_page(&cluster, &writer, last_lsn.next()),
         Err(StoreError::StoreFull)
     );
 
+    let relation = writer.relation;
     let build_relation = RelationId {
         number: RelationNumber(2),
         generation: build.generation,
@@ -266,4 +250,80 @@ fn a_locked_foreign_or_newer_data_directory_is_refused() {
         Err(NodeError::UnsupportedVersion { found: 99, .. })
     ));
     assert_eq!(fs::read(&path).unwrap(), contents);
+}
+
+fn restart_without_space(cluster: &mut TestCluster, node: usize) {
+    cluster.stop_node(node);
+    cluster.get_config_mut(node).replication.min_free_space = ByteSize::pib(1024);
+    cluster.start_node(node);
+    cluster.wait_until_ready();
+}
+
+/// Sends node 0 a write of block 0 at `first_lsn`, until it answers as the leader.
+fn send_page(cluster: &TestCluster, writer: &Writer, first_lsn: Lsn) -> AppendResponse {
+    let request = AppendRequest {
+        database: DATABASE,
+        epoch: writer.epoch,
+        first_lsn,
+        records: vec![Record::WritePages {
+            relation: writer.relation,
+            fork: Fork::MAIN,
+            first_block: BlockNumber(0),
+            images: vec![PageImage::new(vec![1; PAGE_SIZE].into())],
+        }],
+    };
+    wait_until(
+        || match exchange_message::<AppendResponse>(cluster, Channel::Log, &request) {
+            Err(error) if error.is_retryable() => Err(error),
+            response => Ok(response),
+        },
+    )
+}
+
+#[test]
+fn a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    cluster.wait_until_ready();
+    restart_without_space(&mut cluster, 1);
+    let last_lsn = writer.append_pages(1);
+    restart_without_space(&mut cluster, 2);
+    assert_eq!(
+        send_page(&cluster, &writer, last_lsn.next()),
+        Err(StoreError::StoreFull)
+    );
+    let record = Record::DropRelation {
+        relation: writer.relation,
+    };
+    writer
+        .appender
+        .append_records(vec![record], TIMEOUT)
+        .unwrap();
+}
+
+#[test]
+fn a_full_store_acknowledges_resent_pages_that_it_has_logged() {
+    let mut cluster = TestCluster::start(1);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let last_lsn = writer.append_pages(1);
+    restart_without_space(&mut cluster, 0);
+    writer.verify_replicas([0]);
+    assert_eq!(send_page(&cluster, &writer, last_lsn), Ok(last_lsn));
+}
+
+#[test]
+fn an_operator_aborts_the_build_of_a_dead_writer() {
+    let cluster = TestCluster::start_with_config(1, |config| {
+        config.replication.writer_lease = Duration::from_millis(100)
+    });
+    let build = begin_build(&mut Writer::attach(&cluster, DATABASE));
+    let mut client = create_client(&cluster);
+    let outcome = wait_until(|| {
+        client.control_build(build, BuildControl::Abort).unwrap();
+        match client.get_build_status(build).unwrap().outcome {
+            BuildOutcome::Running => Err("the build is running"),
+            outcome => Ok(outcome),
+        }
+    });
+    assert_eq!(outcome, BuildOutcome::Aborted(AbortReason::EpochEnded));
 }

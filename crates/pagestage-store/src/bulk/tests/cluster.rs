@@ -102,6 +102,10 @@ impl ClusterView for NodeView {
         }
     }
 
+    fn get_topology_version(&self) -> u64 {
+        self.log.lock().map.version
+    }
+
     fn relocate_extents(
         &self,
         _database: DatabaseId,
