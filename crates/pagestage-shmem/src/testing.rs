@@ -3,10 +3,11 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::{env, process, thread};
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::Region;
 
@@ -115,4 +116,28 @@ pub fn wait_until_killed() -> ! {
     loop {
         thread::park();
     }
+}
+
+/// Runs `run_child` in a child that `fork` creates, with a copy of `state`. Returns the parent's
+/// `state` after the child has exited, and panics if the child failed.
+///
+/// No other thread may be running, as is the case in the child of a [`ProcessTest`].
+pub fn run_in_fork<T>(state: T, run_child: impl FnOnce(T)) -> T {
+    // SAFETY: the child has a copy of this thread's memory, and never returns from this function.
+    // A lock that another thread held would block it, but not corrupt it.
+    let pid = unsafe { libc::fork() };
+    assert!(pid >= 0, "fork failed: {}", std::io::Error::last_os_error());
+    let Some(pid) = Pid::from_raw(pid) else {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL)).unwrap();
+            run_child(state)
+        }));
+        // SAFETY: `_exit` has no precondition.
+        unsafe { libc::_exit(result.is_err().into()) }
+    };
+    let (_, status) = rustix::process::waitpid(Some(pid), WaitOptions::empty())
+        .unwrap()
+        .unwrap();
+    assert_eq!(status.exit_status(), Some(0), "the forked child failed");
+    state
 }

@@ -32,6 +32,8 @@ shared_struct! {
         /// Block count + 1 of each fork, or zero if the fork does not exist.
         sizes: [AtomicU32; FORK_COUNT],
         pub page_table_roots: [AtomicU32; FORK_COUNT],
+        /// Blocks of each fork that have quota and page table entries.
+        pub granted_block_counts: [AtomicU32; FORK_COUNT],
         /// Blocks of each fork that have space in segment files (S3).
         pub allocated_block_counts: [AtomicU32; FORK_COUNT],
         /// Spans the log record and the size change of an extension of a permanent relation.
@@ -178,6 +180,7 @@ impl Catalog {
         for word in entry
             .page_table_roots
             .iter()
+            .chain(&entry.granted_block_counts)
             .chain(&entry.allocated_block_counts)
         {
             word.store(0, SeqCst);

@@ -51,6 +51,7 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.finish.fence_released",
     "manager.finish.durable",
     "manager.abort.marked",
+    "manager.truncate.revoked",
     "manager.drop.marked",
     "manager.delete.before_truncate",
     "manager.delete.before_unlink",

@@ -28,7 +28,7 @@ pub(crate) enum Request {
     },
     Drop(RelationId),
     Expose(RelationId),
-    /// Asks for quota and page table entries; answered with [`Response::Granted`].
+    /// Asks for quota and page table entries, which the catalog entry then records.
     GrantBlocks {
         relation: RelationId,
         fork: Fork,
@@ -58,12 +58,8 @@ pub(crate) enum Request {
 pub(crate) enum Response {
     Done,
     Relation(RelationId),
-    /// The fork may grow to this many blocks.
-    Granted(u32),
     FlushBuffers,
-    Released {
-        has_committed: bool,
-    },
+    Released { has_committed: bool },
     Committed(BuildReport),
     Builds(Vec<BuildProgress>),
     IsStaged(bool),

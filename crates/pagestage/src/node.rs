@@ -22,7 +22,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 1,
+    version: 2,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.

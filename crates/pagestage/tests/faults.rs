@@ -214,6 +214,50 @@ fn write_error_reaches_the_builder_or_the_reader_and_never_the_evictor() {
 }
 
 #[test]
+fn truncation_revokes_an_unused_grant_and_excludes_new_ones_while_it_frees_space() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    let relation = node
+        .manager
+        .create(NUMBER, RelationKind::LocalOnly)
+        .unwrap();
+    node.manager.zero_extend(relation, MAIN, 4).unwrap();
+
+    let extender = node.attach();
+    let extension = faults.run_until("manager.extend.granted", move || {
+        extender.zero_extend(relation, MAIN, 600)
+    });
+    node.manager.truncate(relation, MAIN, 1).unwrap();
+    extension.run_to_end().unwrap();
+    assert_eq!(
+        node.manager.get_statistics().staging_reserved_bytes,
+        convert_to_size(600).0
+    );
+    write_pages(&node.manager, relation, 0..600, 1).unwrap();
+
+    let truncator = node.attach();
+    let truncation = faults.run_until("manager.truncate.revoked", move || {
+        truncator.truncate(relation, MAIN, 1)
+    });
+    write_pages(&node.manager, relation, 0..1, 2).unwrap();
+    let extender = node.attach();
+    extender.set_interrupt_callback(|| true);
+    assert_error!(extender.zero_extend(relation, MAIN, 2), Error::Interrupted);
+    truncation.run_to_end().unwrap();
+    node.manager.zero_extend(relation, MAIN, 2).unwrap();
+    assert_eq!(read_versions(&node.manager, relation, 0..2), Ok(vec![2, 0]));
+
+    let truncator = node.attach();
+    let truncation = faults.run_until("manager.truncate.revoked", move || {
+        truncator.truncate(relation, MAIN, 0)
+    });
+    node.manager.drop_relation(relation).unwrap();
+    node.assert_cleaned_up(relation);
+    truncation.run_to_end().unwrap();
+    node.assert_cleaned_up(relation);
+}
+
+#[test]
 fn eviction_succeeds_at_the_descriptor_limit() {
     let faults = Faults::acquire();
     let node = TestNode::start(|_| {});

@@ -26,6 +26,7 @@ const CONDITIONAL_POINTS: &[&str] = &[
     "manager.fence.timed_out",
     "manager.finish.pass_logged",
     "manager.finish.write_incomplete",
+    "manager.truncate.revoked",
     "manager.heartbeat.before_send",
 ];
 const FENCED_POINTS: &[&str] = &[

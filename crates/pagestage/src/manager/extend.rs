@@ -8,7 +8,7 @@ use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 use super::{Attachment, Attempt, StorageManager};
 use crate::extension::ExtensionLock;
 use crate::fence::SharedFence;
-use crate::mailbox::{Request, Response};
+use crate::mailbox::Request;
 use crate::node::WAIT_SLICE;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
@@ -66,13 +66,13 @@ impl Attachment {
         fork: Fork,
         compute_target: impl Fn(u32) -> u64,
     ) -> Result<u32> {
-        let mut granted_count = 0;
+        let mut has_grant = false;
         loop {
             let after_lookup = || hit("manager.extend.state_read");
             let growth = self.run_fenced(relation, fork, after_lookup, |fence, handles| {
                 self.check_modify_access(relation, fence.state)?;
-                if fence.state.is_staged() {
-                    self.allocate_segments(fence, handles, fork, granted_count)?;
+                if has_grant && fence.state.is_staged() {
+                    self.allocate_segments(fence, handles, fork)?;
                 }
                 self.update_size(fence, fork, &compute_target)
             })?;
@@ -84,10 +84,8 @@ impl Attachment {
                     block_count,
                 },
             };
-            granted_count = match self.call_service(request)? {
-                Response::Granted(block_count) => block_count,
-                other => return Err(other.into_protocol_error()),
-            };
+            self.call_service(request)?;
+            has_grant = true;
             hit("manager.extend.granted");
         }
     }
@@ -136,16 +134,17 @@ impl Attachment {
         }
     }
 
-    /// Creates the files and allocates the disk blocks of the first `granted_count` blocks (S1, S3).
+    /// Creates the files and allocates the disk blocks of the granted blocks (S1, S3).
     fn allocate_segments(
         &self,
         fence: &SharedFence<'_>,
         handles: &mut HandleCache,
         fork: Fork,
-        granted_count: u32,
     ) -> Result<()> {
         let (access, segments) = (&fence.access, &self.node.segments);
         let allocated_count = &fence.entry.allocated_block_counts[usize::from(fork.0)];
+        // Loaded under the fence: a truncation may have revoked the grant since the response.
+        let granted_count = fence.entry.granted_block_counts[usize::from(fork.0)].load(SeqCst);
         for run in segments.split_blocks(
             fork,
             allocated_count.load(SeqCst)..granted_count,

@@ -15,6 +15,7 @@ use crate::Result;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::LogClass;
+use crate::node::Node;
 use crate::staging::segment::Run;
 
 /// Bytes that one truncation frees.
@@ -105,22 +106,14 @@ pub(super) fn delete_segments(core: &Core) -> Result<()> {
             continue;
         };
         hit("manager.delete.before_truncate");
-        let (path, start_time) = (
-            node.segments.get_path(deletion.relation, segment),
-            Instant::now(),
-        );
-        // A file that cannot be truncated is still unlinked.
-        let old_size = shrink_segment(&path).unwrap_or(0);
-        if old_size <= DELETION_STEP_BYTES {
+        let path = node.segments.get_path(deletion.relation, segment);
+        // An unlink alone would free nothing while an idle process holds a handle, and everything
+        // at once when that process closes it.
+        if shrink_segment(node, &path, 0) {
             unlink_segment(&path);
             deletion.remaining_segments.pop_front();
         }
         deletions.push_back(deletion);
-        let step_seconds =
-            old_size.min(DELETION_STEP_BYTES) as f64 / node.config.staging.deletion_rate.0 as f64;
-        node.wait_for_stop(
-            Duration::from_secs_f64(step_seconds).saturating_sub(start_time.elapsed()),
-        );
     }
     Ok(())
 }
@@ -145,13 +138,21 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
     None
 }
 
-/// Frees the end of the file, and returns its old size. An unlink alone would free nothing while
-/// an idle process holds a handle, and everything at once when that process closes it.
-fn shrink_segment(path: &Path) -> io::Result<u64> {
-    let file = OpenOptions::new().write(true).open(path)?;
-    let size = file.metadata()?.len();
-    file.set_len(size.saturating_sub(DELETION_STEP_BYTES))?;
-    Ok(size)
+/// Frees one paced step at the end of the file. Returns whether no further step is possible: the
+/// file has reached `target_size`, or it cannot be truncated.
+pub(super) fn shrink_segment(node: &Node, path: &Path, target_size: u64) -> bool {
+    let start_time = Instant::now();
+    let truncate_file = || {
+        let file = OpenOptions::new().write(true).open(path)?;
+        let size = file.metadata()?.len();
+        let freed_bytes = size.saturating_sub(target_size).min(DELETION_STEP_BYTES);
+        file.set_len(size - freed_bytes)?;
+        io::Result::Ok((size - freed_bytes, freed_bytes))
+    };
+    let (new_size, freed_bytes) = truncate_file().unwrap_or_default();
+    let step_seconds = freed_bytes as f64 / node.config.staging.deletion_rate.0 as f64;
+    node.wait_for_stop(Duration::from_secs_f64(step_seconds).saturating_sub(start_time.elapsed()));
+    new_size <= target_size
 }
 
 fn unlink_segment(path: &Path) {

@@ -12,6 +12,7 @@ mod registry;
 mod relations;
 mod requests;
 mod sender;
+mod shrink;
 mod source;
 mod space;
 mod writeback;

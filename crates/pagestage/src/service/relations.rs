@@ -12,11 +12,11 @@ use super::Core;
 use super::cleanup::CleanupStep;
 use super::registry::Registry;
 use super::requests::Caller;
+use super::shrink::ForkShrink;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
 use crate::node::WAIT_SLICE;
-use crate::staging::page_table::PageWord;
 use crate::state::State;
 use crate::{Error, Persistence, RelationKind, Result};
 
@@ -111,8 +111,11 @@ impl Core {
     ) -> Result<()> {
         let (index, persistence) = self.node.find_live(relation)?;
         let reservation = self.reserve_record(caller, persistence)?;
+        let mut shrink = (persistence != Persistence::Permanent)
+            .then(|| ForkShrink::begin(self, caller, relation, fork))
+            .transpose()?;
         let mut attempts = ExclusiveAttempts::new(&self.node, &self.process, index);
-        let _fence = loop {
+        let fence = loop {
             match attempts.try_acquire() {
                 Ok(fence) => break fence,
                 Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
@@ -140,14 +143,15 @@ impl Core {
                 entry.base_lsn.fetch_max(lsn.0, SeqCst);
             }
             (_, None) => {
-                let table = self.node.get_page_table(entry, fork);
-                for block in removed_blocks {
-                    table.get_word(block).store(PageWord::ZERO_PAGE.0, SeqCst);
-                    table.clear_dirty(block);
-                }
+                let shrink = shrink.as_mut().expect("an unlogged relation is staged");
+                shrink.revoke_blocks(entry, block_count, &fence);
             }
         }
         entry.set_size(fork, Some(block_count));
+        drop(fence);
+        if let Some(shrink) = shrink {
+            shrink.free_disk_space();
+        }
         Ok(())
     }
 
@@ -157,21 +161,31 @@ impl Core {
         relation: RelationId,
         fork: Fork,
         block_count: u32,
-    ) -> Result<u32> {
-        self.claim_space(caller, |registry, free_bytes| {
-            match self.node.find_live(relation)? {
-                (_, Persistence::Permanent) => {
-                    Err(Error::BuildSealed(self.node.get_build_id(relation)))
-                }
-                (index, _) => registry.space.grant_blocks(
-                    &self.node,
-                    self.node.catalog.get_entry(index),
-                    fork,
-                    block_count,
-                    free_bytes,
-                ),
+    ) -> Result<()> {
+        let try_grant = |registry: &mut Registry, free_bytes| match self.node.find_live(relation)? {
+            (_, Persistence::Permanent) => {
+                Err(Error::BuildSealed(self.node.get_build_id(relation)))
             }
-        })
+            // The truncation would cut off pages written to the granted blocks.
+            _ if registry.space.is_shrinking(relation) => Ok(false),
+            (index, _) => {
+                let entry = self.node.catalog.get_entry(index);
+                let granted =
+                    registry
+                        .space
+                        .grant_blocks(&self.node, entry, fork, block_count, free_bytes);
+                granted.map(|()| true)
+            }
+        };
+        while !self.claim_space(caller, try_grant)? {
+            self.registry_changed.wait_while_for(
+                &mut self.registry.lock(),
+                |registry| registry.space.is_shrinking(relation),
+                WAIT_SLICE,
+            );
+            caller.check_wait()?;
+        }
+        Ok(())
     }
 
     /// Runs `claim` with the disks' free bytes. If it lacks space that a deletion is about to

@@ -123,7 +123,7 @@ fn execute_request<'scope>(
             block_count,
         } => core
             .grant_blocks(caller, relation, fork, block_count)
-            .map(Response::Granted),
+            .map(acknowledge),
         Request::BeginBuild { number, options } => core
             .begin_build(caller, number, options)
             .map(Response::Relation),

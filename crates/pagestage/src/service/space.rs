@@ -1,7 +1,8 @@
 //! Accounting of staging space (S3, S8) and of page table nodes.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use pagestage_proto::{FORK_COUNT, Fork, RelationId};
@@ -36,12 +37,16 @@ pub(super) struct StagingSpace {
     /// Relations that the deletion thread has yet to take.
     deletion_queue: VecDeque<RelationId>,
     pending_deletion_count: u64,
+    /// Relations whose files a truncation is shortening.
+    shrinking_relations: HashSet<RelationId>,
 }
 
 /// The space of one staged relation, until its files are deleted.
 struct Account {
     declared_bytes: u64,
     granted_counts: [u32; FORK_COUNT],
+    /// The largest `granted_counts` so far. A truncation leaves their files, empty.
+    peak_counts: [u32; FORK_COUNT],
     tree_nodes: Vec<u32>,
 }
 
@@ -59,12 +64,12 @@ impl Account {
 #[derive(Clone, Copy)]
 pub(super) struct StagedFiles {
     pub relation: RelationId,
-    granted_counts: [u32; FORK_COUNT],
+    block_counts: [u32; FORK_COUNT],
 }
 
 impl StagedFiles {
     pub fn list_runs(self, node: &Node, max_blocks: usize) -> impl Iterator<Item = Run> {
-        let forks = Fork::ALL.into_iter().zip(self.granted_counts);
+        let forks = Fork::ALL.into_iter().zip(self.block_counts);
         forks.flat_map(move |(fork, block_count)| {
             node.segments.split_blocks(fork, 0..block_count, max_blocks)
         })
@@ -82,6 +87,7 @@ impl StagingSpace {
             next_writeback_times: HashMap::new(),
             deletion_queue: VecDeque::new(),
             pending_deletion_count: 0,
+            shrinking_relations: HashSet::new(),
         }
     }
 
@@ -119,6 +125,7 @@ impl StagingSpace {
         let account = Account {
             declared_bytes,
             granted_counts: [0; FORK_COUNT],
+            peak_counts: [0; FORK_COUNT],
             tree_nodes: Vec::new(),
         };
         self.accounts.insert(relation, account);
@@ -130,8 +137,7 @@ impl StagingSpace {
         self.accounts.contains_key(&relation)
     }
 
-    /// Lets `fork` of the staged relation in `entry` grow to at least `block_count`, and returns
-    /// its new limit.
+    /// Lets `fork` of the staged relation in `entry` grow to at least `block_count`.
     pub fn grant_blocks(
         &mut self,
         node: &Node,
@@ -139,11 +145,11 @@ impl StagingSpace {
         fork: Fork,
         block_count: u32,
         free_bytes: u64,
-    ) -> Result<u32> {
+    ) -> Result<()> {
         let relation = entry.get_relation();
         let old_count = self.accounts[&relation].granted_counts[usize::from(fork.0)];
         if block_count <= old_count {
-            return Ok(old_count);
+            return Ok(());
         }
         let new_count = self.choose_grant(node, entry, fork, old_count..block_count, free_bytes)?;
         let account = self
@@ -163,6 +169,9 @@ impl StagingSpace {
         self.charged_bytes -= account.get_charged_bytes();
         account.granted_counts[usize::from(fork.0)] = new_count;
         self.charged_bytes += account.get_charged_bytes();
+        let peak_count = &mut account.peak_counts[usize::from(fork.0)];
+        *peak_count = new_count.max(*peak_count);
+        entry.granted_block_counts[usize::from(fork.0)].store(new_count, SeqCst);
         self.granted_bytes += convert_to_bytes(new_count - old_count);
         if account.get_granted_bytes() >= MIN_WRITEBACK_BYTES {
             let first_time = Instant::now() + node.config.staging.writeback_interval;
@@ -171,7 +180,7 @@ impl StagingSpace {
                 .or_insert(first_time);
         }
         self.publish_gauges(node);
-        Ok(new_count)
+        Ok(())
     }
 
     /// Returns the end of `requested`, with a surplus if there is space for it.
@@ -228,6 +237,48 @@ impl StagingSpace {
         Ok(requested.end)
     }
 
+    /// Returns `false` if `relation` is already shrinking.
+    pub fn try_begin_shrink(&mut self, relation: RelationId) -> bool {
+        self.shrinking_relations.insert(relation)
+    }
+
+    pub fn is_shrinking(&self, relation: RelationId) -> bool {
+        self.shrinking_relations.contains(&relation)
+    }
+
+    /// Removes `tree_nodes` from the account of `relation`.
+    pub fn detach_tree_nodes(&mut self, relation: RelationId, tree_nodes: &[u32]) {
+        let detached_nodes: HashSet<&u32> = tree_nodes.iter().collect();
+        let account = self
+            .accounts
+            .get_mut(&relation)
+            .expect("a staged relation has an account");
+        account
+            .tree_nodes
+            .retain(|index| !detached_nodes.contains(index));
+    }
+
+    /// Refunds `freed_block_count` blocks of `fork`, and recycles the cleared `tree_nodes`.
+    pub fn end_shrink(
+        &mut self,
+        node: &Node,
+        relation: RelationId,
+        fork: Fork,
+        freed_block_count: u32,
+        tree_nodes: &[u32],
+    ) {
+        self.shrinking_relations.remove(&relation);
+        self.recycled_tree_nodes.extend(tree_nodes);
+        // A relation that was deleted meanwhile has been refunded in full.
+        if let Some(account) = self.accounts.get_mut(&relation) {
+            self.charged_bytes -= account.get_charged_bytes();
+            account.granted_counts[usize::from(fork.0)] -= freed_block_count;
+            self.charged_bytes += account.get_charged_bytes();
+            self.granted_bytes -= convert_to_bytes(freed_block_count);
+            self.publish_gauges(node);
+        }
+    }
+
     /// Returns the relations that are due for write-back, and schedules their next one.
     pub fn take_due_writebacks(&mut self, node: &Node) -> Vec<StagedFiles> {
         let now = Instant::now();
@@ -239,7 +290,7 @@ impl StagingSpace {
             *time = now + node.config.staging.writeback_interval;
             StagedFiles {
                 relation,
-                granted_counts: self.accounts[&relation].granted_counts,
+                block_counts: self.accounts[&relation].granted_counts,
             }
         }))
     }
@@ -266,7 +317,7 @@ impl StagingSpace {
         Some((
             StagedFiles {
                 relation,
-                granted_counts: account.granted_counts,
+                block_counts: account.peak_counts,
             },
             std::mem::take(&mut account.tree_nodes),
         ))

@@ -176,6 +176,56 @@ impl<'a> PageTable<'a> {
         }
     }
 
+    /// Removes the entries from `block_count`, and returns the nodes that are no longer in the tree.
+    /// The caller holds the exclusive fence.
+    pub fn shrink(self, block_count: u32) -> Vec<u32> {
+        let mut removed_nodes = Vec::new();
+        let (root, old_height @ 1..) = self.load_root() else {
+            return removed_nodes;
+        };
+        self.prune_subtree(root, old_height, block_count, &mut removed_nodes);
+        for height in (compute_height(block_count)..old_height).rev() {
+            let old_index = *removed_nodes.push_mut(self.root.load(SeqCst) % (1 << HEIGHT_SHIFT));
+            let first_slot = self.nodes[old_index as usize].slots[0].load(SeqCst) as u32;
+            if block_count == 0 {
+                self.root.store(0, SeqCst);
+                break;
+            }
+            self.root
+                .store(height << HEIGHT_SHIFT | (first_slot - 1), SeqCst);
+        }
+        removed_nodes
+    }
+
+    /// Keeps the first `block_count` blocks below `node`.
+    fn prune_subtree(
+        self,
+        node: &TreeNode,
+        height: u32,
+        block_count: u32,
+        removed_nodes: &mut Vec<u32>,
+    ) {
+        let blocks_per_slot = 1 << ((height - 1) * LEVEL_BITS);
+        for slot in (block_count / blocks_per_slot) as usize..FANOUT {
+            let kept_count = block_count.saturating_sub(slot as u32 * blocks_per_slot);
+            let has_child = height > 1 && node.slots[slot].load(SeqCst) != 0;
+            // A removed leaf is cleared later, outside the fence.
+            if has_child && (height > 2 || kept_count > 0) {
+                self.prune_subtree(
+                    self.get_child(node, slot),
+                    height - 1,
+                    kept_count,
+                    removed_nodes,
+                );
+            }
+            if kept_count == 0 {
+                let word = node.slots[slot].swap(0, SeqCst);
+                node.clear_dirty(slot);
+                removed_nodes.extend(has_child.then(|| word as u32 - 1));
+            }
+        }
+    }
+
     #[inline]
     fn load_root(self) -> (&'a TreeNode, u32) {
         let word = self.root.load(SeqCst);
@@ -270,6 +320,42 @@ mod tests {
             table.clear_dirty(block);
         }
         assert!(table.list_dirty_blocks().is_empty());
+    }
+
+    #[test]
+    fn shrinking_returns_the_unneeded_nodes_and_clears_only_the_removed_blocks() {
+        const SIZES: [u32; 9] = [0, 1, 255, 256, 257, 65_535, 65_536, 65_537, 140_000];
+        const FULL_SIZE: u32 = SIZES[8];
+        for size in SIZES {
+            let mut layout = Layout::new();
+            let placement = layout.add_slice::<TreeNode>(count_tree_nodes(FULL_SIZE));
+            let (region, _) = Region::create_memfd("page-table", layout.size()).unwrap();
+            let table = PageTable {
+                nodes: &region.view(placement),
+                root: &AtomicU32::new(0),
+            };
+            let mut free_nodes = Vec::from_iter(0..table.nodes.len() as u32);
+            table.grow(0..FULL_SIZE, || free_nodes.pop().unwrap());
+            for block in 0..FULL_SIZE {
+                table.get_word(block).store(1, SeqCst);
+                table.mark_dirty(block);
+            }
+
+            free_nodes = table.shrink(size);
+            assert_eq!(free_nodes.len(), table.nodes.len() - count_tree_nodes(size));
+            free_nodes
+                .iter()
+                .for_each(|&index| table.nodes[index as usize].clear());
+            table.grow(size..FULL_SIZE, || free_nodes.pop().unwrap());
+            assert_eq!(free_nodes, [], "size {size}");
+            assert!(
+                table.list_dirty_blocks().into_iter().eq(0..size),
+                "size {size}"
+            );
+            let written_blocks =
+                (0..FULL_SIZE).filter(|&block| table.get_word(block).load(SeqCst) != 0);
+            assert!(written_blocks.eq(0..size), "size {size}");
+        }
     }
 
     #[test]

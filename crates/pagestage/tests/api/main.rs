@@ -2,7 +2,9 @@
 
 mod builds;
 mod concurrency;
+mod fork;
 mod node;
 mod relations;
+mod staging;
 #[path = "../support/mod.rs"]
 mod support;

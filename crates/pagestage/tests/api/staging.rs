@@ -1,0 +1,219 @@
+//! Disk space and page cache use of staged relations.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage_shmem::get_cache_state;
+use rustix::fs::{Advice, fadvise};
+
+use crate::assert_error;
+use crate::support::*;
+
+const WRITEBACK_STEP_BYTES: u64 = 2 << 20;
+
+fn measure_staged_bytes(node: &TestNode) -> u64 {
+    let paths = node.list_staged_files();
+    paths
+        .iter()
+        .map(|path| path.metadata().unwrap().size())
+        .sum()
+}
+
+fn create_local_relation(node: &TestNode, number: u64, page_count: u32) -> Result<RelationId> {
+    let relation = node
+        .manager
+        .create(RelationNumber(number), RelationKind::LocalOnly)?;
+    node.manager.zero_extend(relation, MAIN, page_count)?;
+    Ok(relation)
+}
+
+#[test]
+fn truncation_frees_files_and_quota_and_cached_handles_stay_valid() {
+    let node = TestNode::start(|config| config.staging.quota = convert_to_size(20));
+    let (first, evictor) = (create_local_relation(&node, 1, 20).unwrap(), node.attach());
+    write_pages(&evictor, first, 0..20, 1).unwrap();
+    assert_error!(
+        create_local_relation(&node, 2, 14),
+        Error::QuotaExceeded { .. }
+    );
+
+    node.manager.truncate(first, MAIN, 6).unwrap();
+    assert_eq!(measure_staged_bytes(&node), convert_to_size(6).0);
+    let second = create_local_relation(&node, 3, 14).unwrap();
+    assert_error!(
+        node.manager.zero_extend(first, MAIN, 7),
+        Error::QuotaExceeded { .. }
+    );
+    node.manager.drop_relation(second).unwrap();
+
+    node.manager.zero_extend(first, MAIN, 10).unwrap();
+    write_pages(&evictor, first, 9..10, 2).unwrap();
+    assert_eq!(
+        read_versions(&node.attach(), first, 5..10),
+        Ok(vec![1, 0, 0, 0, 2])
+    );
+    node.manager.drop_relation(first).unwrap();
+    node.assert_cleaned_up(first);
+}
+
+#[test]
+fn truncation_recycles_page_table_nodes() {
+    const PAGE_COUNT: u32 = 4096;
+    let node = TestNode::start(|config| {
+        config.staging.segment_size = convert_to_size(PAGE_COUNT.into());
+        config.staging.quota = config.staging.segment_size;
+        config.limits.max_relations = 8;
+    });
+    for number in 0..8 {
+        let relation = create_local_relation(&node, number, PAGE_COUNT).unwrap();
+        assert_eq!(read_versions(&node.manager, relation, 0..1), Ok(vec![0]));
+        write_pages(&node.manager, relation, 0..1, 1).unwrap();
+        node.manager.truncate(relation, MAIN, 0).unwrap();
+    }
+}
+
+#[test]
+fn truncated_build_keeps_its_reservation_and_publishes_the_remaining_pages() {
+    let node = TestNode::start(|_| {});
+    let options = BuildOptions {
+        declared_bytes: convert_to_size(8).0,
+        ..Default::default()
+    };
+    let build = node.manager.begin_build(NUMBER, options).unwrap();
+    let relation = build.relation();
+    node.manager.zero_extend(relation, MAIN, 300).unwrap();
+    write_pages(&node.manager, relation, 0..300, 1).unwrap();
+    node.manager.truncate(relation, MAIN, 2).unwrap();
+    assert_eq!(
+        node.manager.get_statistics().staging_reserved_bytes,
+        options.declared_bytes
+    );
+    node.manager.zero_extend(relation, MAIN, 3).unwrap();
+    build.finish(|_| Ok(())).unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1, 1, 0]));
+    node.assert_cleaned_up(relation);
+}
+
+/// Returns a file with one dirty page, or `None` if the kernel or the file system reports none.
+fn create_dirty_file() -> Option<File> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(&[1]).unwrap();
+    let is_dirty = get_cache_state(&file, 0, 1).is_ok_and(|state| state.dirty_bytes > 0);
+    is_dirty.then_some(file)
+}
+
+/// Stages 16 MiB in one segment, and starts write-back at `writeback_rate` after the last write.
+fn stage_for_writeback(writeback_rate: ByteSize) -> (Build, TestNode, File) {
+    let node = TestNode::start(|config| {
+        config.staging.segment_size = ByteSize::gib(1);
+        config.staging.writeback_interval = Duration::from_millis(1);
+        config.staging.writeback_rate = writeback_rate;
+    });
+    // A relation below 16 MiB is not swept, and a grant does not exceed the declared size.
+    let options = BuildOptions {
+        declared_bytes: convert_to_size(2047).0,
+        ..Default::default()
+    };
+    let build = node.manager.begin_build(NUMBER, options).unwrap();
+    node.manager
+        .zero_extend(build.relation(), MAIN, 2047)
+        .unwrap();
+    write_pages(&node.manager, build.relation(), 0..2047, 1).unwrap();
+    node.manager
+        .zero_extend(build.relation(), MAIN, 2048)
+        .unwrap();
+    let segment = File::open(&node.list_staged_files()[0]).unwrap();
+    (build, node, segment)
+}
+
+#[test]
+fn writeback_cleans_every_page_and_evicts_none() {
+    let has_cache_state = create_dirty_file().is_some();
+    let (build, node, segment) = stage_for_writeback(ByteSize::gib(1));
+    let written_bytes = convert_to_size(2047).0;
+    if has_cache_state {
+        let state = wait_until(|| {
+            let state = get_cache_state(&segment, 0, written_bytes).unwrap();
+            (state.dirty_bytes == 0).then_some(state).ok_or(state)
+        });
+        assert!(state.cached_bytes > 0);
+    }
+    assert_eq!(
+        read_versions(&node.manager, build.relation(), 0..2047),
+        Ok(vec![1; 2047])
+    );
+}
+
+#[test]
+fn writeback_waits_after_one_step_at_a_low_rate_and_delays_no_publish() {
+    let older_file = create_dirty_file();
+    // The pause after one step is 256 seconds.
+    let (build, node, _) = stage_for_writeback(convert_to_size(1));
+    let get_writeback_bytes = || node.manager.get_statistics().writeback_bytes;
+    // If the kernel has cleaned the older file, it may have left nothing for the sweep either.
+    let is_sweep_needed = || {
+        older_file
+            .as_ref()
+            .is_some_and(|file| get_cache_state(file, 0, 1).unwrap().dirty_bytes > 0)
+    };
+    wait_until(|| {
+        (get_writeback_bytes() > 0 || !is_sweep_needed())
+            .then_some(())
+            .ok_or("no write-back")
+    });
+    build.finish(|_| Ok(())).unwrap();
+    assert!(
+        get_writeback_bytes() <= WRITEBACK_STEP_BYTES,
+        "{}",
+        get_writeback_bytes()
+    );
+}
+
+fn evict_staged_files(node: &TestNode) -> bool {
+    let evict_file = |path| {
+        let file = File::open(path).unwrap();
+        file.sync_data().unwrap();
+        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        get_cache_state(&file, 0, 0).is_ok_and(|state| state.cached_bytes == 0)
+    };
+    let results = Vec::from_iter(node.list_staged_files().into_iter().map(evict_file));
+    results.contains(&true)
+}
+
+#[test]
+fn evicted_pages_are_published_without_the_page_cache_and_still_verified() {
+    for mode in BOTH_MODES {
+        let node = TestNode::start(|config| config.publish.mode = mode);
+        let build = node.stage_build(NUMBER, 10);
+        let (relation, is_evicted) = (build.relation(), evict_staged_files(&node));
+        write_pages(&node.manager, relation, 9..10, 2).unwrap();
+        build.finish(|_| Ok(())).unwrap();
+        assert_eq!(
+            node.manager.get_statistics().direct_read_bytes > 0,
+            is_evicted
+        );
+        assert_eq!(
+            node.read_published(NUMBER, MAIN),
+            Some([vec![1; 9], vec![2]].concat())
+        );
+        node.assert_cleaned_up(relation);
+
+        let build = node.stage_build(NUMBER, 4);
+        let segment = File::options()
+            .write(true)
+            .open(&node.list_staged_files()[0])
+            .unwrap();
+        segment.write_all_at(&create_page(0, 7), 0).unwrap();
+        evict_staged_files(&node);
+        assert_error!(
+            build.finish(|_| Ok(())),
+            Error::BuildAborted {
+                reason: AbortReason::StagingCorrupt,
+                ..
+            }
+        );
+    }
+}
