@@ -69,7 +69,7 @@ pub struct RunArguments {
     /// The parent of the temporary clusters [default: $TMPDIR]
     #[arg(long = "dir", value_name = "DIRECTORY")]
     temporary_parent: Option<PathBuf>,
-    /// Keep the logs, history and data of each failed run in a subdirectory of this
+    /// Keep the logs, history and data of each failed run in a new subdirectory of this
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
     /// How long a cluster without faults may make no progress

@@ -14,7 +14,7 @@ use crate::history::get_timestamp;
 /// How long an injection waits for a build to reach its phase, or for a process to appear.
 pub const TARGET_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// `docs/guarantees.md` describes each kind.
+/// `docs/guarantees.md` describes each kind. Those from `KillLeader` on target the store.
 #[derive(
     Debug,
     Clone,
@@ -41,6 +41,7 @@ pub enum FaultKind {
     KillClients,
     KillService,
     PauseService,
+    RestartService,
     KillComputeNode,
     PauseComputeNode,
     ReplaceWriter,
@@ -53,6 +54,8 @@ pub enum FaultKind {
     PauseLeader,
     KillFollower,
     PauseFollower,
+    RestartStoreNode,
+    DrainStoreNode,
     OneWayPartition,
     TwoWayPartition,
     LostCommitReply,

@@ -43,8 +43,6 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a replaced writer runs beside its successor.
 const OVERLAP_DURATION: Duration = Duration::from_millis(400);
 
-const CONTROL_TIMEOUT: Duration = Duration::from_millis(200);
-
 impl Testbed {
     /// `held_build` keeps a build in the targeted phase.
     pub(super) fn inject_compute_fault(
@@ -75,6 +73,7 @@ impl Testbed {
             KillClients => kill_processes(self.list_clients(database, None)),
             KillService => Some(self.kill_nodes(&[node])?),
             PauseService => self.find_process(node).map(Process::pause),
+            RestartService => self.find_process(node).and_then(Process::terminate),
             KillComputeNode => {
                 let _ = kill_processes(self.list_node_processes(database));
                 Some(self.kill_nodes(&[node])?)
@@ -184,8 +183,7 @@ impl Testbed {
 
     /// Returns whether the store has accepted an abort.
     fn abort_builds(&self, database: DatabaseId) -> Result<bool> {
-        let mut client = self.cluster.create_client()?;
-        client.set_timeout(Some(CONTROL_TIMEOUT));
+        let mut client = self.create_client()?;
         let mut builds = client.list_builds(database).unwrap_or_default();
         builds.retain(|status| {
             status.outcome == BuildOutcome::Running

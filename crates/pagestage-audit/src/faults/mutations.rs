@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pagestage::RelationKind;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Mutation, Rule};
@@ -80,22 +80,19 @@ fn repeat_fault(
 /// Holds a late write at `point` until its build has committed, if that is possible.
 fn delay_late_write(testbed: &mut Testbed, point: &str, can_commit: bool) -> Result<bool> {
     let node = Node::Compute(0);
-    let held_reports = testbed.arm_point(
-        node,
-        "manager.finish.durable",
-        Rule::always(Action::Delay(Duration::from_millis(50))),
-    )?;
     let Some((pid, _held_write)) = testbed.stop_late_writer(node, point, Action::Pause)? else {
         return Ok(false);
     };
-    let builder_pid = read_status_field(pid, "PPid").unwrap_or_default().parse()?;
+    let builder_pid = read_status_field(pid, "PPid")
+        .context("the late writer has exited")?
+        .parse()?;
     let commit = testbed.wait_for_point(
         node,
         "manager.finish.reported",
         Rule::once(Action::Trigger).with_pid(builder_pid),
         TARGET_TIMEOUT,
     )?;
-    drop(held_reports);
+
     Ok(commit.is_some() || !can_commit)
 }
 

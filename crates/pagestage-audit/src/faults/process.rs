@@ -31,6 +31,10 @@ impl Process {
         pidfd_send_signal(&self.descriptor, signal).is_ok()
     }
 
+    pub fn terminate(self) -> Option<Fault> {
+        self.send_signal(Signal::TERM).then(Fault::default)
+    }
+
     pub fn pause(self) -> Fault {
         self.send_signal(Signal::STOP);
         Fault::with_undo(move || _ = self.send_signal(Signal::CONT))

@@ -3,12 +3,13 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Result;
+use pagestage_client::Route;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, PowerLoss, Rule};
-use pagestage_proto::{DatabaseId, StoreNodeId};
+use pagestage_proto::admin::AdminRequest;
+use pagestage_proto::{DatabaseId, StoreAddress, StoreNodeId};
 use pagestage_transport::{Direction, get_partition_point};
 use rand::RngExt;
 use rustix::io::Errno;
@@ -40,7 +41,6 @@ const REPLY_POINTS: [&str; 3] = [
     "bulk.credit.drop_reply",
 ];
 
-const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_millis(200);
 const FLIPPED_BIT_COUNT: usize = 4;
 
 /// A fault and a description of its target.
@@ -73,6 +73,8 @@ impl Testbed {
         let fault = match kind {
             KillLeader | KillFollower => Some(self.kill_nodes(&[node])?),
             PauseLeader | PauseFollower => self.find_process(node).map(Process::pause),
+            RestartStoreNode => self.find_process(node).and_then(Process::terminate),
+            DrainStoreNode => self.drain_node(node)?,
             OneWayPartition | TwoWayPartition => {
                 return self.partition_network(node, database, kind == TwoWayPartition);
             }
@@ -131,8 +133,7 @@ impl Testbed {
 
     /// Returns the leader and then the followers, or `None` if the database has no leader.
     pub(super) fn find_replicas(&self, database: DatabaseId) -> Result<Option<Vec<Node>>> {
-        let mut client = self.cluster.create_client()?;
-        client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
+        let mut client = self.create_client()?;
         let mut find_replicas = || {
             let leader = client.find_leader(database).ok()?;
             let mut replicas = client
@@ -150,6 +151,21 @@ impl Testbed {
             )
         };
         Ok(find_replicas())
+    }
+
+    /// Starts a drain, which the end of the fault cancels if the store then answers.
+    fn drain_node(&self, node: Node) -> Result<Option<Fault>> {
+        let mut client = self.create_client()?;
+        let member = StoreAddress {
+            id: StoreNodeId(node.get_index() as u32),
+            address: self.cluster.get_store_address(node.get_index()).to_string(),
+        };
+        let is_draining = client
+            .send_admin_request(Route::AnyNode, AdminRequest::DrainNode(member.id))
+            .is_ok();
+        let cancel_drain =
+            move || _ = client.send_admin_request(Route::AnyNode, AdminRequest::AddNode(member));
+        Ok(is_draining.then(|| Fault::with_undo(cancel_drain)))
     }
 
     fn get_data_directory(&self, node: Node) -> PathBuf {

@@ -1,13 +1,15 @@
 //! A temporary cluster under load, whose nodes and clients restart like supervised services.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use pagestage_client::StoreClient;
 use pagestage_cluster::{LocalCluster, Node};
 use pagestage_fault::{
     Action, ArmedFault, FaultController, PowerLoss, Rule, discard_unsynced_writes,
@@ -19,13 +21,17 @@ use rustix::process::Signal;
 
 use super::RunOptions;
 use super::catalog::Fault;
+use super::process::Process;
 use super::report::RunReport;
 use super::settings::{ClusterSettings, DATABASE_COUNT};
 use crate::check::{CheckOptions, Property, check_history, list_files};
+use crate::history::get_timestamp;
 use crate::load::{Load, LoadConfig};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(40);
+/// A fault whose injection needs an answer from the store is skipped after this long.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_BUILD_PAGES: u32 = 40;
 const THINK_TIME: Duration = Duration::from_millis(30);
 
@@ -36,7 +42,7 @@ pub struct Writer {
 }
 
 pub struct Testbed {
-    /// The writer of each database, by number, and then one that is being replaced.
+    /// The writer of each database, by number.
     pub writers: Vec<Writer>,
     pub cluster: LocalCluster,
     pub rng: StdRng,
@@ -84,9 +90,10 @@ pub fn run_testbed(
     if let Some(output_directory) = &options.output_directory
         && testbed.report.check.violation_count > 0
     {
+        let name = format!("{}-{}", testbed.report.name, get_timestamp());
         copy_directory(
             testbed.cluster.get_directory(),
-            &output_directory.join(&testbed.report.name),
+            &output_directory.join(name),
         )?;
     }
     testbed.report.seconds = start_time.elapsed().as_secs_f64();
@@ -100,7 +107,10 @@ pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
     }
     for path in list_files(&[source.to_owned()])? {
         let copy_path = target.join(path.strip_prefix(source)?);
-        fs::create_dir_all(copy_path.parent().unwrap_or(target))?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(copy_path.parent().unwrap_or(target))?;
         fs::copy(&path, &copy_path).with_context(|| format!("cannot copy {}", path.display()))?;
     }
     Ok(())
@@ -156,6 +166,12 @@ impl Testbed {
         Ok(Writer { node, load })
     }
 
+    pub fn create_client(&self) -> Result<StoreClient> {
+        let mut client = self.cluster.create_client()?;
+        client.set_timeout(Some(REQUEST_TIMEOUT));
+        Ok(client)
+    }
+
     pub fn get_history_directory(&self) -> PathBuf {
         self.cluster.get_directory().join("history")
     }
@@ -208,8 +224,8 @@ impl Testbed {
         Ok(Fault::with_guard(Vec::from_iter(blockers)))
     }
 
-    pub fn find_process(&self, node: Node) -> Option<super::process::Process> {
-        super::process::Process::open(self.cluster.get_pid(node)?)
+    pub fn find_process(&self, node: Node) -> Option<Process> {
+        Process::open(self.cluster.get_pid(node)?)
     }
 
     /// Starts the nodes and clients that are not running. Fails if one has crashed by itself.
@@ -233,7 +249,9 @@ impl Testbed {
                 .wait_for_exit(node, Duration::ZERO)?
                 .and_then(|status| status.signal());
             ensure!(
-                signal.is_none_or(|signal| signal == Signal::KILL.as_raw()),
+                signal.is_none_or(|signal| [Signal::KILL, Signal::TERM]
+                    .map(Signal::as_raw)
+                    .contains(&signal)),
                 "{node} crashed with signal {signal:?}; {}",
                 self.cluster.read_log_tail(node)
             );
