@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{ClusterId, PROTOCOL_VERSION, StoreNodeId};
+use pagestage_proto::{ClusterId, MAX_APPEND_BYTES, PROTOCOL_VERSION, StoreNodeId};
 use parking_lot::{Condvar, Mutex};
 use rustls::{CertificateError, ServerConnection};
 use socket2::SockRef;
@@ -20,6 +20,8 @@ use crate::{Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, Tran
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 256;
+/// An append and its header. A record of three bytes decodes to about 25 times that size.
+const MAX_LOG_FRAME_BYTES: usize = MAX_APPEND_BYTES + 64;
 const LISTEN_BACKLOG: i32 = 4096;
 /// Memory for the large frames of all connections together.
 const BUFFER_BUDGET_BYTES: usize = 2 << 30;
@@ -204,7 +206,10 @@ fn open_connection(
     let mut connection = Connection::new(stream, InputBuffer::new(Some(shared.budget.clone())));
     connection.max_frame_bytes = MAX_HELLO_BYTES;
     let hello: Hello = connection.receive(deadline)?;
-    connection.max_frame_bytes = MAX_FRAME_BYTES;
+    connection.max_frame_bytes = match hello.channel {
+        Channel::Log => MAX_LOG_FRAME_BYTES,
+        _ => MAX_FRAME_BYTES,
+    };
     connection.stream.partition = PartitionFilter::new(hello.origin);
     let role = connection
         .stream

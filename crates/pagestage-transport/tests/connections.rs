@@ -261,3 +261,18 @@ fn connections_above_the_limit_are_closed() {
     );
     check_echo(&mut connection, Role::Local);
 }
+
+#[test]
+fn log_channel_refuses_a_frame_larger_than_an_append() {
+    let server = start_echo_server(create_config(None));
+    for (extra_bytes, is_accepted) in [(0, true), (1024, false)] {
+        let mut connection = connect_to(&server, None, Channel::Log).unwrap();
+        connection
+            .enqueue(&"0".repeat(pagestage_proto::MAX_APPEND_BYTES + extra_bytes))
+            .unwrap();
+        assert_eq!(
+            connection.receive::<(Role, String)>(get_deadline()).is_ok(),
+            is_accepted
+        );
+    }
+}

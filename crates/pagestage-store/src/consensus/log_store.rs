@@ -15,7 +15,7 @@ use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
-use super::file_system::{LogFileSystem, sync_and_evict_files};
+use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
 use super::message::LogSummary;
 use super::storage::DurableState;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
@@ -100,6 +100,7 @@ fn open_engine(config: &StoreConfig, file_system: &LogFileSystem) -> Result<Engi
     let path = file_system.directory.get_log_path();
     create_directory(&path)?;
     sync_and_evict_files(&path).map_err(NodeError::for_file("sync", &path))?;
+    check_file_headers(&path)?;
     let engine_config = raft_engine::Config {
         dir: path.to_string_lossy().into_owned(),
         target_file_size: ReadableSize(config.replication.log_file_size.as_u64()),

@@ -7,10 +7,13 @@
 //!
 //! Integers are little-endian.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
 
-use pagestage_proto::DatabaseId;
+use imbl::OrdMap;
+use pagestage_proto::{DatabaseId, Lsn};
+use serde::{Deserialize, Deserializer};
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::state::State;
@@ -91,7 +94,28 @@ pub(super) fn read_state(
         let detail = format!("it holds database {}, expected {database}", state.database);
         return Err(StorageError::new_corrupt(path, detail));
     }
+    // The checksum does not reveal damage that happened in the memory of the catalog's writer.
+    let is_well_formed = (state.horizon_lsn..Lsn(1 << 63)).contains(&state.last_lsn)
+        && state
+            .iter_page_indexes()
+            .all(|(_, pages)| pages.is_well_formed());
+    if !is_well_formed {
+        return Err(StorageError::new_corrupt(
+            path,
+            "the catalog has an impossible LSN or page index",
+        ));
+    }
     Ok(state)
+}
+
+/// The deserializer of [`OrdMap`] allocates whatever length the input declares.
+pub(super) fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::<K, V>::deserialize(deserializer).map(OrdMap::from_iter)
 }
 
 fn read_array<const LENGTH: usize>(

@@ -18,6 +18,9 @@ const MAX_LEAF_ENTRIES: usize = 64;
 /// A leaf that a removal makes smaller than this is merged with its successor.
 const MIN_LEAF_ENTRIES: usize = MAX_LEAF_ENTRIES * 3 / 8;
 
+/// Twice the slots of the largest `image_file_size`.
+const MAX_SLOT_COUNT: u32 = 1 << 28;
+
 /// Fork and block, LSN, file, slot and hash.
 const FIELD_COUNT: usize = 5;
 
@@ -112,6 +115,21 @@ impl Leaf {
         }
     }
 
+    /// Returns whether every entry can be read, and the entries ascend from `key`.
+    fn is_well_formed(&self, key: &PageVersion) -> bool {
+        let (entry_count, row_bytes) = (usize::from(self.entry_count), usize::from(self.row_bytes));
+        entry_count > 0
+            && self.field_bytes.map(usize::from).iter().sum::<usize>() == row_bytes
+            && self.rows.len() == entry_count * row_bytes + WORD_BYTES
+            && self.get_entry(0).0 == *key
+            && self
+                .iter_entries()
+                .is_sorted_by(|entry, next| entry.0 < next.0)
+            && self.iter_entries().all(|(version, image)| {
+                version.fork.to_index().is_some() && image.slot < MAX_SLOT_COUNT
+            })
+    }
+
     #[inline]
     fn get_entry(&self, entry_index: usize) -> PageEntry {
         let mut offset = entry_index * usize::from(self.row_bytes);
@@ -119,7 +137,7 @@ impl Leaf {
         for (field, byte_count) in fields.iter_mut().zip(self.field_bytes) {
             let word = self.rows[offset..].first_chunk().expect("rows are padded");
             let mask = !u64::MAX.unbounded_shl(8 * u32::from(byte_count));
-            *field += u64::from_le_bytes(*word) & mask;
+            *field = field.wrapping_add(u64::from_le_bytes(*word) & mask);
             offset += usize::from(byte_count);
         }
         join_fields(fields)
@@ -148,10 +166,18 @@ impl Leaf {
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub(super) struct PageIndex {
     /// Each leaf's key is the version of its first entry.
+    #[serde(deserialize_with = "super::format::deserialize_map")]
     leaves: OrdMap<PageVersion, Arc<Leaf>>,
 }
 
 impl PageIndex {
+    /// Checks a decoded index. The other methods may panic on one that fails this.
+    pub fn is_well_formed(&self) -> bool {
+        self.leaves
+            .iter()
+            .all(|(key, leaf)| leaf.is_well_formed(key))
+    }
+
     /// Returns the last entry up to `version`.
     pub fn find_floor(&self, version: &PageVersion) -> Option<PageEntry> {
         Some(self.leaves.get_prev(version)?.1.find_floor(version))

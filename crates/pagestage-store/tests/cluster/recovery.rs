@@ -245,3 +245,22 @@ fn a_ready_node_deletes_corrupt_copies_after_a_day() {
     let new_copies = names.filter(|name| name.to_str().unwrap().starts_with("metadata.corrupt-"));
     assert_eq!(new_copies.count(), 1);
 }
+
+#[test]
+fn log_with_a_damaged_alignment_field_is_rebuilt() {
+    const ALIGNMENT_OFFSET: usize = 61;
+    let mut cluster = TestCluster::start(3);
+    let last_lsn = Writer::attach(&cluster, DATABASE).append_pages(5);
+    cluster.stop_node(0);
+    let directory = &cluster.get_config_mut(0).data_directory;
+    let path = directory.join("log/0000000000000001.raftlog");
+    let mut contents = fs::read(&path).unwrap();
+    contents[ALIGNMENT_OFFSET] ^= 1;
+    // The preallocated tail that a killed node leaves.
+    contents.extend([0; 4096]);
+    fs::write(path, contents).unwrap();
+    cluster.start_node(0);
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.applied_index >= last_lsn.0
+    });
+}
