@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId};
 use pagestage_transport::Server;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use crate::node::bind_server;
@@ -27,6 +29,22 @@ pub fn wait_until<T, E: std::fmt::Debug>(mut check: impl FnMut() -> Result<T, E>
             Err(_) => std::thread::sleep(POLL_INTERVAL),
         }
     }
+}
+
+/// Receives the types of [`visit_internal_formats`].
+pub trait FormatVisitor {
+    /// Called once for each type.
+    fn visit_format<T: Serialize + DeserializeOwned>(&mut self);
+}
+
+/// Passes a fuzzer the types that a node decodes from its peers, its log and its metadata file.
+pub fn visit_internal_formats(visitor: &mut impl FormatVisitor) {
+    visitor.visit_format::<crate::consensus::PeerRequest>();
+    visitor.visit_format::<crate::consensus::PeerMessage>();
+    visitor.visit_format::<crate::consensus::StoredReplica>();
+    visitor.visit_format::<crate::database::Command>();
+    visitor.visit_format::<crate::metadata::MetadataCommand>();
+    visitor.visit_format::<crate::metadata::ClusterState>();
 }
 
 /// Store nodes with ids from 0, real loopback sockets and a temporary directory.
