@@ -91,7 +91,9 @@ fn start_cluster() -> (LocalCluster, Attachment) {
 fn workload_files_are_valid() {
     let entries = get_workload_directory().read_dir().unwrap();
     let names: Vec<_> = entries
-        .map(|entry| Workload::load(&entry.unwrap().path(), &[]).unwrap().name)
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension() == Some("toml".as_ref()))
+        .map(|path| Workload::load(&path, &[]).unwrap().name)
         .collect();
     assert!(names.contains(&"nightly".to_owned()), "{names:?}");
 }

@@ -234,6 +234,12 @@ impl<'a> RequestRunner<'a> {
         match relation.read_pages(self.pool, block, &mut self.pages[..1]) {
             // The refusal is permitted (P4), and the read succeeds if the build has just committed.
             Ok(()) | Err(Error::RelationBuilding(_)) => Ok(RequestClass::BuildingRead),
+            // The same refusal, from a build that has just aborted.
+            Err(Error::BuildAborted { build, .. })
+                if build.generation == relation.id.generation =>
+            {
+                Ok(RequestClass::BuildingRead)
+            }
             Err(error) => Err(error),
         }
     }

@@ -53,7 +53,10 @@ impl Run<'_> {
         }
 
         let bytes = final_bytes.subtract(&initial_bytes);
-        let store_written = bytes.store_written.filter(|_| index_bytes > 0);
+        // The kernel counts no writes on tmpfs.
+        let store_written = bytes
+            .store_written
+            .filter(|&written| written > 0 && index_bytes > 0);
         observations.cycles.push(CycleSummary {
             cycle,
             index_bytes,
