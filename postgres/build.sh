@@ -115,11 +115,13 @@ get_target_directory() {
     cargo metadata --format-version 1 --no-deps | sed 's/.*"target_directory":"\([^"]*\)".*/\1/'
 }
 
-build_pagestage() {
-    print_step "Building pagestage and the extension"
+build_command_line() {
     cd "$repository"
     cargo build --quiet --release --package pagestage-cli
-    install "$(get_target_directory)/release/pagestage" "$prefix/bin"
+}
+
+build_extension() {
+    print_step "Building pagestage and the extension"
     cd "$extension_workspace"
     cargo build --quiet --release --workspace
     install "$(get_target_directory)/release/pagestage-postgres-harness" "$prefix/bin"
@@ -143,8 +145,13 @@ build_all() (
     mkdir -p "$build_directory"
     exec {lock}>"$build_directory/lock"
     flock "$lock"
+    build_command_line &
+    local command_line_job=$!
     build_dependencies
-    build_pagestage
+    build_extension
+    wait "$command_line_job"
+    cd "$repository"
+    install "$(get_target_directory)/release/pagestage" "$prefix/bin"
 )
 
 export PAGESTAGE_POSTGRES_BUILD_DIR=$build_directory

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pagestage::ErrorKind;
 use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
@@ -24,6 +25,8 @@ pub enum Error {
     },
     #[error("the library must be loaded via shared_preload_libraries")]
     NotPreloaded,
+    #[error("the store did not accept a write within {0:?}")]
+    StoreTimeout(Duration),
     #[error("invalid value for {name}: {detail}")]
     InvalidSetting { name: &'static str, detail: String },
     #[error("{0} is damaged or has an unknown format version")]
@@ -68,7 +71,7 @@ impl Error {
     fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
             Self::Manager(error) => get_manager_sql_state(error),
-            Self::Io { .. } => ERRCODE_IO_ERROR,
+            Self::Io { .. } | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
             Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
             Self::UnknownFormat(_) => ERRCODE_DATA_CORRUPTED,
             Self::RelationNotFound(_) => ERRCODE_UNDEFINED_FILE,

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use pgrx::prelude::*;
 
+use crate::error::{Error, Result};
+
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
@@ -30,11 +32,21 @@ pub fn is_interrupted() -> bool {
 }
 
 /// Runs `operation`, and interrupts its waits on the store after `timeout`.
-pub fn run_with_timeout<T>(timeout: Option<Duration>, operation: impl FnOnce() -> T) -> T {
-    DEADLINE.set(timeout.map(|timeout| Instant::now() + timeout));
+pub fn run_with_timeout<T>(
+    timeout: Option<Duration>,
+    operation: impl FnOnce() -> pagestage::Result<T>,
+) -> Result<T> {
+    let Some(timeout) = timeout else {
+        return Ok(operation()?);
+    };
+    let deadline = Instant::now() + timeout;
+    DEADLINE.set(Some(deadline));
     let result = operation();
     DEADLINE.set(None);
-    result
+    result.map_err(|error| match error {
+        pagestage::Error::Interrupted if Instant::now() >= deadline => Error::StoreTimeout(timeout),
+        error => error.into(),
+    })
 }
 
 /// Raises the server's own error for a pending cancel request or statement timeout.

@@ -34,11 +34,11 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 }
 
 fn recover_relations() -> Result<()> {
-    wal::log_marker();
     advance_sequence()?;
     resolve::resolve_intents(Phase::Startup)?;
     unlogged::restore_relations()?;
     node::get_node().set_flag(Flag::StartupComplete);
+    wal::log_marker();
     Ok(())
 }
 
@@ -63,12 +63,12 @@ fn sync_store(flags: u32) -> Result<()> {
         advance_sequence()?;
         if is_shutdown {
             unlogged::save_relations()?;
+        } else {
+            wal::log_marker();
         }
     }
     if is_shutdown {
         node.set_flag(Flag::ShutdownCheckpointComplete);
-    } else if flags & pg_sys::CHECKPOINT_END_OF_RECOVERY == 0 {
-        wal::log_marker();
     }
     pagestage_fault::hit("postgres.checkpoint.store_synced");
     Ok(())

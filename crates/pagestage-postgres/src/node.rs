@@ -15,9 +15,6 @@ use crate::build_table::{BuildSlot, BuildTable};
 use crate::error::{Error, OrRaise, Result};
 use crate::{lifecycle, settings, tablespace};
 
-/// Segment files that one process keeps open (S2). They count against `max_files_per_process`.
-pub const MAX_OPEN_SEGMENTS: u32 = 192;
-
 /// How often the startup process checks for a shutdown request while the service starts.
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -171,14 +168,22 @@ fn attach_manager() -> Result<StorageManager> {
     wait_for_service(node)?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
-    // Makes the server close its own files early enough for segments and store connections (S2).
-    // It grants up to a third of its limit.
-    for _ in 0..MAX_OPEN_SEGMENTS as usize + 2 * node.config.store.store_nodes.len() {
-        // SAFETY: only updates the process's descriptor accounting.
-        unsafe { pg_sys::AcquireExternalFD() };
-    }
+    reserve_descriptors(node.config);
     MANAGER.set(Some(manager.clone()));
     Ok(manager)
+}
+
+/// Makes the server close its own files early enough for segments and store connections (S2).
+fn reserve_descriptors(config: &NodeConfig) {
+    let descriptor_count =
+        config.limits.max_open_segments as usize + config.store.store_nodes.len();
+    // SAFETY: only updates the process's descriptor accounting. The server refuses other modules'
+    // requests once a third of its limit is reserved.
+    unsafe {
+        for _ in 0..descriptor_count.min(pg_sys::max_safe_fds as usize / 4) {
+            pg_sys::ReserveExternalFD();
+        }
+    }
 }
 
 /// Releases this process's slot in the storage manager.

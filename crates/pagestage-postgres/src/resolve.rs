@@ -35,16 +35,16 @@ pub fn resolve_intents(phase: Phase) -> Result<()> {
     let mut provisional = Vec::new();
     for intent in intent::list_intents()? {
         let number = intent.number;
-        // The builder has not yet finished, or has not yet discarded its buffers.
         let outcome = get_outcome(&intent, phase);
+        // An aborted transaction keeps its build table entry until it has discarded the buffers.
         if outcome == Outcome::Pending || node::get_node().builds.find_entry(number).is_some() {
             continue;
         }
         match (intent.kind, outcome) {
             (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
-                drop_relation(number)?
+                drop_relation(number, phase)?
             }
-            (IntentKind::Drop, Outcome::Committed) => drop_relation(number)?,
+            (IntentKind::Drop, Outcome::Committed) => drop_relation(number, phase)?,
             (IntentKind::Create, _) | (IntentKind::Build, Outcome::Committed) => {
                 provisional.extend(transaction::lookup_provisional(&manager, number)?);
             }
@@ -106,7 +106,7 @@ fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
     }
 }
 
-fn drop_relation(number: RelationNumber) -> Result<()> {
+fn drop_relation(number: RelationNumber, phase: Phase) -> Result<()> {
     let handle = relation::open_handle(number);
     // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
     let (locator, is_unlogged) = unsafe {
@@ -117,7 +117,7 @@ fn drop_relation(number: RelationNumber) -> Result<()> {
     };
     if is_unlogged || node::get_manager()?.lookup_relation(number)?.is_some() {
         relation::discard_buffers(number);
-        smgr::remove_storage(locator, false, None)?;
+        smgr::remove_storage(locator, phase == Phase::Startup, None)?;
     }
     Ok(())
 }

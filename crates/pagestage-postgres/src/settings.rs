@@ -140,7 +140,8 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.limits.max_relations = get_integer(&MAX_RELATIONS);
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
     config.limits.max_builds = get_integer(&MAX_BUILDS);
-    config.limits.max_open_segments = crate::node::MAX_OPEN_SEGMENTS;
+    // SAFETY: reads a setting that is fixed at server start.
+    config.limits.max_open_segments = unsafe { pg_sys::max_files_per_process } as u32 / 5;
     if let Some(directories) = get_text(&STAGING_DIRECTORIES) {
         config.staging.directories = directories
             .split(',')

@@ -10,16 +10,20 @@ use std::time::Duration;
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId, RelationNumber};
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, InvalidForkNumber, MAIN_FORKNUM, Type as ForkNumber};
-use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation};
+use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation, WaitEventIO};
 use pgrx::prelude::*;
 
-use crate::error::{OrRaise, PathContext, Result};
+use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
 use crate::{build, ffi, interrupt, node, readahead, relation, transaction};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
 /// store. The next checkpoint completes them.
 const DROP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The background writer holds a buffer while it waits for log space, and a backend's wait for that
+/// buffer cannot be cancelled. After this timeout the write fails, and the buffer stays dirty.
+const BACKGROUND_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_init: None,
@@ -40,6 +44,24 @@ pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_immedsync: Some(sync_fork),
     smgr_registersync: Some(register_sync),
 };
+
+/// Shows an event in `pg_stat_activity.wait_event` until it is dropped.
+struct WaitEvent;
+
+impl WaitEvent {
+    fn report(event: WaitEventIO::Type) -> Self {
+        // SAFETY: the pointer is always valid, and only this process writes through it.
+        unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
+        Self
+    }
+}
+
+impl Drop for WaitEvent {
+    fn drop(&mut self) {
+        // SAFETY: as in `report`.
+        unsafe { pg_sys::my_wait_event_info.write_volatile(0) };
+    }
+}
 
 /// `handle` must be the argument of a callback.
 fn get_number(handle: SMgrRelation) -> RelationNumber {
@@ -157,16 +179,16 @@ unsafe extern "C-unwind" fn unlink_fork(
 /// Removes all forks of a relation, if it exists. Its buffers must have been discarded.
 pub fn remove_storage(
     locator: RelFileLocatorBackend,
-    is_redo: bool,
+    is_recovery: bool,
     timeout: Option<Duration>,
 ) -> Result<()> {
     if locator.backend == pg_sys::INVALID_PROC_NUMBER {
-        if !is_redo {
+        if !is_recovery {
             // SAFETY: the position is the end of a record. An abort record is not flushed by
             // itself, and without it redo would not expect the relation to be missing.
             unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
             // `mdunlink` keeps this empty file until after the next checkpoint. It blocks reuse of
-            // the file number while redo could repeat the drop and so destroy an unlogged build.
+            // the file number while redo could repeat the drop and so destroy a build without WAL.
             let path = relation::get_database_directory(locator.locator.dbOid)
                 .join(locator.locator.relNumber.to_u32().to_string());
             if path.parent().is_some_and(std::path::Path::exists) {
@@ -174,7 +196,7 @@ pub fn remove_storage(
             }
         }
         // SAFETY: has no preconditions, and tolerates missing files.
-        unsafe { ffi::mdunlink(locator, InvalidForkNumber, is_redo) };
+        unsafe { ffi::mdunlink(locator, InvalidForkNumber, is_recovery) };
     }
     pagestage_fault::hit("postgres.unlink.started");
     let manager = node::get_manager()?;
@@ -183,8 +205,8 @@ pub fn remove_storage(
     };
     match interrupt::run_with_timeout(timeout, || manager.drop_relation(descriptor.relation)) {
         // The checkpointer and the transaction's backend can both get here.
-        Ok(()) | Err(pagestage::Error::RelationNotFound(_)) => Ok(()),
-        Err(error) => Err(error.into()),
+        Err(Error::Manager(pagestage::Error::RelationNotFound(_))) => Ok(()),
+        result => result,
     }
 }
 
@@ -200,6 +222,7 @@ unsafe extern "C-unwind" fn extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     }
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
     let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     // SAFETY: the server extends from a whole page in private memory.
     let page = unsafe { &*page.cast::<Page>() };
@@ -220,6 +243,7 @@ unsafe extern "C-unwind" fn zero_extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
     }
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
     let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     manager
         .zero_extend(relation, Fork(fork as u8), first_block + block_count as u32)
@@ -261,6 +285,7 @@ unsafe extern "C-unwind" fn read_blocks(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
     }
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
     let (manager, descriptor) = resolve_and_join(handle);
     // SAFETY: the array has `block_count` pointers to distinct pages, which no other process uses
     // while their input is in progress. A reference has the layout of a pointer.
@@ -289,7 +314,11 @@ unsafe extern "C-unwind" fn write_blocks(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdwritev(handle, fork, first_block, pages, block_count, skip_fsync) };
     }
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
     let (manager, relation) = resolve_handle(handle);
+    // SAFETY: reads a process-local variable.
+    let is_background_writer = unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_BG_WRITER;
+    let timeout = is_background_writer.then_some(BACKGROUND_WRITE_TIMEOUT);
     // PostgreSQL 17 writes one block per call.
     for index in 0..block_count {
         // Other processes set hint bits during the write. The copy keeps the hashed bytes and the
@@ -297,14 +326,11 @@ unsafe extern "C-unwind" fn write_blocks(
         // SAFETY: the array has `block_count` pointers to whole pages.
         let mut page = unsafe { (*pages.add(index as usize)).cast::<Page>().read() };
         let page = std::hint::black_box(&mut page);
-        manager
-            .write(
-                relation,
-                Fork(fork as u8),
-                BlockNumber(first_block + index),
-                &[page],
-            )
-            .or_raise();
+        let block = BlockNumber(first_block + index);
+        interrupt::run_with_timeout(timeout, || {
+            manager.write(relation, Fork(fork as u8), block, &[page])
+        })
+        .or_raise();
     }
 }
 
@@ -336,6 +362,7 @@ unsafe extern "C-unwind" fn truncate_fork(
     old_block_count: u32,
     block_count: u32,
 ) {
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_TRUNCATE);
     let (manager, relation) = resolve_handle(handle);
     pagestage_fault::hit("postgres.truncate.started");
     if block_count == 0 {
@@ -355,6 +382,7 @@ unsafe extern "C-unwind" fn sync_fork(handle: SMgrRelation, fork: ForkNumber) {
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdimmedsync(handle, fork) };
     }
+    let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_IMMEDIATE_SYNC);
     node::get_manager().or_raise().flush_log().or_raise();
 }
 

@@ -10,7 +10,7 @@ use std::ffi::c_void;
 
 use pagestage::{Persistence, StorageManager};
 use pagestage_proto::{RelationId, RelationNumber, Visibility};
-use pgrx::pg_sys::{RelFileLocator, XactEvent};
+use pgrx::pg_sys::{RelFileLocator, TransactionId, XactEvent};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
@@ -18,8 +18,10 @@ use crate::intent::{Intent, IntentKind};
 use crate::{build, interrupt, node, relation, tablespace, wal};
 
 thread_local! {
-    /// Relations that the current transaction exposes when it commits.
-    static PROVISIONAL: RefCell<Vec<RelationNumber>> = const { RefCell::new(Vec::new()) };
+    /// Relations that the current transaction exposes when it commits, each with the
+    /// subtransaction that created it.
+    static PROVISIONAL: RefCell<Vec<(RelationNumber, TransactionId)>> =
+        const { RefCell::new(Vec::new()) };
     /// Relations that the current transaction has truncated to zero blocks.
     static TRUNCATED: RefCell<BTreeSet<RelationNumber>> = const { RefCell::new(BTreeSet::new()) };
 }
@@ -31,9 +33,13 @@ pub fn register_callback() {
 
 pub fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
     record_intents(kind, &[number])?;
-    // SAFETY: only sets a flag. Without it, a crash could undo a commit after its exposure.
-    unsafe { pg_sys::ForceSyncCommit() };
-    PROVISIONAL.with_borrow_mut(|numbers| numbers.push(number));
+    // SAFETY: storage is created only inside a transaction.
+    let xid = unsafe {
+        // Otherwise a crash could undo an asynchronous commit after its exposure.
+        pg_sys::ForceSyncCommit();
+        pg_sys::GetCurrentTransactionId()
+    };
+    PROVISIONAL.with_borrow_mut(|relations| relations.push((number, xid)));
     Ok(())
 }
 
@@ -72,17 +78,12 @@ fn record_intents(kind: IntentKind, numbers: &[RelationNumber]) -> Result<()> {
 unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut c_void) {
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE => {
-            let mut locators = std::ptr::null_mut();
-            // SAFETY: the server returns an array of that length in the transaction's memory.
-            let numbers = unsafe {
-                let locator_count = pg_sys::smgrGetPendingDeletes(true, &mut locators);
-                select_owned_relations(locators, locator_count)
-            };
-            record_intents(IntentKind::Drop, &numbers).or_raise();
+            prepare_commit().or_raise()
         }
         XactEvent::XACT_EVENT_COMMIT => {
             TRUNCATED.take();
-            expose_committed(&PROVISIONAL.take());
+            let numbers = PROVISIONAL.take().into_iter().map(|(number, _)| number);
+            expose_committed(&numbers.collect::<Vec<_>>());
         }
         XactEvent::XACT_EVENT_ABORT | XactEvent::XACT_EVENT_PREPARE => {
             TRUNCATED.take();
@@ -96,6 +97,21 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
         XactEvent::XACT_EVENT_PARALLEL_ABORT => drop(build::take_worker()),
         _ => {}
     }
+}
+
+fn prepare_commit() -> Result<()> {
+    // During an outage, a relation can outlive the subtransaction that was rolled back.
+    PROVISIONAL.with_borrow_mut(|relations| {
+        // SAFETY: the transaction is still in progress.
+        relations.retain(|&(_, xid)| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) });
+    });
+    let mut locators = std::ptr::null_mut();
+    // SAFETY: the server returns an array of that length in the transaction's memory.
+    let numbers = unsafe {
+        let locator_count = pg_sys::smgrGetPendingDeletes(true, &mut locators);
+        select_owned_relations(locators, locator_count)
+    };
+    record_intents(IntentKind::Drop, &numbers)
 }
 
 #[pg_guard]

@@ -222,13 +222,21 @@ impl Server {
             .into_owned()
     }
 
+    /// Returns the last lines of the log, without the refusals of connection attempts.
     pub fn read_log_tail(&self) -> String {
         let log = self.read_log();
-        let start = log
-            .rmatch_indices('\n')
-            .nth(40)
-            .map_or(0, |(index, _)| index + 1);
-        format!("the server log ends with:\n{}", &log[start..])
+        let refusals = [
+            "FATAL:  the database system is ",
+            "Consistent recovery state has not",
+        ];
+        let lines: Vec<_> = log
+            .lines()
+            .filter(|line| !refusals.iter().any(|text| line.contains(text)))
+            .collect();
+        format!(
+            "the server log ends with:\n{}",
+            lines[lines.len().saturating_sub(40)..].join("\n")
+        )
     }
 }
 

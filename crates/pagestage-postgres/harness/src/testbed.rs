@@ -39,9 +39,15 @@ impl Testbed {
 
     /// Starts the store, and creates a stopped server with `settings`.
     pub fn create(settings: &str) -> Result<Self> {
+        Self::create_with_tls(settings, false)
+    }
+
+    /// Like [`Self::create`]; `tls` selects whether the store requires mutual TLS.
+    pub fn create_with_tls(settings: &str, tls: bool) -> Result<Self> {
         let directory = RunDirectory::create()?;
         let options = ClusterOptions {
             compute_node_count: 0,
+            tls,
             ..ClusterOptions::new(get_program("pagestage"))
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;

@@ -139,8 +139,28 @@ fn run_round(
         fault.kills_server() || testbed.server.count_resets() == reset_count,
         "a store fault reset the server"
     );
+    check_server_log(&testbed.server.read_log())?;
     workload.verify_database(&mut testbed.connect()?)?;
     testbed.check_consistency()
+}
+
+/// Fails if any process, including a background one, logged an error that no fault explains.
+fn check_server_log(log: &str) -> Result<()> {
+    let expected_errors = [
+        "the compute node has stopped",
+        "the store did not accept a write within",
+        "checkpoint request failed",
+        "canceling autovacuum task",
+    ];
+    for line in log.lines().filter(|line| {
+        line.contains("] ERROR:") || line.contains("] PANIC:") || line.contains("TRAP:")
+    }) {
+        ensure!(
+            expected_errors.iter().any(|text| line.contains(text)),
+            "unexpected error: {line}"
+        );
+    }
+    Ok(())
 }
 
 /// Returns when the store and the server serve again.

@@ -234,7 +234,8 @@ fn verify_rows(session: &mut Session, writer: i32, first_id: i64, last_id: i64) 
     Ok(())
 }
 
-/// Returns whether `error` reports a lost connection or a stopped service process.
+/// Returns whether `error` reports a lost connection or a stopped service process. The cause of a
+/// failed checkpoint is only in the server log, which the round checks separately.
 fn is_crash_error(error: &anyhow::Error) -> bool {
     error
         .downcast_ref::<postgres::Error>()
@@ -242,6 +243,7 @@ fn is_crash_error(error: &anyhow::Error) -> bool {
             error.as_db_error().is_none_or(|error| {
                 error.parsed_severity() == Some(Severity::Fatal)
                     || *error.code() == SqlState::CRASH_SHUTDOWN
+                    || error.message() == "checkpoint request failed"
             })
         })
 }

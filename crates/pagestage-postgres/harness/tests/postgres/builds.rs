@@ -1,8 +1,10 @@
 //! Staged index builds.
 
+use pagestage_cluster::CertificateAuthority;
 use pagestage_fault::Action;
-use pagestage_postgres_harness::{TIMEOUT, create_command, run_command};
+use pagestage_postgres_harness::{DATABASE, TIMEOUT, create_command, run_command};
 use pagestage_proto::BuildControl;
+use pagestage_transport::Role;
 
 use super::*;
 
@@ -302,4 +304,35 @@ fn access_method_errors_keep_their_fields() -> Result<()> {
         ITEM_COUNT
     );
     testbed.check_consistency()
+}
+
+#[test]
+fn build_works_with_tls_two_staging_directories_and_few_descriptors() -> Result<()> {
+    let settings =
+        "shared_buffers = 2MB\nmax_files_per_process = 64\npagestage.segment_size = 32kB";
+    let mut testbed = Testbed::create_with_tls(settings, true)?;
+    let (cluster, directory) = (&testbed.cluster, testbed.server.get_directory());
+    let authority = CertificateAuthority::open_or_create(
+        &cluster.get_directory().join("ca"),
+        cluster.load_client_config()?.cluster_id,
+    )?;
+    let tls = authority.issue_certificate(Role::Writer(DATABASE), None, directory)?;
+    testbed.server.append_settings(&format!(
+        "pagestage.tls_certificate = '{}'
+             pagestage.tls_private_key = '{}'
+             pagestage.staging_directories = '{2}/first, {2}/second'",
+        directory.join(tls.certificate).display(),
+        directory.join(tls.private_key).display(),
+        directory.display(),
+    ))?;
+    testbed.start_server()?;
+    testbed.connect()?.run_script(&format!("CREATE TABLE items (id int, name text); {}; CREATE INDEX items_name ON items USING spgist (name)", format_insert("items", 1, ITEM_COUNT)))?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(
+        testbed
+            .connect()?
+            .compare_scans("items_name", "items WHERE name > ''")? as i64,
+        ITEM_COUNT
+    );
+    testbed.check_store_matches_catalog()
 }

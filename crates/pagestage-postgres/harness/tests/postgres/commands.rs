@@ -102,7 +102,8 @@ fn size_functions_count_the_pages_in_the_store() -> Result<()> {
         .iter()
         .map(|size| size - table_bytes)
         .collect();
-    session.run_statement("DROP TABLE items")?;
+    // The checkpoint removes an empty file, which counts toward its directory's size on tmpfs.
+    session.run_script("DROP TABLE items; CHECKPOINT")?;
     assert_eq!(session.query_column::<i64>(query)?, expected);
     Ok(())
 }
@@ -211,4 +212,22 @@ fn file_numbers_in_the_store_are_not_assigned_again() -> Result<()> {
     );
     assert_eq!(session.count_rows("items")?, ITEM_COUNT);
     testbed.check_consistency()
+}
+
+#[test]
+fn scan_does_not_use_prefetched_pages_that_were_written_since() -> Result<()> {
+    let (testbed, mut session) = start_with_items("synchronize_seqscans = off")?;
+    // The scan stops early and leaves prefetched pages unread.
+    assert_eq!(
+        session.count_rows("(TABLE items LIMIT 20000) AS prefix")?,
+        20_000
+    );
+    testbed
+        .connect()?
+        .run_script("DELETE FROM items WHERE id % 2 = 0; CREATE TABLE filler (LIKE items)")?;
+    testbed
+        .connect()?
+        .run_statement(&format_insert("filler", 1, 3 * ITEM_COUNT))?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT / 2);
+    Ok(())
 }

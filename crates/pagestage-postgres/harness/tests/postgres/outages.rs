@@ -37,7 +37,7 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
     wait_until(
         &mut session,
         &format!(
-            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {} AND query = 'TABLE items')",
+            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {} AND wait_event = 'DataFileRead')",
             terminated.pid
         ),
     )?;
@@ -73,6 +73,24 @@ fn cancel_ends_the_wait_of_a_commit_but_not_the_commit() -> Result<()> {
             .contains("The transaction has committed.")
     );
     testbed.cluster.up()?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn savepoint_rolled_back_during_an_outage_stays_hidden() -> Result<()> {
+    let testbed = Testbed::start("pagestage.log_capacity = 64kB")?;
+    let mut session = testbed.connect()?;
+    testbed.cluster.kill_all_nodes()?;
+    session.run_script("BEGIN; SAVEPOINT outage; SET statement_timeout = '1s'")?;
+    session.expect_error("CREATE TABLE discarded AS SELECT generate_series(1, 100000)")?;
+    session.run_statement("ROLLBACK TO outage")?;
+    testbed.cluster.up()?;
+    session.run_statement("COMMIT")?;
+    assert_eq!(
+        session.query_column::<String>("SELECT state FROM pagestage_relations")?,
+        ["provisional"]
+    );
+    session.run_statement("CHECKPOINT")?;
     testbed.check_consistency()
 }
 

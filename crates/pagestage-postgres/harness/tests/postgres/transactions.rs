@@ -163,3 +163,59 @@ fn checkpoint_leaves_no_local_trace_of_finished_transactions() -> Result<()> {
     }
     testbed.check_consistency()
 }
+
+#[test]
+fn cancelled_create_database_does_not_affect_a_retry_with_the_same_oid() -> Result<()> {
+    let mut testbed = Testbed::start("")?;
+    let statement = "CREATE DATABASE retried TABLESPACE pagestage OID 99999";
+    let pause = testbed.arm_point("postgres.create.created", Action::Pause)?;
+    let creation = BackgroundScript::start(&testbed, statement)?;
+    let pid = pause.wait_for_hit(TIMEOUT)?;
+    testbed
+        .connect()?
+        .run_statement(&format!("SELECT pg_cancel_backend({pid})"))?;
+    drop(pause);
+    assert_eq!(creation.join_error()?, SqlState::QUERY_CANCELED);
+    testbed.check_consistency()?;
+    testbed.connect()?.run_statement(statement)?;
+    let expected = testbed.list_visible_relations()?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(testbed.list_visible_relations()?, expected);
+    testbed
+        .server
+        .connect_to("retried")?
+        .run_statement("VACUUM")
+}
+
+#[test]
+fn mapped_catalog_is_kept_although_its_transaction_aborted() -> Result<()> {
+    let mut testbed = Testbed::start("")?;
+    testbed
+        .connect()?
+        .run_statement("CREATE DATABASE mapped TABLESPACE pagestage")?;
+    let mut session = testbed.server.connect_to("mapped")?;
+    session.run_script("CREATE EXTENSION pagestage; VACUUM FULL pg_class; CHECKPOINT; BEGIN")?;
+    // The server has no fault point between the map update and the commit, so the test writes
+    // the intent that a crash there would leave.
+    let name: String = session.query_value(
+        "SELECT concat_ws('.', 'v1.create', pagestage_relation_number('pg_class'),
+                          pg_current_xact_id(), pg_current_xact_id())",
+    )?;
+    session.run_statement("CHECKPOINT")?;
+    let path = testbed
+        .server
+        .get_data_directory()
+        .join("pagestage/intents")
+        .join(name);
+    std::fs::write(&path, "")?;
+    testbed.server.kill_and_restart()?;
+    assert!(!path.exists());
+    assert!(
+        testbed
+            .server
+            .connect_to("mapped")?
+            .count_rows("pg_class")?
+            > 0
+    );
+    Ok(())
+}
