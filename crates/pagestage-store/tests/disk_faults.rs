@@ -11,8 +11,8 @@ use std::time::Duration;
 use harness::*;
 use pagestage_client::ClientError;
 use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
-use pagestage_proto::DatabaseId;
 use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::{DatabaseId, Record};
 use pagestage_store::testing::{TestCluster, wait_until};
 use rustix::io::Errno;
 
@@ -105,7 +105,15 @@ fn check_full_disks_serve_reads_and_recover(faults: &FaultController) {
 fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     let mut cluster = TestCluster::start_with_config(3, use_small_log);
     let mut writer = Writer::attach(&cluster, DATABASE);
-    cluster.wait_until_ready();
+    // These start no checkpoint, so they keep the oldest log file of node 2 in use.
+    for _ in 0..100 {
+        let record = Record::ExposeRelation {
+            relation: writer.relation,
+        };
+        writer.appender.submit_records(vec![record]);
+    }
+    writer.append_pages(1);
+    writer.verify_replicas(0..3);
     cluster.stop_node(2);
     writer.append_pages(1000);
     let snapshot_index = wait_for_replica(&cluster, 0, GROUP, |replica| {

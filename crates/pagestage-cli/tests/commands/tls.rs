@@ -2,10 +2,13 @@
 
 use std::net::Ipv4Addr;
 
-use pagestage_client::{ClientConfig, ClientError, Route, StoreClient};
+use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
 use pagestage_cluster::CertificateAuthority;
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{DatabaseId, StoreError, StoreNodeId, WriterId};
+use pagestage_proto::{
+    BuildControl, BuildId, DatabaseId, Manifest, Record, RelationId, RelationNumber, StoreError,
+    StoreNodeId, WriterId,
+};
 use pagestage_transport::Role;
 
 use crate::harness::{TestCluster, generate_pages, run_command, wait_until};
@@ -23,7 +26,8 @@ fn is_denied<T>(result: Result<T, ClientError>) -> bool {
 fn only_the_certificate_of_a_database_can_write_it() {
     let cluster = TestCluster::start_with(|options| options.tls = true);
     let pages = generate_pages(1, 500);
-    let (mut import, _) = cluster.start_import(7, &pages);
+    let (mut import, build_id) = cluster.start_import(7, &pages);
+    let build: BuildId = build_id.parse().unwrap();
     let config = cluster.load_client_config().unwrap();
     let create_client = |authority_name: &str, role| {
         let directory = cluster.get_path(authority_name);
@@ -63,6 +67,35 @@ fn only_the_certificate_of_a_database_can_write_it() {
         let result =
             client.send_admin_request(Route::AnyNode, AdminRequest::DrainNode(StoreNodeId(9)));
         assert_eq!(is_denied(result), role != Role::Admin, "{role}");
+        let result = client.control_build(build, BuildControl::SetPriority(2));
+        assert_eq!(is_denied(result), role != Role::Admin, "{role}");
+        let epoch = build.generation.epoch();
+        assert!(
+            is_denied(client.send_heartbeat(DATABASE, epoch, Vec::new())),
+            "{role}"
+        );
+        let manifest = Manifest {
+            fork_sizes: Default::default(),
+            extents: Vec::new(),
+            digest: Default::default(),
+        };
+        assert!(is_denied(client.prepare_build(build, manifest)), "{role}");
+
+        let relation = RelationId {
+            number: RelationNumber(7),
+            generation: build.generation,
+        };
+        let last_lsn = client.get_latest_lsn(DATABASE).unwrap();
+        let result = LogAppender::new(&client, DATABASE, epoch, last_lsn)
+            .append_records(vec![Record::DropRelation { relation }], config.timeout);
+        // The handshake refuses the log channel to a role that writes no database.
+        match role {
+            Role::Writer(_) => assert!(is_denied(result)),
+            _ => assert!(
+                matches!(result, Err(ClientError::Transport { .. })),
+                "{result:?}"
+            ),
+        }
     }
 
     // Any successful attach above would have aborted this build.
