@@ -55,9 +55,31 @@ investigated.
 - **The default retention is five minutes.** Every overwritten page is kept that long on three
   nodes: 7 GB per 1,000 page writes a second. A long read of an unchanged relation is not limited by it.
 
+## Packed leaves
+
+The measurements above used one tree entry per page version. The tree now holds leaves of up to 64
+entries, with each field stored as an offset from the leaf's minimum. `measure_ten_million_pages`
+gave these ranges for 10 million pages, in three alternating runs on a shared, loaded machine:
+
+| Order | Entries per leaf | Memory, MB | Checkpoint, MB | Insert, us | Random lookup, us | Encode, s | Decode, s |
+|---|---|---|---|---|---|---|---|
+| Ascending | Unpacked | 772 | 190 | 0.3-0.4 | 2.7-2.9 | 0.52-0.67 | 1.05-1.51 |
+| | 32 | 157 | 112 | 0.8-1.2 | 2.1-2.6 | 0.16-0.21 | 0.21-0.26 |
+| | **64** | 127 | 106 | 1.3-1.4 | 2.1-4.1 | 0.13-0.17 | 0.20-0.24 |
+| | 128 | 115 | 103 | 1.9-2.8 | 2.3-3.3 | 0.11-0.12 | 0.17-0.19 |
+| Random | Unpacked | 534 | 218 | 2.4-4.1 | 2.8-3.4 | 1.31-1.46 | 1.18-1.52 |
+| | 32 | 240 | 179 | 3.0-6.1 | 2.6-3.7 | 0.49-0.82 | 0.33-0.46 |
+| | **64** | 202 | 169 | 3.3-4.9 | 2.1-3.7 | 0.27-0.52 | 0.26-0.43 |
+| | 128 | 184 | 164 | 4.0-5.6 | 2.3-3.1 | 0.21-0.31 | 0.23-0.30 |
+
+Leaves of 128 save only 9% more and slow every insert. The cost of 64 is about 1 us per logged page on
+the apply thread; its effect on a whole fenced publish was not measured. Eight of the remaining bytes
+are the page hash, which detects lost and misdirected writes and cannot be compressed. Incremental
+checkpoints were not built: random writes touch most leaves between two checkpoints.
+
 ## Limits
 
-The index is in memory, at about 100 bytes per logged page version, or 1.2% of the logged data. A
+The index is in memory, at 13 to 20 bytes per logged page version, or 0.25% of the logged data. A
 streamed build needs one descriptor per extent instead. A checkpoint rewrites the whole catalog, so
 its frequency falls as the catalog grows. A store of many terabytes of logged pages per node would
 need an index on disk.

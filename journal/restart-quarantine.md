@@ -43,4 +43,11 @@ one of all 24.
 
 `random_faults` applies 12 faults per seed under write load: restarts, empty disks, old disks, restarts
 of all nodes with one old disk, and drains. Seeds 1-36, 101-124 and 201-330 lost no acknowledged page and
-returned no stale linearizable read. The protocol has not been model-checked.
+returned no stale linearizable read.
+
+`tests/quarantine_model.rs` checks a model with three voters, delayed votes and acknowledgements, and one
+restart from a backup of any age. No acknowledged entry is lost and some voter stays electable, with 2 terms
+and 3 restarts (11.3 million states), 3 terms and 1 restart (5.0 million), and a learner, 1 term and 3
+restarts (0.8 million). The checker finds each of seven seeded departures from the rules. The model has no
+membership changes, snapshots or new-database exemption. [store-review.md](store-review.md) has two bugs
+that the first version had, with a learner's position and with a sole voter.

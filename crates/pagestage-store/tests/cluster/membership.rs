@@ -68,7 +68,7 @@ fn every_founding_node_is_replaced_while_appends_continue() {
             if status.is_drained && is_empty {
                 Ok(())
             } else {
-                Err(status)
+                Err(Box::new(status))
             }
         });
         send_admin_request(&cluster, node_id.0 + 1, AdminRequest::RemoveNode(node_id)).unwrap();
