@@ -109,6 +109,10 @@ fn parse_address(line: &str) -> Option<Address> {
 
 /// Opens the memfd of the node that runs in `node_directory`.
 pub(crate) fn open_memfd(node_directory: &Path) -> Result<File, ComputeError> {
+    open_memfd_as_user(node_directory, rustix::process::geteuid().as_raw())
+}
+
+fn open_memfd_as_user(node_directory: &Path, process_uid: u32) -> Result<File, ComputeError> {
     let not_running = || ComputeError::NotRunning {
         node_directory: node_directory.to_owned(),
     };
@@ -131,15 +135,40 @@ pub(crate) fn open_memfd(node_directory: &Path) -> Result<File, ComputeError> {
     }
     let open_file = || {
         let file = File::options().read(true).write(true).open(&memfd_path)?;
-        io::Result::Ok((file.metadata()?.ino(), file))
+        io::Result::Ok((file.metadata()?, file))
     };
     match open_file() {
-        Ok((inode, file)) if inode == address.inode => Ok(file),
         // The node stopped after the address was read, and the descriptor was reused.
-        Ok(_) => Err(not_running()),
+        Ok((metadata, _)) if metadata.ino() != address.inode => Err(not_running()),
+        // Root can open the memory, but the node could not read the segment files that root creates.
+        Ok((metadata, _)) if metadata.uid() != process_uid => Err(ComputeError::WrongUser {
+            node_directory: node_directory.to_owned(),
+            node_uid: metadata.uid(),
+            process_uid,
+        }),
+        Ok((_, file)) => Ok(file),
         Err(error) if error.kind() == io::ErrorKind::NotFound || address.identity.is_dead() => {
             Err(not_running())
         }
         Err(cause) => Err(ComputeError::wrap_io("open", &memfd_path)(cause)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_of_another_user_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut lock = DirectoryLock::acquire(directory.path()).unwrap();
+        lock.publish_address(tempfile::tempfile().unwrap()).unwrap();
+        let uid = rustix::process::geteuid().as_raw();
+
+        open_memfd(directory.path()).unwrap();
+        assert!(matches!(
+            open_memfd_as_user(directory.path(), uid + 1),
+            Err(ComputeError::WrongUser { node_uid, .. }) if node_uid == uid
+        ));
     }
 }

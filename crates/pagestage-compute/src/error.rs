@@ -16,6 +16,15 @@ pub enum ComputeError {
     NotRunning { node_directory: PathBuf },
     #[error("a compute node is already running in {}", .node_directory.display())]
     AlreadyRunning { node_directory: PathBuf },
+    #[error(
+        "the compute node in {} runs as user id {node_uid}, so a process of user id {process_uid} cannot attach",
+        .node_directory.display()
+    )]
+    WrongUser {
+        node_directory: PathBuf,
+        node_uid: u32,
+        process_uid: u32,
+    },
     #[error("{} is malformed or has an unknown format version", .path.display())]
     UnknownAddressFormat { path: PathBuf },
     #[error("cannot attach to the compute node: {0}")]
