@@ -151,11 +151,17 @@ unsafe extern "C-unwind" fn has_fork(handle: SMgrRelation, fork: ForkNumber) -> 
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdexists(handle, fork) };
     }
-    let descriptor = node::get_manager()
-        .or_raise()
-        .lookup_newest_relation(get_number(handle))
-        .or_raise();
-    descriptor.is_some_and(|descriptor| descriptor.fork_sizes[fork as usize].is_some())
+    match node::get_manager()
+        .and_then(|manager| Ok(manager.lookup_newest_relation(get_number(handle))?))
+    {
+        // A commit or abort asks before it discards buffers, and cannot handle an error from a
+        // stopped node. `true` only makes it scan all buffers.
+        // SAFETY: reads the process's transaction state.
+        Err(_) if !unsafe { pg_sys::IsTransactionState() } => true,
+        result => result
+            .or_raise()
+            .is_some_and(|descriptor| descriptor.fork_sizes[fork as usize].is_some()),
+    }
 }
 
 #[pg_guard]

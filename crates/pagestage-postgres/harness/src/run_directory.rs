@@ -85,13 +85,13 @@ pub fn get_build_directory() -> PathBuf {
         .into()
 }
 
-pub(crate) fn get_program(name: &str) -> PathBuf {
+pub(crate) fn get_program(name: impl AsRef<Path>) -> PathBuf {
     get_build_directory().join("install/bin").join(name)
 }
 
 /// Returns a command for an installed program. The caller's `PG*` variables could redirect it to
 /// another server, so they are removed.
-pub fn create_command(name: &str) -> Command {
+pub fn create_command(name: impl AsRef<Path>) -> Command {
     let mut command = Command::new(get_program(name));
     for (key, _) in std::env::vars_os().filter(|(key, _)| key.as_encoded_bytes().starts_with(b"PG"))
     {

@@ -208,7 +208,7 @@ impl Server {
     }
 
     /// Returns a command for a client program that connects to this server.
-    pub fn create_client_command(&self, name: &str) -> Command {
+    pub fn create_client_command(&self, name: impl AsRef<Path>) -> Command {
         let mut command = create_command(name);
         command
             .env("PGHOST", &self.directory)

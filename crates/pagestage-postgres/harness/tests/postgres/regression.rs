@@ -36,7 +36,7 @@ fn regression_suite_passes() -> Result<()> {
     let suite_directory = get_build_directory().join("source/src/test/regress");
     let mut command = testbed
         .server
-        .create_client_command("../lib/pgxs/src/test/regress/pg_regress");
+        .create_client_command(suite_directory.join("pg_regress"));
     command.args(["--use-existing", "--max-concurrent-tests=20"]);
     for (option, path) in [
         ("--inputdir", &suite_directory),
