@@ -5,10 +5,11 @@
 
 use std::ffi::c_void;
 use std::fs::File;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
-use pagestage_proto::{BlockNumber, Fork, Page, RelationId, RelationNumber};
+use pagestage_proto::{BlockNumber, Fork, Page, RelationNumber};
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, InvalidForkNumber, MAIN_FORKNUM, Type as ForkNumber};
 use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation, WaitEventIO};
 use pgrx::prelude::*;
@@ -70,16 +71,15 @@ fn get_number(handle: SMgrRelation) -> RelationNumber {
 }
 
 /// Resolves `handle` for an operation that any process may perform on a building relation.
-fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationId) {
+fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) {
     let manager = node::get_manager().or_raise();
     let descriptor = relation::resolve_number(&manager, get_number(handle)).or_raise();
-    (manager, descriptor.relation)
+    (manager, descriptor)
 }
 
 /// Resolves `handle` for an operation that is reserved for the participants of a build (P4, S1).
 fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) {
-    let manager = node::get_manager().or_raise();
-    let descriptor = relation::resolve_number(&manager, get_number(handle)).or_raise();
+    let (manager, descriptor) = resolve_handle(handle);
     if descriptor.persistence == Persistence::Building {
         build::join_as_worker(&manager, descriptor.relation).or_raise();
     }
@@ -321,17 +321,34 @@ unsafe extern "C-unwind" fn write_blocks(
         return unsafe { ffi::mdwritev(handle, fork, first_block, pages, block_count, skip_fsync) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
-    let (manager, relation) = resolve_handle(handle);
+    let (
+        manager,
+        RelationDescriptor {
+            relation,
+            persistence,
+            ..
+        },
+    ) = resolve_handle(handle);
+    // Readers set hint bits while a page is being written, except in an index that is being built.
+    let may_change = persistence != Persistence::Building || fork != MAIN_FORKNUM;
     // SAFETY: reads a process-local variable.
     let is_background_writer = unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_BG_WRITER;
     let timeout = is_background_writer.then_some(BACKGROUND_WRITE_TIMEOUT);
     // PostgreSQL 17 writes one block per call.
     for index in 0..block_count {
-        // Other processes set hint bits during the write. The copy keeps the hashed bytes and the
-        // stored bytes identical, and `black_box` keeps the compiler from eliding it.
-        // SAFETY: the array has `block_count` pointers to whole pages.
-        let mut page = unsafe { (*pages.add(index as usize)).cast::<Page>().read() };
-        let page = std::hint::black_box(&mut page);
+        let mut copy = MaybeUninit::<Page>::uninit();
+        // SAFETY: the array has `block_count` pointers to whole pages, and the result refers to one
+        // that does not change.
+        let page = unsafe {
+            let source = (*pages.add(index as usize)).cast::<Page>();
+            if may_change {
+                // The hash must cover exactly the stored bytes, so the compiler must not elide the copy.
+                source.copy_to_nonoverlapping(copy.as_mut_ptr(), 1);
+                std::hint::black_box(&mut copy).assume_init_ref()
+            } else {
+                &*source
+            }
+        };
         let block = BlockNumber(first_block + index);
         interrupt::run_with_timeout(timeout, || {
             manager.write(relation, Fork(fork as u8), block, &[page])
@@ -369,7 +386,7 @@ unsafe extern "C-unwind" fn truncate_fork(
     block_count: u32,
 ) {
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_TRUNCATE);
-    let (manager, relation) = resolve_handle(handle);
+    let (manager, RelationDescriptor { relation, .. }) = resolve_handle(handle);
     pagestage_fault::hit("postgres.truncate.started");
     if block_count == 0 {
         transaction::record_truncation(relation.number);
