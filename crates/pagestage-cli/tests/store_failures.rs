@@ -300,6 +300,28 @@ fn a_node_recovers_from_power_loss_between_a_snapshot_and_its_log_record() {
 }
 
 #[test]
+fn a_snapshot_that_a_partition_dropped_is_sent_again_before_its_timeout() {
+    let mut store = Store::start_with_options(|options| {
+        options.store_overrides = "database.checkpoint_interval = '100ms'".parse().unwrap();
+    });
+    store.wait_for_leader_status(|replica| replica.first_index > replica.last_index);
+    store.cluster.kill_node(FOLLOWER).unwrap();
+    fs::remove_dir_all(store.cluster.get_node_directory(FOLLOWER)).unwrap();
+    let [before_send, after_send] = ["store.snapshot.send", "store.snapshot.sent"]
+        .map(|point| store.arm_point(LEADER, point, Rule::once(Action::Pause)));
+    store.cluster.spawn_node(FOLLOWER, &[]).unwrap();
+    before_send.wait_for_hit(TIMEOUT).unwrap();
+    let point = get_partition_point(Direction::Send, Some(StoreNodeId(1)));
+    let partition = store.arm_point(LEADER, &point, Rule::always(Action::Trigger));
+    drop(before_send);
+    after_send.wait_for_hit(TIMEOUT).unwrap();
+    drop((partition, after_send));
+    // Half of the time for which the sender waits for an installation.
+    store.client.set_timeout(Some(Duration::from_secs(30)));
+    store.verify_replicas();
+}
+
+#[test]
 fn power_loss_of_all_nodes_loses_records_only_without_the_fsync() {
     for mutation in [None, Some(Mutation::AcknowledgeBeforeFsync)] {
         let mut store = Store::start(mutation);

@@ -51,6 +51,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.prepare.verified",
     "store.recovery.replay",
     "store.snapshot.send",
+    "store.snapshot.sent",
     "store.snapshot.installed",
     "store.replica.unlink",
 ];

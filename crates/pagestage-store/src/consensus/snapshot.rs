@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
-use pagestage_transport::Connection;
+use pagestage_transport::{Connection, TransportError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
@@ -26,6 +26,7 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Time that the receiver has to sync the installed state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts a thread that sends a snapshot. A node sends one database at a time; Raft asks again for
 /// a refused transfer after the next heartbeat.
@@ -154,11 +155,30 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
         .into_inner()
         .map_err(io::IntoInnerError::into_error)?;
     connection.send(&Bytes::new(), Instant::now() + CHUNK_TIMEOUT)?;
-    context
-        .lifecycle
-        .receive_message::<()>(&mut connection, Instant::now() + INSTALL_TIMEOUT)?;
+    pagestage_fault::hit("store.snapshot.sent");
+    wait_for_installation(context, &mut connection)?;
     context.metrics.snapshots_sent.inc();
     Ok(())
+}
+
+/// Only a write reveals that the receiver has lost the connection, as after a power loss. Without
+/// the probes, the node's one transfer slot would stay occupied for [`INSTALL_TIMEOUT`].
+fn wait_for_installation(
+    context: &Context,
+    connection: &mut Connection,
+) -> Result<(), TransportError> {
+    let (lifecycle, deadline) = (&context.lifecycle, Instant::now() + INSTALL_TIMEOUT);
+    loop {
+        match lifecycle.receive_message(connection, Instant::now() + PROBE_INTERVAL) {
+            // The receiver reads nothing after the first empty chunk.
+            Err(TransportError::Timeout)
+                if Instant::now() < deadline && !lifecycle.is_stopping() =>
+            {
+                connection.send(&Bytes::new(), Instant::now() + CHUNK_TIMEOUT)?
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Installs the snapshot that follows a [`PeerRequest::InstallSnapshot`].
