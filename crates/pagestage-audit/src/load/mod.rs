@@ -11,7 +11,7 @@ mod session;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -185,6 +185,8 @@ impl Load {
             } else {
                 Stdio::piped()
             });
+            // The kernel sends SIGHUP to a group with a paused member when its shell exits.
+            command.process_group(0);
             if let Some(log) = &self.log {
                 command.stderr(log.try_clone()?);
             }
