@@ -223,7 +223,12 @@ pub(crate) struct Metadata {
 impl Metadata {
     /// Loads the state. `changes` is signalled after every later change.
     pub(crate) fn open(path: PathBuf, changes: Sender<()>) -> Result<Self, NodeError> {
-        let state = ArcSwap::from_pointee(read_versioned_file(&path)?.unwrap_or_default());
+        let stored_state = read_versioned_file(&path).map_err(|error| match error {
+            // The identity file has the directory's version, so another one here is a damaged field.
+            NodeError::UnsupportedVersion { path, .. } => NodeError::CorruptFile(path),
+            error => error,
+        })?;
+        let state = ArcSwap::from_pointee(stored_state.unwrap_or_default());
         Ok(Self {
             path,
             state,

@@ -195,6 +195,22 @@ fn a_node_rebuilds_missing_and_corrupt_parts_of_its_directory() {
 }
 
 #[test]
+fn a_node_rebuilds_metadata_with_a_damaged_version_field() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    writer.verify_replicas(0..3);
+    cluster.stop_node(0);
+    let path = cluster.get_config_mut(0).data_directory.join("metadata");
+    let mut contents = fs::read(&path).unwrap();
+    contents[0] ^= 2;
+    fs::write(path, contents).unwrap();
+    cluster.start_node(0);
+    writer.verify_replicas(0..3);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+}
+
+#[test]
 fn an_entry_that_only_a_learner_holds_does_not_stall_the_voters() {
     // The leader accepts a proposal until it misses its quorum, after `election_timeout`.
     let mut cluster = TestCluster::start_with_config(4, |config| {
