@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use pagestage_client::bulk::{BulkError, Inventory, RESPONSE_TIMEOUT};
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, EXTENT_COPY_COUNT};
 use pagestage_proto::{BuildId, Manifest, StoreError, StoreMember, StoreNodeId};
+use pagestage_transport::TransportError;
 use parking_lot::Mutex;
 
 use super::repair_plan::{NodeHealth, RepairPlan, StoreHealth};
-use super::server::FETCH_TIMEOUT;
 use super::{BulkNode, Stopped};
 use crate::database::ExtentRelocation;
 
@@ -24,6 +24,10 @@ const COPY_THREAD_COUNT: usize = 8;
 
 /// After this long, the copies made so far are logged and the rest is planned again.
 const REPAIR_TIME_SLICE: Duration = Duration::from_secs(10);
+
+/// Timeouts of the attempts to have one target make one copy. They are short, so that a lost message
+/// does not stall the round. A slow copy continues on the target, and a later request finds it.
+const COPY_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
 
 /// Bounds the size of one log entry.
 const MAX_RELOCATIONS_PER_ENTRY: usize = 1024;
@@ -172,8 +176,13 @@ impl<'a> Round<'a> {
                 if let Err(error) = self.execute_plan(plan, deadline) {
                     tracing::warn!(extent = ?plan.extent.id, %error, "cannot repair an extent");
                     // An extent without an intact source does not affect the other extents.
-                    let is_corrupt = matches!(error, BulkError::Store(StoreError::Corrupt { .. }));
-                    has_target_failed.fetch_or(!is_corrupt, Ordering::Relaxed);
+                    let lacks_source = matches!(
+                        error,
+                        BulkError::Store(
+                            StoreError::Corrupt { .. } | StoreError::ExtentNotFound(_)
+                        )
+                    );
+                    has_target_failed.fetch_or(!lacks_source, Ordering::Relaxed);
                 }
             }
         };
@@ -191,15 +200,19 @@ impl<'a> Round<'a> {
     fn execute_plan(&self, plan: &mut RepairPlan<'_>, deadline: Instant) -> Result<(), BulkError> {
         let mut source = plan.extent.clone();
         source.holders.retain(|holder| self.is_reachable(*holder));
-        let timeout = FETCH_TIMEOUT * (source.holders.len() as u32 + 1);
         let request = BulkRequest::CopyExtent(source);
         let mut result = Ok(());
         while let Some(target) = plan.take_next_target() {
             let member = (self.members.iter().find(|member| member.id == target))
                 .expect("a plan's targets are members");
+            let mut timeouts = &COPY_TIMEOUTS[..];
             while Instant::now() < deadline {
-                match self.node.peers.call(member, &request, timeout) {
+                match self.node.peers.call(member, &request, timeouts[0]) {
                     Ok(BulkResponse::Throttled) => continue,
+                    Err(BulkError::Transport(TransportError::Timeout)) if timeouts.len() > 1 => {
+                        timeouts = &timeouts[1..];
+                        continue;
+                    }
                     Ok(BulkResponse::Done) => plan.record_copy(target),
                     Ok(_) => result = Err(BulkError::UnexpectedResponse),
                     Err(error) => result = Err(error),

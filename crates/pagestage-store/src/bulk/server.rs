@@ -28,7 +28,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const CREDIT_WAIT: Duration = Duration::from_millis(200);
 
 /// Time that one holder has to send its copy for a repair.
-pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a request did not succeed.
 enum RequestError {
@@ -339,7 +339,9 @@ fn assemble_copy(
 ) -> Result<ExtentIndex, StoreError> {
     let id = descriptor.id;
     let local_copy = node.storage.find_extent(id);
-    if local_copy.is_none_or(|copy| node.storage.read_copy(&copy, extent).is_err()) {
+    let mut has_found_copy =
+        local_copy.is_some_and(|copy| node.storage.read_copy(&copy, extent).is_ok());
+    if !has_found_copy {
         // The reused buffer may hold another valid extent.
         extent.fill(0);
     }
@@ -351,7 +353,10 @@ fn assemble_copy(
             .peers
             .fetch_extent(&source, id, peer_copy, FETCH_TIMEOUT)
         {
-            Ok(()) => merge_copies(extent, peer_copy),
+            Ok(()) => {
+                merge_copies(extent, peer_copy);
+                has_found_copy = true;
+            }
             Err(error) => tracing::debug!(source = %source.id, %error, "cannot fetch an extent"),
         }
         if let Ok(index) = ExtentIndex::validate(extent, false)
@@ -359,6 +364,10 @@ fn assemble_copy(
         {
             return Ok(index);
         }
+    }
+    if !has_found_copy {
+        // This is no corruption: a leader that lags can ask for a build that was reclaimed.
+        return Err(StoreError::ExtentNotFound(id));
     }
     let ExtentId { build, sequence } = id;
     let detail = format!("no reachable holder has extent {sequence} of build {build} intact");
