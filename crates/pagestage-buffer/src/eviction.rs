@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestage::Result;
+use pagestage::{Persistence, Result};
 
 use crate::frame::{FrameRef, LockedFrame};
 use crate::statistics::Counter;
@@ -12,6 +12,10 @@ use crate::{BufferPool, PageStorage};
 /// How long a process waits for one frame before it checks the node's health and looks again. A
 /// paused process holds its frame indefinitely, but another frame of the set may become available.
 const FRAME_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// Most pages of one eviction write. Per page, the kernel allocates a 32 KiB folio much faster than
+/// an 8 KiB one (`journal/staging-io.md`).
+const CLUSTER_PAGES: usize = 4;
 
 enum LockAttempt<'a> {
     /// The frame was locked and given the tag. It has no image yet.
@@ -80,8 +84,7 @@ impl<S: PageStorage> BufferPool<S> {
                 return Ok(LockAttempt::SetBusy(set.advance_clock()));
             };
             if frame.is_dirty() {
-                self.write_victim(&frame)?;
-                victim = Some(frame);
+                victim = Some(self.write_victim(frame)?);
                 continue;
             }
             self.add_to_counter(Counter::Evictions, frame.is_valid().into());
@@ -91,14 +94,31 @@ impl<S: PageStorage> BufferPool<S> {
         }
     }
 
-    fn write_victim(&self, frame: &LockedFrame<'_>) -> Result<()> {
-        self.write_back(std::slice::from_ref(frame), &mut [[0; _]])
-            .inspect_err(|_| self.add_to_counter(Counter::EvictionErrors, 1))?;
+    fn write_victim<'a>(&'a self, frame: LockedFrame<'a>) -> Result<LockedFrame<'a>> {
+        let mut frames = self.lock_cluster(frame);
+        match frames.len() {
+            1 => self.write_back(&frames, &mut [[0; _]]),
+            _ => self.write_back(&frames, &mut [[0; _]; CLUSTER_PAGES]),
+        }
+        .inspect_err(|_| self.add_to_counter(Counter::EvictionErrors, 1))?;
         self.add_to_counter(Counter::DirtyEvictions, 1);
         self.add_to_counter(
             Counter::CrossProcessEvictions,
-            frame.is_modified_by_other_process().into(),
+            frames[0].is_modified_by_other_process().into(),
         );
-        Ok(())
+        Ok(frames.swap_remove(0))
+    }
+
+    /// Returns `victim`, followed by the cold dirty pages after it if a build's process evicts its own
+    /// page. A query process writes only its victim, so its latency does not depend on a build's pattern.
+    fn lock_cluster<'a>(&'a self, victim: LockedFrame<'a>) -> Vec<LockedFrame<'a>> {
+        let tag = victim.get_tag().expect("a dirty frame has a tag");
+        let starts_cluster = (tag.page.block.0 as usize).is_multiple_of(CLUSTER_PAGES)
+            && !victim.is_modified_by_other_process()
+            && self.storage.get_persistence(tag.page.relation) == Ok(Persistence::Building);
+        let next_frames = (1..CLUSTER_PAGES)
+            .filter(|_| starts_cluster)
+            .map_while(|index| self.try_lock_dirty_page(tag.add_blocks(index), FrameRef::is_cold));
+        std::iter::once(victim).chain(next_frames).collect()
     }
 }

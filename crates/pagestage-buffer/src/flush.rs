@@ -109,19 +109,25 @@ impl<S: PageStorage> BufferPool<S> {
             .take(images.len())
             .skip(1)
             .map_while(|(index, &tag)| {
-                if tag != tags[0].add_blocks(index) {
-                    return None;
-                }
-                let frame = self
-                    .frames
-                    .find_set(tag)
-                    .find_frame(tag)?
-                    .try_lock(&self.process)?;
-                (frame.get_tag() == Some(tag) && frame.is_dirty()).then_some(frame)
+                (tag == tags[0].add_blocks(index))
+                    .then(|| self.try_lock_dirty_page(tag, |_| true))?
             });
         let frames: Vec<_> = std::iter::once(first_frame).chain(next_frames).collect();
         self.write_back(&frames, images)?;
         Ok(frames.len())
+    }
+
+    /// Locks the frame of `tag` if it is dirty, satisfies `is_selected` and needs no wait.
+    pub(crate) fn try_lock_dirty_page<'a>(
+        &'a self,
+        tag: Tag,
+        is_selected: impl Fn(FrameRef<'a>) -> bool,
+    ) -> Option<LockedFrame<'a>> {
+        let frame = self.frames.find_set(tag).find_frame(tag);
+        let frame = frame
+            .filter(|&frame| is_selected(frame))?
+            .try_lock(&self.process)?;
+        (frame.get_tag() == Some(tag) && frame.is_dirty()).then_some(frame)
     }
 
     /// Waits for the frame of `tag` for as long as it exists and satisfies `is_needed`.

@@ -319,6 +319,11 @@ impl<'a> FrameRef<'a> {
         self.header().load_state().is_valid
     }
 
+    /// Returns whether the page is evicted within two clock sweeps unless it is used again.
+    pub(crate) fn is_cold(self) -> bool {
+        self.header().usage_count.load(Relaxed) <= 1
+    }
+
     pub(crate) fn is_dirty(self) -> bool {
         self.header().load_state().is_dirty
     }

@@ -54,47 +54,6 @@ impl SharedBytes {
         unsafe { copy_bytes(source.as_ptr(), destination.as_ptr(), source.len()) }
     }
 
-    /// Like [`Self::read_at`], but a page that cannot be loaded is `EFAULT` instead of `SIGBUS`.
-    pub fn try_read_at(&self, offset: usize, destination: &mut [u8]) -> std::io::Result<()> {
-        // SAFETY: the kernel writes only to `destination`.
-        self.copy_in_kernel(
-            offset,
-            destination.as_mut_ptr(),
-            destination.len(),
-            |pid, local, mapped| unsafe { libc::process_vm_readv(pid, local, 1, mapped, 1, 0) },
-        )
-    }
-
-    /// Like [`Self::write_at`], but a page that cannot be loaded is `EFAULT` instead of `SIGBUS`.
-    pub fn try_write_at(&self, offset: usize, source: &[u8]) -> std::io::Result<()> {
-        // SAFETY: the kernel writes only to the region.
-        self.copy_in_kernel(
-            offset,
-            source.as_ptr().cast_mut(),
-            source.len(),
-            |pid, local, mapped| unsafe { libc::process_vm_writev(pid, local, 1, mapped, 1, 0) },
-        )
-    }
-
-    fn copy_in_kernel(
-        &self,
-        offset: usize,
-        local: *mut u8,
-        size: usize,
-        copy: impl Fn(libc::pid_t, &libc::iovec, &libc::iovec) -> isize,
-    ) -> std::io::Result<()> {
-        let [local, mapped] =
-            [local, self.region.get_pointer(offset, size).as_ptr()].map(|pointer| libc::iovec {
-                iov_base: pointer.cast(),
-                iov_len: size,
-            });
-        match copy(std::process::id() as libc::pid_t, &local, &mapped) {
-            ..0 => Err(std::io::Error::last_os_error()),
-            byte_count if byte_count as usize == size => Ok(()),
-            _ => Err(rustix::io::Errno::FAULT.into()),
-        }
-    }
-
     /// Sets the `size` bytes at `offset` to zero.
     pub fn fill_zero(&self, offset: usize, size: usize) {
         static ZEROS: [u8; 8192] = [0; 8192];

@@ -80,13 +80,6 @@ impl Region {
         }
     }
 
-    /// Makes a page fault load only its own page.
-    pub fn disable_read_ahead(&self) -> io::Result<()> {
-        self.mapping
-            .iter()
-            .try_for_each(|mapping| mapping.advise(memmap2::Advice::Random))
-    }
-
     /// The size in bytes.
     pub fn size(&self) -> usize {
         self.size

@@ -70,8 +70,6 @@ pub struct StagingConfig {
     pub max_write_size: ByteSize,
     /// How far sequential reads of a segment file prefetch. Zero leaves it to the kernel.
     pub read_ahead_size: ByteSize,
-    pub io_mode: crate::staging::experiment::IoMode,
-    pub publish_read_mode: crate::staging::experiment::PublishReadMode,
     /// Bytes per second for which the service starts write-back (S4).
     pub writeback_rate: ByteSize,
     /// Age of a relation at its first write-back sweep, and least time between two sweeps.
@@ -136,8 +134,6 @@ impl Default for StagingConfig {
             min_free_space: ByteSize::gib(1),
             max_write_size: ByteSize::kib(32),
             read_ahead_size: ByteSize::mib(2),
-            io_mode: crate::staging::experiment::IoMode::Buffered,
-            publish_read_mode: crate::staging::experiment::PublishReadMode::Direct,
             writeback_rate: ByteSize::mib(256),
             writeback_interval: Duration::from_secs(20),
             deletion_rate: ByteSize::gib(2),

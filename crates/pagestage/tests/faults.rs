@@ -258,6 +258,28 @@ fn truncation_revokes_an_unused_grant_and_excludes_new_ones_while_it_frees_space
 }
 
 #[test]
+fn write_that_outdates_a_direct_read_window_is_published() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| {
+        config.staging.segment_size = convert_to_size(100);
+        config.upload.extent_page_count = 128;
+        // Pages go through the log outside the fence, in batches of 32 on one thread.
+        config.publish.min_upload_size = convert_to_size(1000);
+    });
+    let build = node.stage_build(NUMBER, 150);
+    let relation = build.relation();
+    node.evict_staged_files();
+    let finisher = faults.run_until("manager.finish.batch_logged", || build.finish(|_| Ok(())));
+    write_pages(&node.attach(), relation, 40..150, 2).unwrap();
+    node.evict_staged_files();
+    finisher.run_to_end().unwrap();
+    assert_eq!(
+        node.read_published(NUMBER, MAIN),
+        Some([vec![1; 40], vec![2; 110]].concat())
+    );
+}
+
+#[test]
 fn eviction_succeeds_at_the_descriptor_limit() {
     let faults = Faults::acquire();
     let node = TestNode::start(|_| {});

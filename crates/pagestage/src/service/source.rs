@@ -1,6 +1,5 @@
 //! The publisher's view of a sealed relation: verified reads, dirty marks, and the digest (R3).
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,8 +13,8 @@ use super::BuildContext;
 use crate::Result;
 use crate::fence::SegmentAccess;
 use crate::node::Node;
-use crate::staging::experiment::PublishReadMode;
-use crate::staging::file::{OpenMode, SegmentFile, read_pages_direct};
+use crate::staging::direct::try_read_evicted;
+use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{PageStatus, read_run};
 use crate::staging::page_table::PageTable;
@@ -147,36 +146,14 @@ impl<'a> SealedRelation<'a> {
             &file,
             run,
             &mut pages,
-            |pages| self.read_images(&file, run, pages),
+            |pages| match try_read_evicted(&self.access, &file, run, pages) {
+                true => Ok(()),
+                false => file.read_pages(pages, run.file_offset),
+            },
             |_, status| statuses.push(status),
         )
         .map_err(report_error)?;
         Ok(statuses)
-    }
-
-    /// Evicted pages bypass the page cache. Loading them would cost more CPU time, and would evict
-    /// the cached end of the relation before it is published.
-    fn read_images(
-        &self,
-        file: &SegmentFile,
-        run: &Run,
-        pages: &mut [&mut Page],
-    ) -> io::Result<()> {
-        let SegmentAccess { node, relation, .. } = self.access;
-        if node.config.staging.publish_read_mode == PublishReadMode::Direct && file.is_evicted(run)
-        {
-            let path = node.segments.get_path(relation, run);
-            // The buffered read reports any error that is not specific to direct I/O.
-            if read_pages_direct(&path, pages, run.file_offset).is_ok() {
-                node.statistics
-                    .add_for_service(Statistic::DirectReadBytes, run.count_bytes());
-                return Ok(());
-            }
-        }
-        if node.config.staging.publish_read_mode == PublishReadMode::Prefetched {
-            file.prefetch_range(run.file_offset, 4 * run.count_bytes());
-        }
-        file.read_pages(pages, run.file_offset)
     }
 
     fn get_page_table(&self, fork: Fork) -> PageTable<'a> {

@@ -17,7 +17,6 @@ use pagestage_proto::{PAGE_SIZE, Page};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
-use super::experiment::Alternative;
 use super::segment::{MAX_RUN_BLOCKS, Run, convert_to_bytes};
 use crate::StagingConfig;
 
@@ -36,7 +35,6 @@ pub(crate) enum OpenMode {
 
 pub(crate) struct SegmentFile {
     file: File,
-    alternative: Option<Alternative>,
     segment_bytes: u64,
     max_write_pages: usize,
     read_ahead: ReadAhead,
@@ -57,7 +55,6 @@ impl SegmentFile {
             let _ = fadvise(&file, 0, None, Advice::Random);
         }
         Ok(Self {
-            alternative: Alternative::open(&file, config)?,
             file,
             segment_bytes: config.segment_size.0,
             max_write_pages: config.max_write_size.0 as usize / PAGE_SIZE,
@@ -78,9 +75,6 @@ impl SegmentFile {
 
     pub fn write_pages(&self, pages: &[&Page], mut offset: u64) -> io::Result<()> {
         check_io("manager.segment.write")?;
-        if let Some(alternative) = &self.alternative {
-            return alternative.write_pages(&self.file, pages, offset);
-        }
         for chunk in pages.chunks(self.max_write_pages) {
             match chunk {
                 [page] => self.file.write_all_at(*page, offset)?,
@@ -93,10 +87,10 @@ impl SegmentFile {
 
     pub fn read_pages(&self, pages: &mut [&mut Page], offset: u64) -> io::Result<()> {
         check_io("manager.segment.read")?;
-        if let Some(alternative) = &self.alternative {
-            return alternative.read_pages(&self.file, pages, offset);
+        match pages {
+            [page] => self.file.read_exact_at(*page, offset),
+            _ => read_vectored_at(&self.file, pages, offset),
         }
-        read_pages_at(&self.file, pages, offset)
     }
 
     /// Prefetches what follows `run`, if `run` continues a sequence of reads.
@@ -110,9 +104,6 @@ impl SegmentFile {
 
     /// Starts to load a range into the page cache. Errors are left for the read to report.
     pub fn prefetch_range(&self, offset: u64, length: u64) {
-        if matches!(self.alternative, Some(Alternative::Direct)) {
-            return;
-        }
         for start in (0..length).step_by(MAX_PREFETCH_BYTES as usize) {
             let step_length = NonZeroU64::new(MAX_PREFETCH_BYTES.min(length - start));
             let _ = fadvise(&self.file, offset + start, step_length, Advice::WillNeed);
@@ -180,10 +171,7 @@ fn write_vectored_at(file: &File, pages: &[&Page], mut offset: u64) -> io::Resul
     Ok(())
 }
 
-fn read_pages_at(file: &File, pages: &mut [&mut Page], mut offset: u64) -> io::Result<()> {
-    if let [page] = pages {
-        return file.read_exact_at(*page, offset);
-    }
+fn read_vectored_at(file: &File, pages: &mut [&mut Page], mut offset: u64) -> io::Result<()> {
     let mut slices: ArrayVec<_, MAX_RUN_BLOCKS> = pages
         .iter_mut()
         .map(|page| IoSliceMut::new(*page))
@@ -196,29 +184,6 @@ fn read_pages_at(file: &File, pages: &mut [&mut Page], mut offset: u64) -> io::R
         }
         offset += byte_count as u64;
         IoSliceMut::advance_slices(&mut remaining, byte_count);
-    }
-    Ok(())
-}
-
-/// Reads from the disk without filling the page cache. Some file systems refuse it.
-pub(crate) fn read_pages_direct(
-    path: &Path,
-    pages: &mut [&mut Page],
-    offset: u64,
-) -> io::Result<()> {
-    let flags = OFlags::DIRECT | OFlags::NOATIME;
-    let mut options = OpenOptions::new();
-    let file = options
-        .custom_flags(flags.bits() as i32)
-        .read(true)
-        .open(path)?;
-    let length = pages.len() * PAGE_SIZE;
-    let mut allocation = vec![0; length + PAGE_SIZE];
-    let padding = allocation.as_ptr().addr().wrapping_neg() % PAGE_SIZE;
-    let aligned_buffer = &mut allocation[padding..][..length];
-    file.read_exact_at(aligned_buffer, offset)?;
-    for (page, image) in pages.iter_mut().zip(aligned_buffer.as_chunks().0) {
-        **page = *image;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Local storage of building and local-only relations: segment files and their page hashes.
 
-pub(crate) mod experiment;
+pub(crate) mod direct;
 mod failure;
 pub(crate) mod file;
 pub(crate) mod handles;

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_shmem::get_cache_state;
-use rustix::fs::{Advice, fadvise};
 
 use crate::assert_error;
 use crate::support::*;
@@ -172,23 +171,12 @@ fn writeback_waits_after_one_step_at_a_low_rate_and_delays_no_publish() {
     );
 }
 
-fn evict_staged_files(node: &TestNode) -> bool {
-    let evict_file = |path| {
-        let file = File::open(path).unwrap();
-        file.sync_data().unwrap();
-        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
-        get_cache_state(&file, 0, 0).is_ok_and(|state| state.cached_bytes == 0)
-    };
-    let results = Vec::from_iter(node.list_staged_files().into_iter().map(evict_file));
-    results.contains(&true)
-}
-
 #[test]
 fn evicted_pages_are_published_without_the_page_cache_and_still_verified() {
     for mode in BOTH_MODES {
         let node = TestNode::start(|config| config.publish.mode = mode);
         let build = node.stage_build(NUMBER, 10);
-        let (relation, is_evicted) = (build.relation(), evict_staged_files(&node));
+        let (relation, is_evicted) = (build.relation(), node.evict_staged_files());
         write_pages(&node.manager, relation, 9..10, 2).unwrap();
         build.finish(|_| Ok(())).unwrap();
         assert_eq!(
@@ -207,7 +195,7 @@ fn evicted_pages_are_published_without_the_page_cache_and_still_verified() {
             .open(&node.list_staged_files()[0])
             .unwrap();
         segment.write_all_at(&create_page(0, 7), 0).unwrap();
-        evict_staged_files(&node);
+        node.evict_staged_files();
         assert_error!(
             build.finish(|_| Ok(())),
             Error::BuildAborted {

@@ -135,6 +135,17 @@ impl TestNode {
         paths
     }
 
+    /// Drops the staged files from the page cache. Returns whether the kernel confirms that for any.
+    pub fn evict_staged_files(&self) -> bool {
+        let evict_file = |path| {
+            let file = std::fs::File::open(path).unwrap();
+            file.sync_data().unwrap();
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            pagestage_shmem::get_cache_state(&file, 0, 0).is_ok_and(|state| state.cached_bytes == 0)
+        };
+        Vec::from_iter(self.list_staged_files().into_iter().map(evict_file)).contains(&true)
+    }
+
     #[track_caller]
     pub fn assert_cleaned_up(&self, relation: RelationId) {
         assert!(self.manager.wait_for_cleanup(relation, TIMEOUT).unwrap());
