@@ -73,8 +73,9 @@ pub struct StagingConfig {
     /// Bytes per second for which the service starts write-back (S4).
     pub writeback_rate: ByteSize,
     /// Age of a relation at its first write-back sweep, and least time between two sweeps.
+    /// `None` is two thirds of the kernel's `vm.dirty_expire_centisecs`.
     #[serde(with = "humantime_serde")]
-    pub writeback_interval: Duration,
+    pub writeback_interval: Option<Duration>,
     /// Bytes per second that deletion frees (S7).
     pub deletion_rate: ByteSize,
 }
@@ -135,7 +136,7 @@ impl Default for StagingConfig {
             max_write_size: ByteSize::kib(32),
             read_ahead_size: ByteSize::mib(2),
             writeback_rate: ByteSize::mib(256),
-            writeback_interval: Duration::from_secs(20),
+            writeback_interval: None,
             deletion_rate: ByteSize::gib(2),
         }
     }
@@ -283,11 +284,13 @@ impl NodeConfig {
         }
         let durations = [
             ("staging.writeback_interval", staging.writeback_interval),
-            ("publish.fence_timeout", publish.fence_timeout),
-            ("publish.host_timeout", publish.host_timeout),
+            ("publish.fence_timeout", Some(publish.fence_timeout)),
+            ("publish.host_timeout", Some(publish.host_timeout)),
         ];
         for (key, duration) in durations {
-            if duration.is_zero() || duration > Duration::from_secs(86_400) {
+            if let Some(duration) = duration
+                && (duration.is_zero() || duration > Duration::from_secs(86_400))
+            {
                 return refuse(key, format!("{duration:?} is not between 1 ns and 24 h"));
             }
         }

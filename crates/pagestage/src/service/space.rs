@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagestage_proto::{FORK_COUNT, Fork, RelationId};
 
@@ -33,7 +33,7 @@ pub(super) struct StagingSpace {
     granted_bytes: u64,
     recycled_tree_nodes: Vec<u32>,
     untouched_tree_nodes: Range<u32>,
-    next_writeback_times: HashMap<RelationId, Instant>,
+    last_writeback_times: HashMap<RelationId, Instant>,
     /// Relations that the deletion thread has yet to take.
     deletion_queue: VecDeque<RelationId>,
     pending_deletion_count: u64,
@@ -84,7 +84,7 @@ impl StagingSpace {
             granted_bytes: 0,
             recycled_tree_nodes: Vec::new(),
             untouched_tree_nodes: 0..node.tree_nodes.len() as u32,
-            next_writeback_times: HashMap::new(),
+            last_writeback_times: HashMap::new(),
             deletion_queue: VecDeque::new(),
             pending_deletion_count: 0,
             shrinking_relations: HashSet::new(),
@@ -174,10 +174,9 @@ impl StagingSpace {
         entry.granted_block_counts[usize::from(fork.0)].store(new_count, SeqCst);
         self.granted_bytes += convert_to_bytes(new_count - old_count);
         if account.get_granted_bytes() >= MIN_WRITEBACK_BYTES {
-            let first_time = Instant::now() + node.config.staging.writeback_interval;
-            self.next_writeback_times
+            self.last_writeback_times
                 .entry(relation)
-                .or_insert(first_time);
+                .or_insert_with(Instant::now);
         }
         self.publish_gauges(node);
         Ok(())
@@ -279,20 +278,27 @@ impl StagingSpace {
         }
     }
 
-    /// Returns the relations that are due for write-back, and schedules their next one.
-    pub fn take_due_writebacks(&mut self, node: &Node) -> Vec<StagedFiles> {
-        let now = Instant::now();
-        let due_times = self
-            .next_writeback_times
-            .iter_mut()
-            .filter(|(_, time)| **time <= now);
-        Vec::from_iter(due_times.map(|(&relation, time)| {
-            *time = now + node.config.staging.writeback_interval;
-            StagedFiles {
-                relation,
-                block_counts: self.accounts[&relation].granted_counts,
-            }
-        }))
+    /// Returns the relations that are large enough for write-back, each with whether `interval` has
+    /// elapsed for it. If so, its next interval starts.
+    pub fn schedule_writebacks(&mut self, interval: Duration) -> Vec<(StagedFiles, bool)> {
+        Vec::from_iter(
+            self.last_writeback_times
+                .iter_mut()
+                .map(|(&relation, time)| {
+                    let is_due = time.elapsed() >= interval;
+                    if is_due {
+                        *time = Instant::now();
+                    }
+                    let block_counts = self.accounts[&relation].granted_counts;
+                    (
+                        StagedFiles {
+                            relation,
+                            block_counts,
+                        },
+                        is_due,
+                    )
+                }),
+        )
     }
 
     /// Hands `relation`, whose fence has been drained, to the deletion thread.
@@ -313,7 +319,7 @@ impl StagingSpace {
             .accounts
             .get_mut(&relation)
             .expect("a relation is deleted once");
-        self.next_writeback_times.remove(&relation);
+        self.last_writeback_times.remove(&relation);
         Some((
             StagedFiles {
                 relation,

@@ -11,7 +11,7 @@ use pagestage_shmem::get_cache_state;
 use crate::assert_error;
 use crate::support::*;
 
-const WRITEBACK_STEP_BYTES: u64 = 2 << 20;
+const WRITEBACK_STEP_BYTES: u64 = 256 << 10;
 
 fn measure_staged_bytes(node: &TestNode) -> u64 {
     let paths = node.list_staged_files();
@@ -108,7 +108,7 @@ fn create_dirty_file() -> Option<File> {
 fn stage_for_writeback(writeback_rate: ByteSize) -> (Build, TestNode, File) {
     let node = TestNode::start(|config| {
         config.staging.segment_size = ByteSize::gib(1);
-        config.staging.writeback_interval = Duration::from_millis(1);
+        config.staging.writeback_interval = Some(Duration::from_millis(1));
         config.staging.writeback_rate = writeback_rate;
     });
     // A relation below 16 MiB is not swept, and a grant does not exceed the declared size.
@@ -148,8 +148,9 @@ fn writeback_cleans_every_page_and_evicts_none() {
 
 #[test]
 fn writeback_waits_after_one_step_at_a_low_rate_and_delays_no_publish() {
+    let start_time = std::time::Instant::now();
     let older_file = create_dirty_file();
-    // The pause after one step is 256 seconds.
+    // The pause after one step is 32 seconds.
     let (build, node, _) = stage_for_writeback(convert_to_size(1));
     let get_writeback_bytes = || node.manager.get_statistics().writeback_bytes;
     // If the kernel has cleaned the older file, it may have left nothing for the sweep either.
@@ -165,7 +166,8 @@ fn writeback_waits_after_one_step_at_a_low_rate_and_delays_no_publish() {
     });
     build.finish(|_| Ok(())).unwrap();
     assert!(
-        get_writeback_bytes() <= WRITEBACK_STEP_BYTES,
+        get_writeback_bytes()
+            <= WRITEBACK_STEP_BYTES + convert_to_size(start_time.elapsed().as_secs()).0,
         "{}",
         get_writeback_bytes()
     );
