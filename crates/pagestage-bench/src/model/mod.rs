@@ -82,7 +82,9 @@ shared_struct! {
     pub struct NodeState {
         /// Mean requests per second, as the bits of an `f64`.
         pub rate_bits: AtomicU64,
-        pub closed_loop_requests: AtomicU64,
+        pub completed_requests: AtomicU64,
+        /// The open-loop requests among them that were queued behind a backlog.
+        pub late_requests: AtomicU64,
     }
 }
 

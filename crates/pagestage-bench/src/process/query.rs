@@ -23,6 +23,9 @@ const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A latency above this delays the next cycle.
 const BACKLOG_LATENCY: Duration = Duration::from_secs(1);
 
+/// A latency above this counts against the capacity measurement.
+const LATE_REQUEST_LATENCY: Duration = Duration::from_millis(100);
+
 /// Poisson arrivals whose rate is higher during bursts.
 struct ArrivalSchedule {
     rng: SeededRng,
@@ -111,19 +114,25 @@ pub fn run_queries(
     let node_state = &model.node_states[node];
     while model.get_load_state() == LoadState::ClosedLoop {
         runner.run_request()?;
-        node_state.closed_loop_requests.fetch_add(1, Relaxed);
+        node_state.completed_requests.fetch_add(1, Relaxed);
     }
 
-    let rate = f64::from_bits(node_state.rate_bits.load(SeqCst))
-        / f64::from(workload.topology.query_processes);
-    let mut schedule = ArrivalSchedule::new(
-        create_stream(1),
-        rate,
-        workload.foreground.burst,
-        Timestamp::now(),
-    );
+    let create_schedule = || {
+        let rate_bits = node_state.rate_bits.load(SeqCst);
+        let rate = f64::from_bits(rate_bits) / f64::from(workload.topology.query_processes);
+        let burst = workload.foreground.burst;
+        (
+            rate_bits,
+            ArrivalSchedule::new(create_stream(1), rate, burst, Timestamp::now()),
+        )
+    };
+    let (mut rate_bits, mut schedule) = create_schedule();
     let mut stop_time = None;
     loop {
+        // The rate changes only between the steps of the calibration, which start without a backlog.
+        if node_state.rate_bits.load(Relaxed) != rate_bits {
+            (rate_bits, schedule) = create_schedule();
+        }
         let arrival = schedule.draw_arrival();
         // Requests that are queued at the stop still run: dropping them would hide a stall.
         let is_after_stop = model.get_load_state() == LoadState::Stopped
@@ -133,6 +142,10 @@ pub fn run_queries(
         }
         if let Some(class) = runner.run_request()? {
             let end = Timestamp::now();
+            node_state.completed_requests.fetch_add(1, Relaxed);
+            if end - arrival > LATE_REQUEST_LATENCY {
+                node_state.late_requests.fetch_add(1, Relaxed);
+            }
             if end - arrival > BACKLOG_LATENCY {
                 model.run.last_backlog_time.store(end.0, Relaxed);
             }

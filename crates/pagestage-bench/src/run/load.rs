@@ -16,6 +16,9 @@ use crate::process::{ChildProcess, ModelAddress, Role, Task, get_descriptor_path
 use crate::random::compute_zipf_shares;
 use crate::report::LoadSummary;
 
+/// Open-loop steps of the capacity measurement. Each halves the uncertainty.
+const BISECTION_STEP_COUNT: u32 = 4;
+
 /// The running processes, and one in-memory file of samples per node.
 pub struct ForegroundLoad<'a> {
     model: &'a Model,
@@ -90,11 +93,7 @@ impl<'a> ForegroundLoad<'a> {
                 (capacity * settings.load_fraction, Some(capacity))
             }
         };
-        let shares = compute_zipf_shares(self.model.plan.nodes.len() as u32, settings.node_skew);
-        for (state, share) in self.model.node_states.iter().zip(shares) {
-            state.rate_bits.store((rate * share).to_bits(), SeqCst);
-        }
-        self.model.set_load_state(LoadState::OpenLoop);
+        self.set_rate(rate);
         Ok(LoadSummary {
             requests_per_second: rate,
             capacity_requests_per_second: capacity,
@@ -118,26 +117,68 @@ impl<'a> ForegroundLoad<'a> {
         }
     }
 
-    /// Returns the closed-loop requests per second in the second half of `duration`.
-    fn measure_capacity(&mut self, duration: Duration) -> Result<f64> {
-        let node_states = &self.model.node_states;
-        let count_requests = || -> u64 {
-            node_states
-                .iter()
-                .map(|state| state.closed_loop_requests.load(SeqCst))
-                .sum()
-        };
+    fn set_rate(&self, rate: f64) {
+        let plan = &self.model.plan;
+        let shares =
+            compute_zipf_shares(plan.nodes.len() as u32, plan.workload.foreground.node_skew);
+        for (state, share) in self.model.node_states.iter().zip(shares) {
+            state.rate_bits.store((rate * share).to_bits(), SeqCst);
+        }
+        self.model.set_load_state(LoadState::OpenLoop);
+    }
+
+    /// Returns the highest open-loop rate that every node sustains without a backlog.
+    ///
+    /// The closed-loop rate is only an upper bound: it has no bursts, no skew between nodes, and
+    /// no requests that accumulate during a stall.
+    fn measure_capacity(&mut self, step_duration: Duration) -> Result<f64> {
         self.model.set_load_state(LoadState::ClosedLoop);
-        thread::sleep(duration / 2);
-        let (start, initial_count) = (Instant::now(), count_requests());
-        thread::sleep(duration / 2);
-        let capacity = (count_requests() - initial_count) as f64 / start.elapsed().as_secs_f64();
-        self.check_processes()?;
+        let (closed_loop_rate, _) = self.measure_step(step_duration)?;
         ensure!(
-            capacity > 0.0,
-            "no request completed in the second half of foreground.calibration ({duration:?})"
+            closed_loop_rate > 0.0,
+            "no request completed in foreground.calibration ({step_duration:?})"
         );
-        Ok(capacity)
+        eprintln!("closed-loop rate: {closed_loop_rate:.0} requests per second");
+        let mut bounds = 0.0..closed_loop_rate;
+        for _ in 0..BISECTION_STEP_COUNT {
+            let rate = f64::midpoint(bounds.start, bounds.end);
+            self.set_rate(rate);
+            let (completed_rate, has_backlog) = self.measure_step(step_duration)?;
+            if has_backlog || completed_rate < 0.9 * rate {
+                bounds.end = rate;
+            } else {
+                bounds.start = rate;
+            }
+        }
+        Ok(f64::midpoint(bounds.start, bounds.end))
+    }
+
+    /// Returns the completed requests per second after the first quarter of `duration`, and whether
+    /// more than 1% of any node's were late.
+    fn measure_step(&mut self, duration: Duration) -> Result<(f64, bool)> {
+        let node_states = &self.model.node_states;
+        let take_counts = || {
+            Vec::from_iter(node_states.iter().map(|state| {
+                (
+                    state.completed_requests.swap(0, SeqCst),
+                    state.late_requests.swap(0, SeqCst),
+                )
+            }))
+        };
+        thread::sleep(duration / 4);
+        take_counts();
+        let start = Instant::now();
+        thread::sleep(duration * 3 / 4);
+        let counts = take_counts();
+        let completed_count: u64 = counts.iter().map(|(completed, _)| completed).sum();
+        let rate = completed_count as f64 / start.elapsed().as_secs_f64();
+        self.check_processes()?;
+        Ok((
+            rate,
+            counts
+                .iter()
+                .any(|(completed, late)| late * 100 > *completed),
+        ))
     }
 
     /// Waits for the queued requests, and passes every sample to `aggregator`.
