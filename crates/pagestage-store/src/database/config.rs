@@ -41,11 +41,11 @@ impl Default for DatabaseConfig {
             retention: Duration::from_mins(5),
             build_outcome_limit: 10_000,
             image_file_size: ByteSize::mib(128),
-            write_back_size: ByteSize::mib(4),
+            write_back_size: ByteSize::kib(512),
             checkpoint_size: ByteSize::mib(64),
             checkpoint_interval: Duration::from_secs(30),
             compaction_rate: ByteSize::mib(32),
-            deletion_rate: ByteSize::gib(1),
+            deletion_rate: ByteSize::mib(128),
             scrub_rate: ByteSize::mib(4),
             scrub_interval: Duration::from_hours(24),
         }

@@ -171,6 +171,12 @@ impl ImageFile {
             .with_path("truncate", &self.path)
     }
 
+    /// Frees up to `slot_count` slots at the end of a file that nothing references.
+    pub fn remove_last_slots(&mut self, slot_count: u32) -> StorageResult<()> {
+        self.slot_count = self.get_slot_count().saturating_sub(slot_count).into();
+        self.truncate_unused_slots()
+    }
+
     /// Frees the disk space of `slots`, which then read as zeros. It needs no free space.
     pub fn punch_hole(&self, slots: Range<u32>) -> StorageResult<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

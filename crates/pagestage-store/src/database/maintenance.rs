@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_proto::{Lsn, PAGE_SIZE};
 
 use super::error::{IoContext, StorageError, StorageResult};
+use super::images::ImageFile;
 use super::reclaim::{CompactionPlan, delete_file};
 use super::repair::ScrubCursor;
 use super::storage::Storage;
@@ -19,6 +20,10 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Images that compaction copies while it excludes the apply thread.
 const COPY_BATCH_SIZE: usize = 16;
 
+/// Slots that one truncation of a deleted file frees.
+const DELETION_STEP_SLOTS: u32 = 128;
+/// Time for reads in progress to release a deleted file.
+const READER_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// Minimum ratio of the time between catalog scans to the duration of one.
 const SCAN_IDLE_FACTOR: u32 = 20;
 
@@ -196,7 +201,25 @@ impl Maintainer {
         drop(version);
         for file in self.storage.release_files(&file_ids)? {
             delete_file(&file)?;
-            self.pace_bytes(file.get_size_bytes(), config.deletion_rate)?;
+            self.free_unlinked_file(file)?;
+        }
+        Ok(())
+    }
+
+    /// Frees the blocks of `file` in paced steps. Its last close would free them all at once, and
+    /// possibly on a thread that serves requests.
+    fn free_unlinked_file(&self, file: Arc<ImageFile>) -> Result<(), Interruption> {
+        if Arc::strong_count(&file) > 1 {
+            self.serve_write_back(READER_GRACE_PERIOD)?;
+        }
+        // A long-lived view, such as a snapshot's, must still be able to read the images.
+        let Some(mut file) = Arc::into_inner(file) else {
+            return Ok(());
+        };
+        while file.get_slot_count() > 0 {
+            file.remove_last_slots(DELETION_STEP_SLOTS)?;
+            let step_bytes = u64::from(DELETION_STEP_SLOTS) * PAGE_SIZE as u64;
+            self.pace_bytes(step_bytes, self.storage.config.deletion_rate)?;
         }
         Ok(())
     }

@@ -17,7 +17,14 @@ use super::state::split_into_batches;
 use super::storage::{Storage, Version};
 
 /// Catalog entries that one update removes.
-const PRUNE_BATCH_SIZE: usize = 128;
+const PRUNE_BATCH_SIZE: usize = 64;
+
+/// A catalog entry that pruning removes.
+enum Removal<ImageKey, ChangeKey> {
+    Image(ImageKey),
+    Change(ChangeKey),
+    Relation,
+}
 
 /// The files of one version that are more than half garbage.
 pub(super) struct CompactionPlan {
@@ -34,41 +41,37 @@ impl Storage {
         let _history = self.checkpoints.lock();
         let version = self.get_version();
         let horizon_lsn = version.state.horizon_lsn;
-        for (id, relation) in &version.state.relations {
-            if relation.is_dropped_at(horizon_lsn) {
-                self.update_version(|current, _| {
-                    if current.state.get_relation(*id).is_none() {
-                        current.state.relations.remove(id);
-                    }
-                })?;
-                continue;
-            }
-            self.prune_relation(
-                *id,
-                relation.iter_expired_images(horizon_lsn),
-                |relation, page| {
-                    relation.pages.remove(&page);
-                },
-            )?;
+        let removals = version.state.relations.iter().flat_map(|(id, relation)| {
+            let is_dropped = relation.is_dropped_at(horizon_lsn);
             // The images go first: a truncation must outlive those that it masks.
-            let expired_changes = relation.list_expired_changes(horizon_lsn).into_iter();
-            self.prune_relation(*id, expired_changes, Relation::remove_change)?;
-        }
-        Ok(())
-    }
-
-    fn prune_relation<T>(
-        &self,
-        id: RelationId,
-        entries: impl Iterator<Item = T>,
-        remove_entry: impl Fn(&mut Relation, T),
-    ) -> StorageResult<()> {
-        split_into_batches(entries, PRUNE_BATCH_SIZE).try_for_each(|batch| {
-            self.update_version(|current, _| {
-                let relation = Arc::make_mut(&mut current.state.relations[&id]);
-                batch
-                    .into_iter()
-                    .for_each(|entry| remove_entry(relation, entry));
+            let expired_entries = (!is_dropped).then(|| {
+                let changes = relation.list_expired_changes(horizon_lsn).into_iter();
+                (relation
+                    .iter_expired_images(horizon_lsn)
+                    .map(Removal::Image))
+                .chain(changes.map(Removal::Change))
+            });
+            (is_dropped.then_some(Removal::Relation).into_iter())
+                .chain(expired_entries.into_iter().flatten())
+                .map(move |removal| (*id, removal))
+        });
+        // Batches span relations: an update for each of thousands would hold up the apply thread.
+        split_into_batches(removals, PRUNE_BATCH_SIZE).try_for_each(|batch| {
+            self.update_version(|Version { state, .. }, _| {
+                for (id, removal) in batch {
+                    match removal {
+                        Removal::Image(page) => {
+                            Arc::make_mut(&mut state.relations[&id]).pages.remove(&page);
+                        }
+                        Removal::Change(change) => {
+                            Arc::make_mut(&mut state.relations[&id]).remove_change(change);
+                        }
+                        Removal::Relation if state.get_relation(id).is_none() => {
+                            state.relations.remove(&id);
+                        }
+                        Removal::Relation => {}
+                    }
+                }
             })
         })
     }
