@@ -1,12 +1,13 @@
 //! Finds the highest bulk rate at which one kind of foreground request keeps its p99 (R6).
 //!
-//! The controller works on the p99 of short windows. Their median without bulk traffic is the
-//! baseline. Under bulk traffic, each window moves the rate towards the point where the p99 is the
-//! allowed multiple of the baseline.
+//! The controller compares short windows with a baseline of windows without bulk traffic. A window's
+//! p99 rests on a few samples, so the rate follows its p90, and the p99 only triggers a decrease when
+//! it is an outlier by the baseline's standard. The rate falls quickly and rises slowly, because a
+//! fraction of a second of overload is enough to determine the p99 of a whole publish.
 //!
 //! Latency also rises for other reasons, such as cold reads of an index that was just committed. So
-//! when the rate has halved, a probe holds it at the floor and measures the baseline again. If the
-//! latency stays high, bulk traffic was not the cause and gets its rate back.
+//! when the rate has fallen to a third, a probe holds it at the floor. If the latency stays high for
+//! longer than clients need to drain a backlog, it becomes the baseline for a while.
 //!
 //! The controller counts ticks and reads no clock.
 
@@ -29,18 +30,18 @@ const MAX_WINDOW_TICKS: u32 = TICKS_PER_SECOND / 5;
 /// Windows that the baseline spans: a minute or more, so that it predates a short build.
 const BASELINE_WINDOW_COUNT: usize = 600;
 
-/// Windows that a probe measures, after one in which the granted extents drain.
-const PROBE_WINDOW_COUNT: usize = 3;
+/// A probe ends after this many slow windows. Its later half is the new baseline.
+const PROBE_WINDOW_COUNT: usize = 16;
 /// Ticks for which the result of a probe applies.
-const PROBE_LIFETIME_TICKS: u32 = 10 * TICKS_PER_SECOND;
+const PROBE_LIFETIME_TICKS: u32 = 20 * TICKS_PER_SECOND;
 
 /// Rate at the start of the first publish. Later ones start where the last one ended.
-const INITIAL_RATE: f64 = (256 << 20) as f64;
+const INITIAL_RATE: f64 = (96 << 20) as f64;
 
-/// A window multiplies the rate by (threshold / p99) to this power.
+/// A window multiplies the rate by (threshold / latency) to this power, within the bounds below.
 const GAIN: f64 = 0.4;
-/// Bound on that factor. It is the same in both directions, so that noise causes no drift.
-const MAX_RATE_FACTOR: f64 = 1.15;
+const MIN_RATE_FACTOR: f64 = 0.8;
+const MAX_RATE_FACTOR: f64 = 1.06;
 
 /// The rate grows only up to this multiple of what the builds use, so that a decrease has effect.
 const MAX_UNUSED_RATE_FACTOR: f64 = 1.5;
@@ -76,10 +77,24 @@ impl Window {
     }
 }
 
-fn compute_median<'a>(latencies: impl IntoIterator<Item = &'a Duration>) -> Option<Duration> {
-    let mut latencies = Vec::from_iter(latencies.into_iter().copied());
-    latencies.sort_unstable();
-    latencies.get(latencies.len() / 2).copied()
+/// The latency of one window, or a limit on it.
+#[derive(Debug, Clone, Copy)]
+struct Latency {
+    p90: Duration,
+    p99: Duration,
+}
+
+/// Returns the typical p90 of `windows`, and the p99 that few of them exceed.
+fn compute_baseline(windows: &[Latency]) -> Option<Latency> {
+    let select_percentile = |get_latency: fn(&Latency) -> Duration, percentile: usize| {
+        let mut latencies = Vec::from_iter(windows.iter().map(get_latency));
+        latencies.sort_unstable();
+        latencies.get(latencies.len() * percentile / 100).copied()
+    };
+    Some(Latency {
+        p90: select_percentile(|window| window.p90, 50)?,
+        p99: select_percentile(|window| window.p99, 90)?,
+    })
 }
 
 pub(super) struct RateController {
@@ -89,12 +104,12 @@ pub(super) struct RateController {
     /// Request count of each tick of the last second.
     request_counts: VecDeque<u32>,
     window: Window,
-    /// The p99 of recent windows without bulk traffic.
-    baseline_p99s: VecDeque<Duration>,
-    /// The p99 of each window of the running probe.
-    probe_p99s: Option<Vec<Duration>>,
+    /// Recent windows without bulk traffic.
+    baseline_windows: VecDeque<Latency>,
+    /// The windows of the running probe.
+    probe_windows: Option<Vec<Latency>>,
     /// The baseline that the last probe measured, and the ticks until it expires.
-    probe_result: Option<(Duration, u32)>,
+    probe_result: Option<(Latency, u32)>,
     rate: f64,
     /// The highest rate since the last probe.
     peak_rate: f64,
@@ -110,8 +125,8 @@ impl RateController {
             latency_slack: config.latency_slack,
             request_counts: VecDeque::from([0; TICKS_PER_SECOND as usize]),
             window: Window::default(),
-            baseline_p99s: VecDeque::new(),
-            probe_p99s: None,
+            baseline_windows: VecDeque::new(),
+            probe_windows: None,
             probe_result: None,
             rate,
             peak_rate: rate,
@@ -129,71 +144,86 @@ impl RateController {
             return None;
         }
         if let Some(window) = self.window.add_tick(samples, load) {
-            let p99 = window.samples.compute_p99();
-            if let Some(probe_p99s) = self.probe_p99s.take() {
-                self.advance_probe(probe_p99s, p99);
+            let latency = Latency {
+                p90: window.samples.compute_percentile(90),
+                p99: window.samples.compute_percentile(99),
+            };
+            if let Some(probe_windows) = self.probe_windows.take() {
+                self.advance_probe(probe_windows, latency);
             } else if window.has_bulk_traffic {
-                self.adjust_rate(p99, load);
+                self.adjust_rate(latency, load);
             } else {
-                self.record_baseline(p99);
+                self.record_baseline(latency);
             }
         }
-        Some(match self.probe_p99s {
+        Some(match self.probe_windows {
             Some(_) => self.min_rate,
             None => self.rate,
         })
     }
 
-    /// Returns the highest acceptable p99, once a baseline exists.
-    fn compute_threshold(&self) -> Option<Duration> {
-        let probe_baseline = self.probe_result.map(|(baseline, _)| baseline);
-        let baseline = compute_median(&self.baseline_p99s).max(probe_baseline)?;
-        Some((baseline.mul_f64(self.latency_ratio)).max(baseline + self.latency_slack))
+    /// Returns the factor by which `latency` could grow, which is below 1 if it is too high, or
+    /// `None` without a baseline.
+    fn compute_headroom(&mut self, latency: Latency) -> Option<f64> {
+        let baseline = compute_baseline(self.baseline_windows.make_contiguous())?;
+        let probed = self.probe_result.map_or(baseline, |(probed, _)| probed);
+        let compute_threshold = |baseline: Duration| {
+            (baseline.mul_f64(self.latency_ratio)).max(baseline + self.latency_slack)
+        };
+        let p90_headroom =
+            compute_threshold(baseline.p90.max(probed.p90)).div_duration_f64(latency.p90);
+        let p99_headroom =
+            compute_threshold(baseline.p99.max(probed.p99)).div_duration_f64(latency.p99);
+        tracing::trace!(
+            ?baseline,
+            ?probed,
+            ?latency,
+            rate = self.rate,
+            "measured a window"
+        );
+        Some(p90_headroom.min(p99_headroom))
     }
 
-    fn record_baseline(&mut self, p99: Duration) {
-        self.baseline_p99s.push_front(p99);
-        self.baseline_p99s.truncate(BASELINE_WINDOW_COUNT);
+    fn record_baseline(&mut self, latency: Latency) {
+        self.baseline_windows.push_front(latency);
+        self.baseline_windows.truncate(BASELINE_WINDOW_COUNT);
     }
 
-    fn adjust_rate(&mut self, p99: Duration, load: BulkLoad) {
-        let Some(threshold) = self.compute_threshold() else {
-            self.probe_p99s = Some(Vec::new());
+    fn adjust_rate(&mut self, latency: Latency, load: BulkLoad) {
+        let Some(headroom) = self.compute_headroom(latency) else {
+            self.probe_windows = Some(Vec::new());
             return;
         };
-        let factor = (threshold.div_duration_f64(p99).powf(GAIN))
-            .clamp(MAX_RATE_FACTOR.recip(), MAX_RATE_FACTOR);
+        let factor = headroom.powf(GAIN).clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
         if factor < 1.0 || self.rate < MAX_UNUSED_RATE_FACTOR * load.bytes_per_second {
             self.rate = (self.rate * factor).max(self.min_rate);
         }
         self.peak_rate = self.peak_rate.max(self.rate);
-        // Close to the floor the rate cannot halve, so reaching the floor also starts a probe.
-        let is_at_floor = self.rate == self.min_rate && self.probe_result.is_none();
-        if self.rate <= self.peak_rate / 2.0 || is_at_floor {
-            self.probe_p99s = Some(Vec::new());
+        if factor < 1.0 && self.rate <= self.min_rate.max(self.peak_rate / 3.0) {
+            self.probe_windows = Some(Vec::new());
         }
-        tracing::trace!(
-            ?threshold,
-            ?p99,
-            rate = self.rate,
-            "adjusted the credit rate"
-        );
     }
 
-    fn advance_probe(&mut self, mut probe_p99s: Vec<Duration>, p99: Duration) {
-        probe_p99s.push(p99);
-        if probe_p99s.len() <= PROBE_WINDOW_COUNT {
-            self.probe_p99s = Some(probe_p99s);
+    fn advance_probe(&mut self, mut windows: Vec<Latency>, latency: Latency) {
+        if self
+            .compute_headroom(latency)
+            .is_some_and(|headroom| headroom >= 1.0)
+        {
+            // Bulk traffic was the cause, so the lower rate stays.
+            self.peak_rate = self.rate;
             return;
         }
-        let baseline = compute_median(&probe_p99s[1..]).unwrap_or(p99);
-        if (self.compute_threshold()).is_some_and(|threshold| baseline > threshold) {
-            self.rate = self.peak_rate;
+        windows.push(latency);
+        if windows.len() < PROBE_WINDOW_COUNT {
+            self.probe_windows = Some(windows);
+            return;
         }
-        self.peak_rate = self.rate;
-        self.probe_result = Some((baseline, PROBE_LIFETIME_TICKS));
-        self.record_baseline(baseline);
-        tracing::trace!(?baseline, rate = self.rate, "probed the foreground latency");
+        let settled_windows = &windows[PROBE_WINDOW_COUNT / 2..];
+        self.probe_result = compute_baseline(settled_windows).zip(Some(PROBE_LIFETIME_TICKS));
+        settled_windows
+            .iter()
+            .for_each(|window| self.record_baseline(*window));
+        self.rate = self.peak_rate;
     }
 }
 
@@ -249,7 +279,7 @@ mod tests {
         for limit_rate in [40.0 * MIB, 900.0 * MIB] {
             let mut controller = RateController::new(&BulkConfig::default());
             simulate_load(&mut controller, 5, false, create_latency_model(limit_rate));
-            let rate = simulate_load(&mut controller, 6, true, create_latency_model(limit_rate));
+            let rate = simulate_load(&mut controller, 10, true, create_latency_model(limit_rate));
             assert!((0.7..1.3).contains(&(rate / limit_rate)), "{rate}");
         }
     }
@@ -275,7 +305,7 @@ mod tests {
         let mut controller = RateController::new(&BulkConfig::default());
         simulate_load(&mut controller, 20, false, |_| Duration::from_millis(2));
         let get_new_latency = |_| Duration::from_millis(20);
-        assert!(simulate_load(&mut controller, 1, true, get_new_latency) >= INITIAL_RATE);
+        assert!(simulate_load(&mut controller, 3, true, get_new_latency) >= INITIAL_RATE);
 
         // The probe's baseline expires, so it does not hide later interference.
         let rate = simulate_load(&mut controller, 30, true, create_latency_model(400.0 * MIB));
@@ -283,9 +313,18 @@ mod tests {
     }
 
     #[test]
+    fn backlog_after_an_overload_does_not_become_the_baseline() {
+        let mut controller = RateController::new(&BulkConfig::default());
+        simulate_load(&mut controller, 20, false, |_| Duration::from_millis(2));
+        simulate_load(&mut controller, 1, true, |_| Duration::from_millis(200));
+        let rate = simulate_load(&mut controller, 10, true, create_latency_model(40.0 * MIB));
+        assert!(rate < 52.0 * MIB, "{rate}");
+    }
+
+    #[test]
     fn baseline_is_learned_when_requests_start_during_a_publish() {
         let mut controller = RateController::new(&BulkConfig::default());
-        let rate = simulate_load(&mut controller, 5, true, create_latency_model(400.0 * MIB));
+        let rate = simulate_load(&mut controller, 10, true, create_latency_model(400.0 * MIB));
         assert!((280.0 * MIB..520.0 * MIB).contains(&rate), "{rate}");
     }
 }

@@ -51,9 +51,9 @@ impl Histogram {
         self.0.iter().sum()
     }
 
-    /// Returns the lower bound of the bucket that holds the 99th percentile.
-    pub fn compute_p99(&self) -> Duration {
-        let tail_count = self.count_samples() / 100;
+    /// Returns the lower bound of the bucket that holds `percentile`.
+    pub fn compute_percentile(&self, percentile: u32) -> Duration {
+        let tail_count = self.count_samples() * (100 - percentile) / 100;
         let mut slower_count = 0;
         let index = self.0.iter().rposition(|count| {
             slower_count += count;

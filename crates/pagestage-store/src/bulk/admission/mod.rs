@@ -12,6 +12,7 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::{Receiver, Sender};
 use pagestage_proto::extent_format::EXTENT_ALIGNMENT;
 use parking_lot::Mutex;
 
@@ -28,16 +29,19 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const THROUGHPUT_SMOOTHING: f64 = 0.1;
 
 /// A paced disk write carries this much time's worth of the rate, within the bounds below.
-const WRITE_CHUNK_SECONDS: f64 = 0.004;
+const WRITE_CHUNK_SECONDS: f64 = 0.002;
 const MIN_WRITE_CHUNK_BYTES: usize = 128 << 10;
 const MAX_WRITE_CHUNK_BYTES: usize = 1 << 20;
 
 /// Paced writes run this much faster than credits are granted, so that they do not queue.
 const WRITE_RATE_HEADROOM: f64 = 1.25;
 
+/// Paced writes that the disk has at once. A foreground fsync waits behind all of them.
+const MAX_CONCURRENT_WRITES: usize = 2;
+
 /// An extent that has waited this long is written without pauses. That bounds the time to its
 /// acknowledgement when the rate falls after its credit was granted.
-const MAX_WRITE_DELAY: Duration = Duration::from_millis(500);
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
 
 /// A class of foreground requests whose latencies are comparable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,6 +65,8 @@ pub(super) struct Admission {
     control: Mutex<ControlState>,
     /// When the next chunk of any extent may be written.
     next_write_time: Mutex<Instant>,
+    /// A semaphore: each paced write in progress has one message in the channel.
+    write_slots: (Sender<()>, Receiver<()>),
     metrics: BulkMetrics,
 }
 
@@ -77,6 +83,7 @@ impl Admission {
                 granted_bytes_per_second: 0.0,
             }),
             next_write_time: Mutex::new(Instant::now()),
+            write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
             metrics,
         }
     }
@@ -117,7 +124,8 @@ impl Admission {
         let mut offset = 0;
         while offset < data.len() {
             let mut chunk_bytes = data.len() - offset;
-            if let Some(rate) = self.credits.get_rate() {
+            let rate = self.credits.get_rate();
+            if let Some(rate) = rate {
                 chunk_bytes = ((rate * WRITE_CHUNK_SECONDS) as usize)
                     .clamp(MIN_WRITE_CHUNK_BYTES, MAX_WRITE_CHUNK_BYTES)
                     .next_multiple_of(EXTENT_ALIGNMENT)
@@ -126,15 +134,19 @@ impl Admission {
                 let write_time =
                     self.reserve_write_time(Duration::from_secs_f64(seconds), deadline);
                 thread::sleep(write_time - Instant::now());
+                self.write_slots.0.send(()).expect("self owns the receiver");
             }
-            write_chunk(&data[offset..][..chunk_bytes], offset as u64)?;
+            let result = write_chunk(&data[offset..][..chunk_bytes], offset as u64);
+            if rate.is_some() {
+                self.write_slots.1.recv().expect("self owns the sender");
+            }
+            result?;
             offset += chunk_bytes;
         }
         Ok(())
     }
 
     /// Returns the start of the next free interval of `duration`, or `deadline` if that is sooner.
-    /// Writers do not wait for each other's I/O, so a congested disk still receives the full rate.
     fn reserve_write_time(&self, duration: Duration, deadline: Instant) -> Instant {
         let mut next_write_time = self.next_write_time.lock();
         let start = Instant::now().max(*next_write_time);
