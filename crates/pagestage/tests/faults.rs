@@ -258,7 +258,7 @@ fn truncation_revokes_an_unused_grant_and_excludes_new_ones_while_it_frees_space
 }
 
 #[test]
-fn write_that_outdates_a_direct_read_window_is_published() {
+fn late_write_that_leaves_the_page_cache_is_published() {
     let faults = Faults::acquire();
     let node = TestNode::start(|config| {
         config.staging.segment_size = convert_to_size(100);
