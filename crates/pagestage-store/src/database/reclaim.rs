@@ -12,7 +12,6 @@ use pagestage_proto::RelationId;
 use super::error::{IoContext, StorageResult};
 use super::images::{FileId, ImageFile, SlotSet};
 use super::page_index::PageEntry;
-use super::relation::Relation;
 use super::state::split_into_batches;
 use super::storage::{Storage, Version};
 
