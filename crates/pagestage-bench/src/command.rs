@@ -5,16 +5,14 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use humantime_serde::re::humantime;
 use serde::Serialize;
 
 use crate::micro::{self, MicroArguments};
 use crate::process;
 use crate::report::{Comparison, PlotFile, Report};
-use crate::run::{self, TargetArguments};
+use crate::run::{self, ScheduleArguments, TargetArguments};
 use crate::workload::{Override, Workload};
 
 /// The subcommands of `pagestage bench`.
@@ -42,9 +40,8 @@ pub struct RunArguments {
     /// Write plots to an .html or .svg file
     #[arg(long, value_name = "FILE")]
     report: Option<PlotFile>,
-    /// Start the load at this UTC time, such as 2027-01-08T02:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
-    start_at: Option<SystemTime>,
+    #[command(flatten)]
+    schedule: ScheduleArguments,
     #[command(flatten)]
     target: TargetArguments,
 }
@@ -68,7 +65,7 @@ pub fn run_command(command: BenchCommand, json_output: bool) -> Result<ExitCode>
     match command {
         BenchCommand::Run(arguments) => {
             let workload = Workload::load(&arguments.workload, &arguments.overrides)?;
-            let report = run::run_workload(workload, &arguments.target, arguments.start_at)?;
+            let report = run::run_workload(workload, &arguments.target, arguments.schedule)?;
             print_result(&report, json_output)?;
             if let Some(file) = arguments.report {
                 file.write(std::slice::from_ref(&report))?;

@@ -18,6 +18,7 @@ use std::thread;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
+use humantime_serde::re::humantime;
 use rustix::process::{Resource, Rlimit};
 
 pub use target::{Target, TargetArguments};
@@ -37,12 +38,23 @@ use crate::resources::list_files;
 use crate::roofline::{Roofline, probe_roofline};
 use crate::workload::Workload;
 
+/// Aligns runs on several machines.
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct ScheduleArguments {
+    /// Start the load at this UTC time, such as 2027-01-08T02:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    start_at: Option<SystemTime>,
+    /// Delay the final verification until this UTC time
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    verify_at: Option<SystemTime>,
+}
+
 /// Runs `workload`. A violation or an exceeded bound is in the report; an error means that the
 /// run could not complete. After a timeout the caller must exit, which ends the child processes.
 pub fn run_workload(
     workload: Workload,
     arguments: &TargetArguments,
-    start_at: Option<SystemTime>,
+    schedule: ScheduleArguments,
 ) -> Result<Report> {
     raise_descriptor_limit()?;
     let timeout = workload.run.timeout;
@@ -52,7 +64,7 @@ pub fn run_workload(
         let target = Arc::clone(&target);
         move || {
             let _sender = sender;
-            coordinate_run(&target, workload, start_at)
+            coordinate_run(&target, workload, schedule)
         }
     });
     let result = match receiver.recv_timeout(timeout) {
@@ -103,7 +115,7 @@ pub fn raise_descriptor_limit() -> Result<()> {
 fn coordinate_run(
     target: &Target,
     workload: Workload,
-    start_at: Option<SystemTime>,
+    schedule: ScheduleArguments,
 ) -> Result<Report> {
     let document = workload.document.clone();
     let (model, memory) = Model::create(Plan::new(workload, target.nodes.clone()))?;
@@ -128,7 +140,15 @@ fn coordinate_run(
     let staging_directories = monitor.list_staging_directories();
     let initial_files = list_staged_files(&staging_directories);
     let result = Run::prepare(target, &model, address, monitor).and_then(|run| {
-        let mut report = run.measure_workload(start_at)?;
+        let mut report = run.measure_workload(schedule.start_at)?;
+        if let Some(verify_at) = schedule.verify_at {
+            // The verification reads at full speed, which would disturb other machines' intervals.
+            thread::sleep(
+                verify_at
+                    .duration_since(SystemTime::now())
+                    .unwrap_or_default(),
+            );
+        }
         report.verified_page_count += verify_final_state(target, &model)?;
         Ok(report)
     });

@@ -16,6 +16,9 @@ use crate::model::{IndexStage, Model, PageVersions, Promise, TrackedRelation};
 use crate::parallel::{count_cores, map_in_threads};
 use crate::plan::IndexPlan;
 
+/// A small relation costs one round trip and little CPU, so few cores still need many threads.
+const MIN_THREAD_COUNT: usize = 16;
+
 /// The state of a relation to compare.
 #[derive(Debug, Clone, Copy)]
 pub enum Expectation {
@@ -78,7 +81,8 @@ pub fn verify_relations(
         );
     }
     let next_batch = AtomicUsize::new(0);
-    let page_counts = map_in_threads(0..count_cores().min(batches.len()), |_| {
+    let thread_count = count_cores().max(MIN_THREAD_COUNT).min(batches.len());
+    let page_counts = map_in_threads(0..thread_count, |_| {
         let mut client = target.connect()?;
         let mut buffer = vec![0; MAX_READ_BLOCKS as usize * PAGE_SIZE];
         let mut page_count = 0;
