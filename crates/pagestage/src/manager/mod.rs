@@ -258,6 +258,8 @@ impl Attachment {
             after_lookup();
             let attempt = {
                 let mut handles = self.handles.lock();
+                // Before the fence, because the last close of a deleted file frees its inode.
+                handles.close_stale_handles(&self.node);
                 let fence =
                     SharedFence::acquire(&self.node, &self.process, relation, cached, || {
                         self.check_wait()

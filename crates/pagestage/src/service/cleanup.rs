@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use pagestage_fault::hit;
@@ -171,7 +171,7 @@ fn complete_deletion(core: &Core, deletion: Deletion) {
     for &index in &deletion.tree_nodes {
         core.node.tree_nodes[index as usize].clear();
     }
-    core.node.header.deletion_count.fetch_add(1, Relaxed);
+    core.node.header.deletion_count.fetch_add(1, SeqCst);
     core.registry
         .lock()
         .space

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::Acquire;
 
 use lru::LruCache;
 use pagestage_proto::{Fork, RelationId};
@@ -56,7 +56,6 @@ impl HandleCache {
             let path = access.node.segments.get_path(access.relation, run);
             let file =
                 self.open_file(|| SegmentFile::open(&path, mode, &access.node.config.staging))?;
-            self.close_stale_handles(access.node);
             self.handles.push(key, (Arc::new(file), access.index));
         }
         Ok(&self.handles.get(&key).expect("the handle is cached").0)
@@ -78,18 +77,28 @@ impl HandleCache {
             {
                 continue;
             }
-            self.spare_descriptor = self.spare_descriptor.take().or_else(open_spare_descriptor);
+            self.restore_spare_descriptor();
             return Err(error);
         }
     }
 
-    /// Keeps the descriptor count flat from build to build.
-    #[cold]
-    fn close_stale_handles(&mut self, node: &Node) {
-        let deletion_count = node.header.deletion_count.load(Relaxed);
-        if std::mem::replace(&mut self.observed_deletion_count, deletion_count) == deletion_count {
-            return;
+    fn restore_spare_descriptor(&mut self) {
+        self.spare_descriptor = self.spare_descriptor.take().or_else(open_spare_descriptor);
+    }
+
+    /// Closes the handles of deleted files, so that the descriptor count stays flat from build to
+    /// build. It costs one load unless the service has deleted a relation since the last call.
+    #[inline]
+    pub fn close_stale_handles(&mut self, node: &Node) {
+        let deletion_count = node.header.deletion_count.load(Acquire);
+        if deletion_count != self.observed_deletion_count {
+            self.observed_deletion_count = deletion_count;
+            self.retain_staged_handles(node);
         }
+    }
+
+    #[cold]
+    fn retain_staged_handles(&mut self, node: &Node) {
         let stale_keys: Vec<HandleKey> = (self.handles.iter())
             .filter(|(key, (_, index))| {
                 !node
@@ -102,6 +111,8 @@ impl HandleCache {
             .collect();
         for key in &stale_keys {
             self.handles.pop(key);
+            // At the descriptor limit, the next eviction would have closed this handle (S2).
+            self.restore_spare_descriptor();
         }
     }
 }

@@ -177,3 +177,42 @@ fn provisional_relation_survives_a_restart_and_is_hidden_until_exposed() {
         assert_eq!(node.read_published(relation.number, MAIN), Some(vec![1]));
     }
 }
+
+#[test]
+fn write_of_a_permanent_page_closes_the_handles_of_ended_builds() {
+    let node = TestNode::start(|_| {});
+    let staging_directory = node.config.get_staging_directories()[0]
+        .canonicalize()
+        .unwrap();
+    let count_open_segments = || {
+        (std::fs::read_dir("/proc/self/fd").unwrap())
+            .filter_map(|entry| entry.ok()?.path().read_link().ok())
+            .filter(|path| path.parent() == Some(&staging_directory))
+            .count()
+    };
+    let evictor = node.attach();
+    let table = evictor
+        .create(RelationNumber(1), RelationKind::Permanent)
+        .unwrap();
+    evictor.zero_extend(table, MAIN, 1).unwrap();
+    for should_commit in [true, false] {
+        let build = node.stage_build(NUMBER, 12);
+        let relation = build.relation();
+        write_pages(&evictor, relation, 0..12, 2).unwrap();
+        assert!(count_open_segments() >= 6);
+        if should_commit {
+            build.finish(|_| Ok(())).unwrap();
+        } else {
+            build.abort().unwrap();
+        }
+        assert!(evictor.wait_for_cleanup(relation, TIMEOUT).unwrap());
+        for manager in [&node.manager, &evictor] {
+            write_pages(manager, table, 0..1, 1).unwrap();
+        }
+        // The service's threads close their own handles asynchronously.
+        wait_until(|| match count_open_segments() {
+            0 => Ok(()),
+            open_count => Err(open_count),
+        });
+    }
+}
