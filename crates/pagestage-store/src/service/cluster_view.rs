@@ -13,7 +13,14 @@ use crate::groups::Groups;
 
 impl ClusterView for Groups {
     fn get_cluster_map(&self) -> ClusterMap {
-        self.metadata.get_state().to_cluster_map()
+        let mut map = self.metadata.get_state().to_cluster_map();
+        // Clients replace their configured addresses with this map, and must find a moved node too.
+        for member in &mut map.members {
+            if let Some(configured) = self.config.members.iter().find(|node| node.id == member.id) {
+                member.address.clone_from(&configured.address);
+            }
+        }
+        map
     }
 
     fn get_build_extents(&self, build: BuildId) -> BuildExtents {

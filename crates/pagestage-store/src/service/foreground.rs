@@ -9,6 +9,7 @@ use super::{
     IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
 };
 use crate::NodeError;
+use crate::bulk::ClusterView;
 use crate::bulk::ForegroundKind;
 use crate::database::Command;
 use crate::error::build_unavailable_error;
@@ -130,13 +131,13 @@ impl Service {
     }
 
     fn get_cluster_map(&self) -> ResponseResult {
-        let state = self.groups.metadata.get_state();
-        if state.members.is_empty() {
+        let map = self.groups.get_cluster_map();
+        if map.members.is_empty() {
             return Err(build_unavailable_error(
                 "the node has not received the cluster's metadata yet",
             ));
         }
-        Ok(Response::ClusterMap(state.to_cluster_map()))
+        Ok(Response::ClusterMap(map))
     }
 
     fn read_pages(&self, range: &PageRange, at: ReadPoint, deadline: Instant) -> ResponseResult {
