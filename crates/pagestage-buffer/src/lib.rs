@@ -15,18 +15,37 @@
 //!    image, its lock holder looks for another frame with that tag, and yields if there is one.
 //! 6. A process waits for a frame lock only while it holds no other lock of the pool.
 //!
-//! ```no_run
-//! use pagestage::{BuildOptions, Fork, RelationNumber, Result};
-//! use pagestage_buffer::{BufferPool, PageId};
+//! ```
+//! use pagestage::{BuildOptions, Fork, PAGE_SIZE, Region, RelationNumber};
+//! use pagestage_buffer::{BufferConfig, BufferPool, PageId};
 //!
-//! fn build_index(pool: &BufferPool) -> Result<()> {
-//!     let build = pool.storage().begin_build(RelationNumber(7), BuildOptions::default())?;
-//!     let block = pool.append_page(build.relation(), Fork::MAIN, &[0; 8192])?;
-//!     pool.modify_page(PageId::new(build.relation(), Fork::MAIN, block), |page| page[0] = 1)?;
-//!     let report = pool.finish_build(build)?;
-//!     println!("committed at LSN {}", report.commit_lsn);
-//!     Ok(())
-//! }
+//! # let cluster = pagestage_store::testing::TestCluster::start(3);
+//! # let store = pagestage::ClientConfig::new(cluster.cluster_id(), cluster.list_addresses());
+//! # let directory = tempfile::tempdir()?;
+//! # let node_config = pagestage::NodeConfig::new(pagestage::DatabaseId(0), directory.path(), store);
+//! # let node_size = pagestage::compute_memory_size(&node_config)?;
+//! # let (node_region, _memfd) = Region::create_memfd("node", node_size)?;
+//! # pagestage::initialize_memory(&node_region, &node_config)?;
+//! # let _service = pagestage::Service::start(&node_region, &node_config)?;
+//! # let manager = pagestage::StorageManager::attach(&node_region, &node_config)?;
+//! // Once per node:
+//! let (config, max_processes) = (BufferConfig::default(), node_config.limits.max_processes);
+//! let size = pagestage_buffer::compute_memory_size(&config, max_processes)?;
+//! let (region, _memfd) = Region::create_memfd("pool", size)?;
+//! pagestage_buffer::initialize_memory(&region, &config, max_processes)?;
+//!
+//! // In each process, with its own storage manager:
+//! let pool = BufferPool::attach(&region, &config, max_processes, manager)?;
+//! let build = pool.storage().begin_build(RelationNumber(7), BuildOptions::default())?;
+//! let block = pool.append_page(build.relation(), Fork::MAIN, &[1; PAGE_SIZE])?;
+//! let page_id = PageId::new(build.relation(), Fork::MAIN, block);
+//! pool.modify_page(page_id, |page| page[0] = 2)?;
+//! pool.finish_build(build)?;
+//!
+//! let mut page = [0; PAGE_SIZE];
+//! pool.read_page(page_id, &mut page)?;
+//! assert_eq!(page[..2], [2, 1]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
 #![warn(missing_docs)]

@@ -7,15 +7,25 @@
 //! When the node stops or dies, attached processes get [`pagestage::Error::NodeStopped`]. They
 //! attach again after it has restarted.
 //!
-//! ```no_run
-//! use pagestage::{Fork, RelationKind, RelationNumber};
+//! ```
+//! use pagestage::{DatabaseId, Fork, PAGE_SIZE, RelationKind, RelationNumber};
+//! use pagestage_compute::{ComputeConfig, ComputeNode};
 //!
-//! let node = pagestage_compute::attach("cluster/compute-0")?;
+//! # let cluster = pagestage_store::testing::TestCluster::start(3);
+//! # let store = pagestage::ClientConfig::new(cluster.cluster_id(), cluster.list_addresses());
+//! # let directory = tempfile::tempdir()?;
+//! let service = ComputeNode::start(ComputeConfig::new(DatabaseId(0), directory.path(), store))?;
+//!
+//! // In any process:
+//! let node = pagestage_compute::attach(directory.path())?;
 //! let relation = node.storage().create(RelationNumber(7), RelationKind::Permanent)?;
-//! node.pool().append_page(relation, Fork::MAIN, &[1; 8192])?;
+//! node.pool().append_page(relation, Fork::MAIN, &[1; PAGE_SIZE])?;
 //! node.pool().flush_relation(relation)?;
 //! println!("durable at LSN {}", node.storage().flush_log()?);
-//! # Ok::<(), pagestage_compute::ComputeError>(())
+//! assert_eq!(node.storage().get_block_count(relation, Fork::MAIN)?, 1);
+//!
+//! service.shutdown()?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
 #![warn(missing_docs)]

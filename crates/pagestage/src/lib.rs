@@ -4,24 +4,31 @@
 //! The host provides shared memory, runs one [`Service`] per node, and attaches a
 //! [`StorageManager`] in each of its processes.
 //!
-//! ```no_run
-//! use pagestage::{BlockNumber, BuildOptions, Fork, NodeConfig, PAGE_SIZE, RelationNumber};
-//! use pagestage::{Region, Service, StorageManager};
+//! ```
+//! use pagestage::{BlockNumber, BuildOptions, DatabaseId, Fork, PAGE_SIZE, RelationNumber};
+//! use pagestage::{NodeConfig, ReadPoint, Region, Service, StorageManager};
 //!
-//! # fn run(config: NodeConfig) -> Result<(), Box<dyn std::error::Error>> {
+//! # let cluster = pagestage_store::testing::TestCluster::start(3);
+//! # let store = pagestage::ClientConfig::new(cluster.cluster_id(), cluster.list_addresses());
+//! # let directory = tempfile::tempdir()?;
+//! let config = NodeConfig::new(DatabaseId(0), directory.path(), store);
 //! let (region, _memfd) = Region::create_memfd("node", pagestage::compute_memory_size(&config)?)?;
 //! pagestage::initialize_memory(&region, &config)?;
 //! let service = Service::start(&region, &config)?;
 //!
 //! let manager = StorageManager::attach(&region, &config)?;
 //! let build = manager.begin_build(RelationNumber(7), BuildOptions::default())?;
-//! manager.extend(build.relation(), Fork::MAIN, BlockNumber(0), &[&[1; PAGE_SIZE]])?;
+//! let (relation, block) = (build.relation(), BlockNumber(0));
+//! manager.extend(relation, Fork::MAIN, block, &[&[1; PAGE_SIZE]])?;
 //! // A host with a buffer pool flushes the relation's buffers in the callback.
 //! let report = build.finish(|_relation| Ok(()))?;
-//! println!("committed at LSN {}", report.commit_lsn);
+//!
+//! // Any node can now read the relation from the store.
+//! let (read_point, mut page) = (ReadPoint::At(report.commit_lsn), [0; PAGE_SIZE]);
+//! manager.read_remote(DatabaseId(0), relation, Fork::MAIN, block, read_point, &mut [&mut page])?;
+//! assert_eq!(page, [1; PAGE_SIZE]);
 //! service.shutdown()?;
-//! # Ok(())
-//! # }
+//! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
 //! The protocol is in three files: `state.rs` (the state machine), `fence.rs` and `finish.rs`.

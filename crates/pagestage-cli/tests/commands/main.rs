@@ -4,6 +4,7 @@ mod builds;
 mod cluster;
 mod configuration;
 mod demo;
+mod formats;
 mod harness;
 mod membership;
 mod monitoring;

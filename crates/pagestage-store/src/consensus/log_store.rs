@@ -107,6 +107,9 @@ fn open_engine(config: &StoreConfig, file_system: &LogFileSystem) -> Result<Engi
         purge_threshold: ReadableSize(config.replication.log_purge_threshold.as_u64()),
         // Compression would run on the one writer thread, ahead of every group's fsync.
         batch_compression_threshold: ReadableSize(0),
+        // The engine reports an unknown version as corruption. Changing this therefore requires a
+        // new `data_directory::FORMAT_VERSION`, which an older release refuses untouched.
+        format_version: raft_engine::Version::V2,
         ..Default::default()
     };
     let engine = Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))?;
