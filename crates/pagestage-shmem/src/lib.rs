@@ -39,6 +39,7 @@
 #![allow(unsafe_code)]
 #![warn(missing_docs)]
 
+mod allocator;
 mod bytes;
 mod event;
 mod exit_flag;
@@ -57,6 +58,7 @@ pub mod testing;
 mod tests;
 mod writeback;
 
+pub use allocator::limit_retained_heap;
 pub use bytes::SharedBytes;
 pub use event::Event;
 pub use exit_flag::{ExitFlag, ExitWatch};

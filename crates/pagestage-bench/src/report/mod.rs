@@ -2,6 +2,7 @@
 //!
 //! Rates are bytes per second, and points in time are seconds since the end of the warm-up.
 
+mod growth;
 mod html;
 mod plot;
 mod text;
@@ -13,6 +14,7 @@ use pagestage_buffer::BufferStatistics;
 use pagestage_proto::{AbortReason, Lsn, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
+pub use growth::{MIN_GROWTH_CYCLES, find_growth};
 pub use html::PlotFile;
 pub use text::create_table;
 

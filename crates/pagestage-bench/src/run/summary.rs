@@ -13,6 +13,7 @@ use crate::latency::{Interval, LatencyAggregator, LatencyHistogram, Percentiles,
 use crate::model::{Model, Promise};
 use crate::report::{
     BuildSummary, CycleSummary, FaultSummary, LoadSummary, NodeCounters, Report, TimelinePoint,
+    find_growth,
 };
 use crate::workload::Mode;
 
@@ -212,6 +213,10 @@ pub fn add_failures(report: &mut Report, model: &Model) {
                 build.name, build.node
             ));
         }
+    }
+    if let Some(max_growth) = plan.workload.run.max_growth {
+        let usage: Vec<_> = report.cycles.iter().map(|cycle| cycle.resources).collect();
+        report.failures.extend(find_growth(&usage, max_growth));
     }
     if plan.workload.foreground.enforce_bound && report.within_foreground_bound == Some(false) {
         report.failures.push(

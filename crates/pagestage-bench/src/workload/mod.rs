@@ -73,6 +73,8 @@ pub struct Schedule {
     pub finish_at: Duration,
     /// Sends SIGKILL to every node and restarts the cluster before the final verification.
     pub kill_before_verification: bool,
+    /// The run fails if disk use, memory or descriptors grow by more than this fraction.
+    pub max_growth: Option<f64>,
 }
 
 impl Default for Schedule {
@@ -87,6 +89,7 @@ impl Default for Schedule {
             finish_together: false,
             finish_at: Duration::ZERO,
             kill_before_verification: false,
+            max_growth: None,
         }
     }
 }

@@ -12,6 +12,7 @@ use super::{
     BuildSpec, FaultSpec, FaultTrigger, Foreground, Mix, Phase, Relations, Schedule, Workload,
 };
 use crate::content::Content;
+use crate::report::MIN_GROWTH_CYCLES;
 
 const PROBABILITY: RangeInclusive<f64> = 0.0..=1.0;
 const ZIPF_EXPONENT: RangeInclusive<f64> = 0.0..=10.0;
@@ -89,6 +90,14 @@ impl Workload {
 }
 
 fn validate_schedule(run: &Schedule) -> Result<()> {
+    if let Some(max_growth) = run.max_growth {
+        check_range("run.max_growth", max_growth, 0.0..=100.0)?;
+        ensure!(
+            run.cycles >= MIN_GROWTH_CYCLES,
+            "run.cycles is {}, and run.max_growth requires at least {MIN_GROWTH_CYCLES}",
+            run.cycles
+        );
+    }
     check_range("run.cycles", run.cycles, 1..=100_000)?;
     check_range("run.warm_up", run.warm_up, DELAY)?;
     check_range("run.control", run.control, PERIOD)?;

@@ -93,6 +93,8 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {
+    // A store node does not do this: it allocates a buffer per range read, and scans would slow down.
+    pagestage_shmem::limit_retained_heap();
     let (config, monitoring) = parse_compute_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(database = %config.database, "compute node is starting");

@@ -1,0 +1,16 @@
+//! Settings of the system allocator.
+
+/// Makes the allocator of this process return large freed buffers to the kernel. Call it before
+/// the process starts a thread. It does nothing with a C library other than glibc.
+///
+/// By default glibc raises its thresholds to the largest buffer that was freed, and then keeps
+/// twice that in each of up to eight arenas per core. Each publish runs on new threads, so the
+/// memory of a service process would grow for many nights. See journal/resource-growth.md.
+pub fn limit_retained_heap() {
+    #[cfg(target_env = "gnu")]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        const THRESHOLD_BYTES: libc::c_int = 1 << 20;
+        // SAFETY: the call takes no pointers, and existing allocations do not depend on either value.
+        unsafe { libc::mallopt(parameter, THRESHOLD_BYTES) };
+    }
+}
