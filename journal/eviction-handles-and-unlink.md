@@ -35,7 +35,8 @@ These were reasoned about, not built.
   A writer that entered earlier finishes on a file that exists; a later one sees the new state and
   goes to the log or discards its page. No evictor can observe a missing file.
 - File names and handle keys hold the generation, which is never reused. A stale handle is therefore
-  harmless and needs no invalidation message; it ages out of the bounded cache.
+  harmless and needs no invalidation message; the process closes it at its next page operation
+  ([resource-growth.md](resource-growth.md)).
 - Deletion truncates in paced steps and then unlinks. Truncation frees the blocks although idle
   processes keep the inode open.
 - Only `extend` creates files, and it allocates their blocks. An evictor's `pwrite` needs no new
