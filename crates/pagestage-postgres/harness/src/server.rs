@@ -145,7 +145,29 @@ impl Server {
         postmaster.wait()?;
         children
             .into_iter()
-            .try_for_each(|pid| wait_for_state(pid, 'Z'))
+            .try_for_each(|pid| wait_for_state(pid, 'Z'))?;
+        self.wait_for_memory_release()
+    }
+
+    /// The server refuses to start while its old shared memory is attached. A reader of `/proc` can
+    /// keep the mappings of a process alive for a moment after its exit.
+    fn wait_for_memory_release(&self) -> Result<()> {
+        let lock_file = fs::read_to_string(self.get_data_directory().join("postmaster.pid"))?;
+        let segment_id = lock_file
+            .lines()
+            .nth(6)
+            .and_then(|line| line.split_whitespace().nth(1));
+        retry_until_ok(|| {
+            for line in fs::read_to_string("/proc/sysvipc/shm")?.lines() {
+                let get_field = |index| line.split_whitespace().nth(index);
+                let (id, attachment_count) = (get_field(1), get_field(6));
+                ensure!(
+                    id != segment_id || attachment_count == Some("0"),
+                    "the server's shared memory is still attached: {line}"
+                );
+            }
+            Ok(())
+        })
     }
 
     pub fn kill_and_restart(&mut self) -> Result<()> {

@@ -109,8 +109,11 @@ impl Session {
     /// table with a WHERE clause. Returns the number of rows.
     pub fn compare_scans(&mut self, index: &str, source: &str) -> Result<usize> {
         let query = format!("SELECT id::bigint FROM {source}");
+        // A bitmap scan reads each table page once, and with this much memory it is not lossy.
+        self.run_script("SET enable_indexscan = off; SET work_mem = '1GB'")?;
         let mut actual: Vec<i64> = self.query_with_index(index, &query)?;
         let mut expected: Vec<i64> = self.query_without_index(&query)?;
+        self.run_statement("RESET work_mem")?;
         actual.sort_unstable();
         expected.sort_unstable();
         anyhow::ensure!(

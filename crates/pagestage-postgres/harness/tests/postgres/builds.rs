@@ -169,8 +169,8 @@ fn another_node_reads_the_index_when_the_statement_returns() -> Result<()> {
 
 const PARALLEL_BUILD: &str = "
     ALTER TABLE items SET (parallel_workers = 2); SET maintenance_work_mem = '4MB';
-    CREATE INDEX items_hnsw ON items USING hnsw ((ARRAY[id, 1]::vector(2)) vector_l2_ops)
-    WITH (m = 4, ef_construction = 8) WHERE id % 4 = 0";
+    CREATE INDEX items_hnsw ON items USING hnsw ((ARRAY[sin(id), cos(id * 0.7)]::vector(2)) vector_l2_ops)
+    WITH (m = 8, ef_construction = 16) WHERE id % 4 = 0";
 
 #[test]
 fn parallel_workers_join_the_build() -> Result<()> {
@@ -180,10 +180,20 @@ fn parallel_workers_join_the_build() -> Result<()> {
         "CREATE EXTENSION vector; {PARALLEL_BUILD}; SET hnsw.ef_search = 200"
     ))?;
     assert_eq!(joins.count_hits(), 1);
-    let query = "SELECT id FROM items WHERE id % 4 = 0 ORDER BY ARRAY[id, 1]::vector(2) <-> '[40000,1]' LIMIT 1";
-    assert_eq!(
-        session.query_with_index::<i32>("items_hnsw", query)?,
-        [40_000]
+    // HNSW is approximate, so the reference is the same build on local storage.
+    let query = "SELECT avg((id = (
+                     SELECT id FROM items WHERE id % 4 = 0
+                     ORDER BY ARRAY[sin(id), cos(id * 0.7)]::vector(2)
+                          <-> ARRAY[sin(target.id), cos(target.id * 0.7)]::vector(2) LIMIT 1
+                 ))::int)::float8 FROM items AS target WHERE id % 40 = 0";
+    let actual = session.query_with_index::<f64>("items_hnsw", query)?[0];
+    session.run_script(&format!(
+        "DROP INDEX items_hnsw; SET default_tablespace = pg_default; {PARALLEL_BUILD}"
+    ))?;
+    let expected = session.query_with_index::<f64>("items_hnsw", query)?[0];
+    assert!(
+        actual >= expected - 0.02,
+        "recall {actual}, expected {expected}"
     );
     testbed.check_consistency()
 }
