@@ -32,6 +32,9 @@ The comparison is not clean. The first run also had 50,000 relations per node an
 size, and machines that had finished verified at full speed while the others still measured.
 `--verify-at` removes that error. The new initial rate also happens to be just under this disk cap.
 
+Wrong guess: that deleting the staged files on the compute node's disk caused the high p99 after a commit.
+With staging on tmpfs it was still 135 ms for reads. Not profiled.
+
 Not tried: limiting a node's slots to about 100 ms of its rate, starting a probe only after the granted
 extents are durable, and pacing the publisher by the latency that its own node observes.
 
