@@ -46,6 +46,13 @@ fn read_table(path: &Path, depth: u32) -> Result<Table> {
     // Only an error from the text, as opposed to the merged table, has a line number.
     let own_settings: Workload =
         toml::from_str(&text).with_context(|| format!("invalid workload {}", path.display()))?;
+    let own_table: Table = toml::from_str(&text)?;
+    // A truncated file would otherwise run a benchmark with all defaults.
+    ensure!(
+        !own_table.is_empty(),
+        "workload {} is empty: it must set at least one key or table",
+        path.display()
+    );
 
     let mut table = match own_settings.extends {
         Some(base_path) => read_table(&path.with_file_name(base_path), depth + 1)?,
@@ -53,7 +60,7 @@ fn read_table(path: &Path, depth: u32) -> Result<Table> {
     };
     let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
     table.insert("name".to_owned(), file_stem.as_ref().into());
-    merge_tables(&mut table, &toml::from_str(&text)?);
+    merge_tables(&mut table, &own_table);
     table.remove("extends");
     Ok(table)
 }
@@ -150,6 +157,8 @@ mod tests {
     #[test]
     fn invalid_file_error_names_the_cause() {
         for (text, expected) in [
+            ("", "derived.toml is empty"),
+            ("\n# A comment.\n", "derived.toml is empty"),
             ("[run]\nseeed = 1", "line 2"),
             (
                 "[[builds]]\nphases = [{ kind = 'append', passes = 2 }]",
