@@ -200,13 +200,6 @@ impl ProcessTable {
         self.get_identity(id).is_none_or(ProcessIdentity::is_dead)
     }
 
-    /// Returns the number of slots in use.
-    pub fn count_registered(&self) -> usize {
-        (0..self.capacity())
-            .filter_map(|index| self.read_slot(index))
-            .count()
-    }
-
     /// Returns the registrations whose process is provably dead. Reads `/proc` once per registration.
     pub fn find_dead(&self) -> Vec<DeadProcess> {
         (0..self.capacity())

@@ -111,11 +111,6 @@ impl Server {
         self.shared.config.listen_address
     }
 
-    /// Returns the number of open connections.
-    pub fn count_connections(&self) -> usize {
-        self.shared.sockets.lock().len()
-    }
-
     /// Starts accepting. `handler` runs on a new thread for each authenticated connection whose
     /// role may open its channel; it must still check that role against each request's database.
     pub fn start(

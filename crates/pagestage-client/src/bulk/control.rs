@@ -51,16 +51,6 @@ impl PublishControl {
         self.apply_control(BuildControl::Abort);
     }
 
-    /// Pauses or resumes the publish. Extents that are already in flight complete.
-    pub fn set_paused(&self, is_paused: bool) {
-        self.apply_control(BuildControl::SetPaused(is_paused));
-    }
-
-    /// Sets the weight of the publish in each store node's fair share.
-    pub fn set_priority(&self, priority: u8) {
-        self.apply_control(BuildControl::SetPriority(priority));
-    }
-
     /// Sets or removes a limit in uncompressed bytes per second.
     pub fn set_rate_cap(&self, bytes_per_second: Option<u64>) {
         self.apply_control(BuildControl::SetRateCap(bytes_per_second));

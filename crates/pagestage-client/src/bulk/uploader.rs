@@ -86,11 +86,6 @@ impl Uploader {
         })
     }
 
-    /// Returns the number of pages per extent. Extents start at multiples of it.
-    pub fn get_extent_page_count(&self) -> u32 {
-        self.config.extent_page_count
-    }
-
     /// Returns the latest extent of each uploaded range, in manifest order.
     pub fn get_extents(&self) -> Vec<ExtentDescriptor> {
         self.extents.lock().values().cloned().collect()
@@ -100,7 +95,7 @@ impl Uploader {
     /// of earlier passes, so a range must end where an extent or its fork ends.
     ///
     /// # Panics
-    /// If a range does not start at a multiple of [`Self::get_extent_page_count`].
+    /// If a range does not start at a multiple of the configured `extent_page_count`.
     pub fn upload_pass(
         &mut self,
         ranges: &[BlockRange],
