@@ -206,22 +206,56 @@ impl StoreClient {
             self.prefetch_extent(&extent, range.first_block, range.block_count);
         }
         let start_time = Instant::now();
+        let timeout = self.timeout;
+        let can_retry = || timeout.is_none_or(|timeout| start_time.elapsed() < timeout);
         let request = Request::ReadPages { range, at };
         let mut failed_runs = None;
         loop {
-            let (lsn, runs) = call_expecting!(self, route, request, Response::Pages { lsn, runs } => (lsn, runs))?;
+            let (lsn, runs) = if failed_runs.is_some() && matches!(route, Route::Replica(_)) {
+                match self.resolve_on_leader(range, at) {
+                    Err(ClientError::Timeout { .. }) if can_retry() => continue,
+                    result => result?,
+                }
+            } else {
+                call_expecting!(self, route, request, Response::Pages { lsn, runs } => (lsn, runs))?
+            };
             match self.copy_runs(range.first_block, &runs, output) {
-                Err(ClientError::Timeout { .. })
-                    if self
-                        .timeout
-                        .is_none_or(|timeout| start_time.elapsed() < timeout) => {}
-                // Every holder failed. That is final once the replica names the same holders again.
+                Err(ClientError::Timeout { .. }) if can_retry() => {}
+                // Every holder failed. That is final once the same holders are named again.
                 Err(ClientError::Store(_)) if failed_runs.as_ref() != Some(&runs) => {
                     failed_runs = Some(runs)
                 }
                 result => return result.map(|()| lsn),
             }
         }
+    }
+
+    /// Resolves `range` on a replica that has applied every entry committed before this call. A
+    /// lagging replica can name extents that their holders have already reclaimed or moved (R5).
+    fn resolve_on_leader(
+        &mut self,
+        range: PageRange,
+        at: ReadPoint,
+    ) -> Result<(Lsn, Vec<PageRun>), ClientError> {
+        // The leader answers this only after a read barrier.
+        let nodes = [self.find_leader(range.database)?];
+        let request = Request::ReadPages { range, at };
+        match self.send_to_nodes(&nodes, &request)? {
+            Response::Pages { lsn, runs } => Ok((lsn, runs)),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Times out after at most [`HOLDER_TIMEOUT`], so that the caller can select `nodes` again.
+    fn send_to_nodes(
+        &mut self,
+        nodes: &[StoreNodeId],
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        let timeout = self
+            .timeout
+            .map_or(HOLDER_TIMEOUT, |timeout| timeout.min(HOLDER_TIMEOUT));
+        self.send_with_timeout(Route::Nodes(nodes), request, Some(timeout))
     }
 
     fn prefetch_extent(
@@ -286,10 +320,7 @@ impl StoreClient {
             first_block,
             block_count,
         };
-        let timeout = self
-            .timeout
-            .map_or(HOLDER_TIMEOUT, |timeout| timeout.min(HOLDER_TIMEOUT));
-        match self.send_with_timeout(Route::Nodes(&extent.holders), &request, Some(timeout))? {
+        match self.send_to_nodes(&extent.holders, &request)? {
             Response::ExtentPages(images) => Ok(images),
             _ => Err(ClientError::UnexpectedResponse),
         }

@@ -90,6 +90,24 @@ fn answer_corrupt_read(_: Request) -> ResponseResult {
     })
 }
 
+fn create_extent() -> ExtentDescriptor {
+    ExtentDescriptor {
+        id: ExtentId {
+            build: BuildId {
+                database: DATABASE,
+                generation: RELATION.generation,
+            },
+            sequence: 0,
+        },
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        block_count: 512,
+        digest: Digest(0),
+        stored_bytes: 0,
+        holders: vec![StoreNodeId(1), StoreNodeId(2)],
+    }
+}
+
 fn create_range(first_block: u32, block_count: u32) -> PageRange {
     PageRange {
         database: DATABASE,
@@ -181,21 +199,7 @@ fn prefetched_pages_are_claimed_in_any_order() {
 
 #[test]
 fn read_follows_an_extent_to_a_holder_that_has_it() {
-    let extent = ExtentDescriptor {
-        id: ExtentId {
-            build: BuildId {
-                database: DATABASE,
-                generation: RELATION.generation,
-            },
-            sequence: 0,
-        },
-        fork: Fork::MAIN,
-        first_block: BlockNumber(0),
-        block_count: 512,
-        digest: Digest(0),
-        stored_bytes: 0,
-        holders: vec![StoreNodeId(1), StoreNodeId(2)],
-    };
+    let extent = create_extent();
     let (_servers, mut client) = start_nodes(move |node, _, connection| {
         serve_requests(connection, |request| match request {
             Request::ReadPages { range, .. } => {
@@ -220,6 +224,40 @@ fn read_follows_an_extent_to_a_holder_that_has_it() {
     });
     check_read(&mut client, 10, 300).unwrap();
     check_read(&mut client, 4, 1).unwrap();
+}
+
+#[test]
+fn reclaimed_extent_named_by_a_lagging_replica_is_reported_as_reclaimed_history() {
+    let expected_error = StoreError::HistoryReclaimed {
+        lsn: Lsn(5),
+        horizon_lsn: Lsn(9),
+    };
+    let (extent, leader_error) = (create_extent(), expected_error.clone());
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        serve_requests(connection, |request| match (request, node) {
+            (Request::ReadPages { .. }, 2) => Err(leader_error.clone()),
+            (Request::ReadPages { range, .. }, _) => Ok(Response::Pages {
+                lsn: Lsn(5),
+                runs: vec![PageRun::InExtent {
+                    extent: extent.clone(),
+                    block_count: range.block_count,
+                }],
+            }),
+            (Request::LookupRelation { .. }, 2) => Ok(Response::Relation {
+                lsn: Lsn(9),
+                info: None,
+            }),
+            (Request::LookupRelation { .. }, _) => Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(2)),
+            }),
+            _ => Err(StoreError::ExtentNotFound(extent.id)),
+        });
+    });
+    let result = check_read(&mut client, 4, 1);
+    assert!(
+        matches!(&result, Err(ClientError::Store(error)) if *error == expected_error),
+        "{result:?}"
+    );
 }
 
 #[test]
