@@ -292,12 +292,17 @@ mod tests {
         };
         let mut controller = RateController::new(&config);
         simulate_load(&mut controller, 5, false, |_| Duration::from_millis(2));
-        let latency = std::cell::Cell::new(Duration::from_millis(3));
-        let get_rising_latency = |_| latency.replace(latency.get().mul_f64(1.05));
-        assert_eq!(
-            simulate_load(&mut controller, 3, true, get_rising_latency),
-            200.0 * MIB
-        );
+        let lowest_rate = std::cell::Cell::new(f64::MAX);
+        let mut simulate_second = |latency_ms| {
+            simulate_load(&mut controller, 1, true, |rate| {
+                lowest_rate.set(rate.min(lowest_rate.get()));
+                Duration::from_millis(latency_ms)
+            })
+        };
+        assert!(simulate_second(2) > 300.0 * MIB);
+        assert_eq!(simulate_second(200), 200.0 * MIB);
+        assert!(simulate_second(2) > 200.0 * MIB);
+        assert_eq!(lowest_rate.get(), 200.0 * MIB);
     }
 
     #[test]
