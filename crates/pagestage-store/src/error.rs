@@ -94,3 +94,14 @@ pub(crate) fn build_unavailable_error(detail: impl ToString) -> StoreError {
         detail: detail.to_string(),
     }
 }
+
+/// Returns whether `panic` is an I/O error of the Raft log. `raft-engine` opens and syncs its
+/// directory outside its file system trait, and unwraps the result, for example on `EMFILE`.
+///
+/// A panic hook that aborts should let this one unwind: the node then stops as after any other
+/// failed log write.
+pub fn is_log_io_panic(panic: &std::panic::PanicHookInfo<'_>) -> bool {
+    let file = panic.location().map_or("", |location| location.file());
+    let message = panic.payload_as_str().unwrap_or_default();
+    file.ends_with("file_pipe_log/pipe.rs") && message.contains("Os { code:")
+}

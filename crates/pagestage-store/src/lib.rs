@@ -32,7 +32,7 @@ pub mod testing;
 mod writer_lease;
 
 pub use config::{ReplicationConfig, StoreConfig};
-pub use error::NodeError;
+pub use error::{NodeError, is_log_io_panic};
 pub use node::StoreNode;
 
 /// The fault points of this crate, except those that [`database`] and [`bulk`] list.

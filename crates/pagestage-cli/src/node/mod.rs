@@ -131,7 +131,9 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        std::process::abort();
+        if !pagestage_store::is_log_io_panic(panic) {
+            std::process::abort();
+        }
     }));
 
     // Each query process of each compute node connects to each store node, which exceeds the usual
