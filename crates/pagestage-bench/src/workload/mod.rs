@@ -179,7 +179,7 @@ pub struct Foreground {
     /// Requests per second over all nodes; defaults to `load_fraction` of the measured capacity.
     pub rate: Option<f64>,
     pub load_fraction: f64,
-    /// Length of the closed-loop interval that measures the capacity.
+    /// Length of each step of the capacity measurement.
     #[serde(with = "humantime_serde")]
     pub calibration: Duration,
     pub burst: Option<Burst>,
