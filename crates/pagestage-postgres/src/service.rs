@@ -34,6 +34,7 @@ pub fn register_worker() {
 #[pg_guard]
 #[unsafe(no_mangle)]
 extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
+    pagestage_shmem::limit_retained_heap();
     // Standard error is the server log.
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
