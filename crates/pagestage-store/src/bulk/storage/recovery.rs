@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
+use pagestage_fault::DurableFile;
 use pagestage_proto::BuildId;
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentFormatError, ExtentIndex};
 use rustix::fs::SeekFrom;
@@ -66,15 +67,16 @@ fn read_index(file: &File, offset: u64) -> io::Result<Result<ExtentIndex, Extent
 /// header the scan continues at the next valid header.
 pub(super) fn scan_file(directory: &Path, id: FileId) -> io::Result<Vec<StoredExtent>> {
     pagestage_fault::check_io("bulk.recovery.scan")?;
-    let file = open_for_random_reads(&id.to_path(directory))?;
+    let file = DurableFile::from_file(open_for_random_reads(&id.to_path(directory))?)?;
     // The last run may have been killed between its last write and the sync. That extent is about
     // to count as a durable copy.
     file.sync_data()?;
+    let file = file.as_file();
     let file_bytes = file.metadata()?.len();
     let mut extents = Vec::new();
     let mut offset = 0;
     while offset < file_bytes {
-        if let Ok(Ok(index)) = read_index(&file, offset)
+        if let Ok(Ok(index)) = read_index(file, offset)
             && index.header.id.build == id.build
         {
             let extent = StoredExtent::new(index, id, offset);
@@ -82,7 +84,7 @@ pub(super) fn scan_file(directory: &Path, id: FileId) -> io::Result<Vec<StoredEx
             extents.push(extent);
             continue;
         }
-        match rustix::fs::seek(&file, SeekFrom::Data(offset + EXTENT_ALIGNMENT as u64)) {
+        match rustix::fs::seek(file, SeekFrom::Data(offset + EXTENT_ALIGNMENT as u64)) {
             Ok(data_offset) => offset = data_offset - data_offset % EXTENT_ALIGNMENT as u64,
             Err(Errno::NXIO) => break,
             Err(errno) => return Err(errno.into()),
