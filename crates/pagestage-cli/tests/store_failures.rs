@@ -17,6 +17,7 @@ use pagestage_proto::{
 use pagestage_store::testing::wait_until;
 use pagestage_transport::{Channel, Direction, get_partition_point};
 use rustix::io::Errno;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 const DATABASE: DatabaseId = DatabaseId(0);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -215,6 +216,37 @@ fn appends_continue_while_the_fsync_of_any_one_node_hangs() {
         drop(fault);
         store.verify_replicas();
     }
+}
+
+#[test]
+fn descriptor_exhaustion_during_a_log_rotation_ends_the_process_without_a_signal() {
+    let mut store = Store::start_with_options(|options| {
+        options.store_overrides = "replication.log_file_size = '4 KiB'".parse().unwrap();
+    });
+    let log_directory = store.cluster.get_node_directory(FOLLOWER).join("data/log");
+    // The write of a new file's header lies between its creation and the sync of the directory.
+    let fault = wait_until(|| {
+        store.verify_replicas();
+        let fault = store.arm_point(FOLLOWER, "store.log.write", Rule::always(Action::Pause));
+        store.append_records();
+        fault.wait_for_hit(TIMEOUT).unwrap();
+        let has_new_file = (fs::read_dir(&log_directory).unwrap())
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension() == Some("raftlog".as_ref()))
+            .any(|path| fs::read(path).unwrap().iter().all(|byte| *byte == 0));
+        has_new_file.then_some(fault).ok_or("no rotation")
+    });
+    let pid = Pid::from_raw(store.cluster.get_pid(FOLLOWER).unwrap() as i32).unwrap();
+    let limit = Rlimit {
+        current: Some(3),
+        maximum: Some(3),
+    };
+    prlimit(Some(pid), Resource::Nofile, limit).unwrap();
+    drop(fault);
+    let status = store.cluster.wait_for_exit(FOLLOWER, TIMEOUT).unwrap();
+    assert!(matches!(status.unwrap().code(), Some(1..)), "{status:?}");
+    store.restart_after_power_loss(FOLLOWER, PowerLoss::DiscardAll);
+    store.verify_replicas();
 }
 
 #[test]
