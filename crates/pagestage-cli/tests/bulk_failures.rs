@@ -362,8 +362,8 @@ fn discard_unsynced_data(cluster: &TestCluster, node: Node, loss: PowerLoss) {
 }
 
 /// Commits a build, cuts the power of every node, and returns the copies on each after the restart.
-fn count_copies_after_power_loss(cluster: &TestCluster) -> Vec<usize> {
-    let build_id = Publish::start(cluster).assert_commits(cluster);
+fn count_copies_after_power_loss(cluster: &TestCluster, publish: Publish) -> Vec<usize> {
+    let build_id = publish.assert_commits(cluster);
     wait_for_three_copies(cluster, &build_id);
     cluster.kill_all_nodes().unwrap();
     for node in cluster.list_store_nodes() {
@@ -376,7 +376,28 @@ fn count_copies_after_power_loss(cluster: &TestCluster) -> Vec<usize> {
 #[test]
 fn committed_extents_survive_power_loss_of_every_node() {
     let cluster = start_cluster(|_| {});
-    assert_eq!(count_copies_after_power_loss(&cluster), [EXTENT_COUNT; 3]);
+    assert_eq!(
+        count_copies_after_power_loss(&cluster, Publish::start(&cluster)),
+        [EXTENT_COUNT; 3]
+    );
+    cluster.assert_contents(NEW_RELATION, &generate_pages(NEW_RELATION, PAGE_COUNT));
+}
+
+#[test]
+fn extents_that_recovery_finds_unsynced_survive_a_later_power_loss() {
+    let cluster = start_cluster(|_| {});
+    let faults = arm_store_nodes(&cluster, "bulk.extent.fsync", Rule::always(Action::Pause));
+    let publish = Publish::start(&cluster);
+    wait_for_hits(&faults);
+    for node in cluster.list_store_nodes() {
+        cluster.kill_node(node).unwrap();
+    }
+    drop(faults);
+    cluster.up().unwrap();
+    assert_eq!(
+        count_copies_after_power_loss(&cluster, publish),
+        [EXTENT_COUNT; 3]
+    );
     cluster.assert_contents(NEW_RELATION, &generate_pages(NEW_RELATION, PAGE_COUNT));
 }
 
@@ -388,5 +409,8 @@ fn power_loss_detects_a_commit_before_extents_are_durable() {
             .environment
             .push((MUTATION_VARIABLE.into(), mutation.into()));
     });
-    assert_eq!(count_copies_after_power_loss(&cluster), [0; 3]);
+    assert_eq!(
+        count_copies_after_power_loss(&cluster, Publish::start(&cluster)),
+        [0; 3]
+    );
 }
