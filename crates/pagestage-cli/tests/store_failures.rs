@@ -224,8 +224,8 @@ fn descriptor_exhaustion_during_a_log_rotation_ends_the_process_without_a_signal
         options.store_overrides = "replication.log_file_size = '4 KiB'".parse().unwrap();
     });
     let log_directory = store.cluster.get_node_directory(FOLLOWER).join("data/log");
-    // The write of a new file's header lies between its creation and the sync of the directory.
-    let fault = wait_until(|| {
+    // A rotation creates a file, writes and syncs its header, and then opens the directory.
+    let header_write = wait_until(|| {
         store.verify_replicas();
         let fault = store.arm_point(FOLLOWER, "store.log.write", Rule::always(Action::Pause));
         store.append_records();
@@ -236,6 +236,9 @@ fn descriptor_exhaustion_during_a_log_rotation_ends_the_process_without_a_signal
             .any(|path| fs::read(path).unwrap().iter().all(|byte| *byte == 0));
         has_new_file.then_some(fault).ok_or("no rotation")
     });
+    let fault = store.arm_point(FOLLOWER, "store.log.fsync", Rule::always(Action::Pause));
+    drop(header_write);
+    fault.wait_for_hit(TIMEOUT).unwrap();
     let pid = Pid::from_raw(store.cluster.get_pid(FOLLOWER).unwrap() as i32).unwrap();
     let limit = Rlimit {
         current: Some(3),
