@@ -46,6 +46,9 @@ Only the first gave a wrong answer.
   aborts cleanly and the message names the cause, so it is permitted after an injected fault. The
   variant is still misleading.
 
+[promise-audit.md](promise-audit.md) reviews these three changes. It keeps the first, narrows the
+second and reverts the third.
+
 ## Wrong guess
 
 Waking a paused writer after its successor had committed a build did not expose the missing epoch

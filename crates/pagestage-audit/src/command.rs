@@ -292,6 +292,7 @@ fn run_check(arguments: CheckArguments) -> Result<CheckReport> {
         store_directories: arguments.store_data,
         clock_skew: arguments.clock_skew,
         timeout: arguments.timeout,
+        ..CheckOptions::default()
     };
     if let Some(directory) = options
         .cluster_directory

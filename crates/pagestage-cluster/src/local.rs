@@ -16,6 +16,7 @@ use pagestage_proto::admin::AdminRequest;
 use pagestage_proto::{StoreAddress, StoreNodeId};
 use rustix::process::Signal;
 
+use crate::config_file::CLIENT_FILE_NAME;
 use crate::error::{ClusterError, PathContext, Result};
 use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{ClusterLayout, Membership};
@@ -334,6 +335,28 @@ impl LocalCluster {
     pub fn override_config(&self, node: Node, overrides: &toml::Table) -> Result<()> {
         ConfigFile::read(&self.get_config_path(node))?
             .apply_overrides(overrides, |file| (self.options.validate_config)(node, file))
+    }
+
+    /// Stops a store node that has left the store, and lists the remaining ones in the clients'
+    /// files, which would otherwise name no member once the initial nodes have all been removed.
+    pub fn remove_store_node(&self, node: Node) -> Result<()> {
+        self.stop_node(node)?;
+        self.set_membership(node, Membership::Removed)?;
+        let store_nodes = Vec::from_iter(self.list_store_nodes().into_iter().map(|node| {
+            let id = node.get_index() as u32;
+            let address = self.get_store_address(node.get_index()).to_string();
+            toml::toml! {
+                id = id
+                address = address
+            }
+        }));
+        let client = toml::toml! { store_nodes = store_nodes };
+        ConfigFile::read(&self.get_directory().join(CLIENT_FILE_NAME))?
+            .apply_overrides(&client, |_| Ok(()))?;
+        let compute = toml::toml! { store = client };
+        self.list_compute_nodes()
+            .into_iter()
+            .try_for_each(|node| self.override_config(node, &compute))
     }
 
     /// Returns the path and the last lines of the log of `node`, for an error message.

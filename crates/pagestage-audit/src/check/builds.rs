@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagestage::{Error, RelationKind};
-use pagestage_proto::{BuildOutcome, Generation, Lsn, StoreError, Visibility};
+use pagestage_proto::{AbortReason, BuildOutcome, Generation, Lsn, StoreError, Visibility};
 
 use super::timeline::Timeline;
 use super::{CheckReport, Property};
@@ -49,6 +49,13 @@ impl<'a> BuildHistory<'a> {
     pub fn get_commit_lsn(&self) -> Option<Lsn> {
         match self.find_first_outcome()? {
             (_, BuildOutcome::Committed { commit_lsn, .. }) => Some(commit_lsn),
+            _ => None,
+        }
+    }
+
+    pub fn get_abort_reason(&self) -> Option<AbortReason> {
+        match self.find_first_outcome()? {
+            (_, BuildOutcome::Aborted(reason)) => Some(reason),
             _ => None,
         }
     }

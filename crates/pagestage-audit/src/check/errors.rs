@@ -1,11 +1,14 @@
 //! Which errors a call may return (P3, P4).
 
+use std::time::Duration;
+
 use pagestage::Error;
 use pagestage_proto::{AbortReason, ReadPoint, StoreError};
 
 use super::builds::Builds;
+use super::timeline::get_reported_lsn;
 use super::{CheckReport, Property};
-use crate::history::{Event, Operation};
+use crate::history::{Event, Operation, Timestamp};
 
 /// Checks the errors of one database's `events`, which are sorted by start time.
 pub fn check_errors(events: &[&Event], builds: &Builds<'_>, report: &mut CheckReport) {
@@ -29,6 +32,36 @@ pub fn check_errors(events: &[&Event], builds: &Builds<'_>, report: &mut CheckRe
             report.add_violation(
                 property,
                 format!("the error \"{error}\" is not permitted in {event}"),
+            );
+        }
+    }
+}
+
+/// Checks that no LSN is reclaimed within `retention` of a time at which it was still the latest
+/// (R5). `events` are sorted by start time.
+pub fn check_retention(events: &[&Event], retention: Duration, report: &mut CheckReport) {
+    let latest_reads = Vec::from_iter(events.iter().filter_map(|event| match event.operation {
+        Operation::Lookup(_, ReadPoint::Latest, _) | Operation::Read(_, ReadPoint::Latest, _) => {
+            Some((event, get_reported_lsn(event)?))
+        }
+        _ => None,
+    }));
+    for event in events {
+        let Some(Error::Store(StoreError::HistoryReclaimed { lsn, .. })) = event.get_error() else {
+            continue;
+        };
+        report.add_count("reads_of_reclaimed_history", 1);
+        let horizon_time = event
+            .end_time
+            .saturating_sub(retention.as_micros() as Timestamp);
+        let index = latest_reads.partition_point(|(read, _)| read.start_time <= horizon_time);
+        let first_read = latest_reads[index..]
+            .iter()
+            .find(|(read, _)| read.host == event.host);
+        if let Some((read, _)) = first_read.filter(|(_, latest_lsn)| latest_lsn <= lsn) {
+            report.add_violation(
+                Property::P5,
+                format!("{event} is within the retention of {retention:?} after {read}"),
             );
         }
     }
@@ -91,17 +124,19 @@ fn is_permitted_on_writer(error: &Error, builds: &Builds<'_>, is_staging_damaged
         // The build of a killed predecessor has not ended yet.
         Error::RelationBuilding(_) => true,
         Error::RelationNotFound(relation) => builds.is_aborted(relation.generation),
-        // The second is the store's answer to the upload of a replaced writer.
-        Error::BuildNotFound(build) | Error::Store(StoreError::BuildEnded(build)) => {
-            builds.is_aborted(build.generation)
+        Error::BuildNotFound(build) => builds.is_aborted(build.generation),
+        // The store's answer to the upload of a replaced writer. The writer then logs an abort with
+        // `StoreRefused`, which becomes the outcome only if the build had not ended.
+        Error::Store(StoreError::BuildEnded(build)) => {
+            builds.find_build(build.generation).is_some_and(|build| {
+                build.is_aborted() && build.get_abort_reason() != Some(AbortReason::StoreRefused)
+            })
         }
         Error::BuildAborted { reason, .. } => match reason {
             AbortReason::StagingIo | AbortReason::StagingCorrupt => is_staging_damaged,
             AbortReason::StoreRefused => false,
             _ => true,
         },
-        // A publisher without a free descriptor can open neither its TLS files nor a segment.
-        Error::InvalidConfig { .. } => is_staging_damaged,
         Error::Io { .. }
         | Error::PageCorrupt { .. }
         | Error::LocalRelationFailed { .. }

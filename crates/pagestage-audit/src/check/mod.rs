@@ -110,6 +110,8 @@ pub struct CheckOptions {
     pub store_directories: Vec<PathBuf>,
     /// Bound on the difference between the clocks of two machines.
     pub clock_skew: Duration,
+    /// Lower bound on the store's `database.retention`.
+    pub retention: Duration,
     /// How long one final read, or the deletion of files, may take.
     pub timeout: Duration,
 }
@@ -151,7 +153,7 @@ pub fn check_history(
         )?;
         events = read_history(history_directory)?;
     }
-    let builds = check_events(&events, options.clock_skew, report);
+    let builds = check_events(&events, options, report);
     disks::inspect_directories(options, &builds, report)
 }
 
@@ -174,7 +176,7 @@ fn group_by_database(events: &[Event]) -> BTreeMap<DatabaseId, Vec<&Event>> {
 
 fn check_events<'a>(
     events: &'a [Event],
-    clock_skew: Duration,
+    options: &CheckOptions,
     report: &mut CheckReport,
 ) -> BTreeMap<DatabaseId, Builds<'a>> {
     let databases = group_by_database(events);
@@ -182,12 +184,13 @@ fn check_events<'a>(
     report.add_count("operations", checked_count);
     report.add_count("operations_skipped", events.len() - checked_count);
     let check_database = |(database, events): (DatabaseId, Vec<&'a Event>)| {
-        let timeline = Timeline::new(&events, clock_skew);
+        let timeline = Timeline::new(&events, options.clock_skew);
         timeline.check_lsns(&events, report);
         let builds = Builds::new(&events);
         builds.check_outcomes(&timeline, report);
         model::check_reads(&events, &timeline, &builds, report);
         errors::check_errors(&events, &builds, report);
+        errors::check_retention(&events, options.retention, report);
         (database, builds)
     };
     databases.into_iter().map(check_database).collect()

@@ -118,7 +118,7 @@ impl History {
 
     fn list_violations_with(&self, options: &CheckOptions) -> Vec<Property> {
         let mut report = CheckReport::default();
-        let builds = check_events(&self.events, options.clock_skew, &mut report);
+        let builds = check_events(&self.events, options, &mut report);
         inspect_directories(options, &builds, &mut report).unwrap();
         report
             .violations
@@ -281,6 +281,45 @@ fn unfinished_failed_or_incomplete_build_never_commits() {
         );
         assert_eq!(history.add_read(10, 1).list_violations(), [Property::P2]);
     }
+}
+
+#[test]
+fn store_reports_a_build_as_ended_only_after_another_cause_ended_it() {
+    let error = StoreError::BuildEnded(BuildId {
+        database: DATABASE,
+        generation: RELATION.generation,
+    });
+    let history = History::begin_build().add_error(Operation::Finish(RELATION), error);
+    assert_eq!(history.add_status(ABORTED).list_violations(), []);
+    let refused = Output::Outcome(BuildOutcome::Aborted(AbortReason::StoreRefused));
+    assert_eq!(
+        history.add_status(refused).list_violations(),
+        [Property::P4]
+    );
+}
+
+#[test]
+fn history_is_reclaimed_only_after_the_retention_period() {
+    let error = StoreError::HistoryReclaimed {
+        lsn: Lsn(10),
+        horizon_lsn: Lsn(20),
+    };
+    let history = History::create_table()
+        .add_call(
+            Operation::Read(BLOCK, ReadPoint::Latest, None),
+            Output::Pages(Lsn(10), vec![1]),
+        )
+        .add_write(2)
+        .add_flush(20)
+        .add_error(Operation::Read(BLOCK, ReadPoint::At(Lsn(10)), None), error);
+    let list_violations = |microseconds| {
+        history.list_violations_with(&CheckOptions {
+            retention: Duration::from_micros(microseconds),
+            ..CheckOptions::default()
+        })
+    };
+    assert_eq!(list_violations(30), []);
+    assert_eq!(list_violations(40), [Property::P5]);
 }
 
 #[test]

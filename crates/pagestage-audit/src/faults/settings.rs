@@ -1,5 +1,7 @@
 //! Cluster settings small enough that a few seconds of load reach every limit.
 
+use std::time::Duration;
+
 use pagestage_cluster::ClusterOptions;
 use pagestage_fault::{MUTATION_VARIABLE, Mutation};
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
@@ -83,11 +85,21 @@ impl ClusterSettings {
         overrides
     }
 
-    fn to_store_overrides(&self) -> toml::Table {
-        let (retention, file_size) = if self.has_short_retention {
-            ("500ms", "256 KiB")
+    pub fn get_retention(&self) -> Duration {
+        if self.has_short_retention {
+            Duration::from_millis(500)
         } else {
-            ("1h", "8 MiB")
+            Duration::from_hours(1)
+        }
+    }
+
+    fn to_store_overrides(&self) -> toml::Table {
+        let retention = format!("{}ms", self.get_retention().as_millis());
+        let retention = retention.as_str();
+        let file_size = if self.has_short_retention {
+            "256 KiB"
+        } else {
+            "8 MiB"
         };
         toml! {
             [replication]

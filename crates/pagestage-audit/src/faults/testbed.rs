@@ -69,6 +69,7 @@ pub fn run_testbed(
     inject_faults: impl FnOnce(&mut Testbed) -> Result<()>,
 ) -> Result<RunReport> {
     let start_time = Instant::now();
+    let retention = settings.get_retention();
     let mut testbed = Testbed::create(RunReport::new(name, settings), seed, options)?;
     let result = testbed
         .wait_for_commits(1)
@@ -76,6 +77,7 @@ pub fn run_testbed(
         .and_then(|()| testbed.stop_load());
     let mut check_options = CheckOptions {
         timeout: options.timeout,
+        retention,
         ..CheckOptions::default()
     };
     match result {

@@ -103,8 +103,7 @@ pub fn remove_node(selector: &StoreNodeSelector) -> Result<Report> {
     if let Some((cluster, node)) = selector.find_local_node()?
         && cluster.list_nodes().contains(&node)
     {
-        cluster.stop_node(node)?;
-        cluster.set_membership(node, Membership::Removed)?;
+        cluster.remove_store_node(node)?;
     }
     Ok(selector.create_report("removed"))
 }

@@ -41,6 +41,24 @@ fn added_node_takes_over_from_a_drained_one() {
 }
 
 #[test]
+fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 1024);
+    cluster.import_pages(7, &pages);
+    cluster.run_json("cluster up --store-nodes 6");
+    for index in 0..3 {
+        cluster.run_json(&format!("cluster drain-node store-{index}"));
+        cluster.run_json(&format!("cluster remove-node store-{index}"));
+    }
+    cluster.assert_contents(7, &pages);
+    cluster.import_pages(8, &pages);
+
+    cluster.run_json("cluster down");
+    cluster.run_json("cluster up");
+    cluster.assert_contents(8, &pages);
+}
+
+#[test]
 fn status_names_the_missing_peer_and_the_override_restores_service() {
     let cluster = TestCluster::start();
     let pages = generate_pages(1, 5);

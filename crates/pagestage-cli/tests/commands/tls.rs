@@ -235,3 +235,14 @@ fn init_refuses_a_changed_compute_host_until_its_directory_is_deleted() {
     initialize_deployment("127.0.0.6,127.0.0.5").assert_success();
     assert!(read_file("site/compute-0/compute-0.toml").contains("127.0.0.6:7402"));
 }
+
+#[test]
+fn publish_uses_the_certificate_that_was_loaded_at_the_start() {
+    let cluster = TestCluster::start_with(|options| options.tls = true);
+    let pages = generate_pages(1, 500);
+    let (mut import, _) = cluster.start_import(7, &pages);
+    std::fs::remove_file(cluster.get_path("tls/writer-0.key")).unwrap();
+    import.close_stdin();
+    import.wait_for_exit().assert_success();
+    cluster.assert_contents(7, &pages);
+}

@@ -9,7 +9,7 @@ use pagestage_proto::{BuildId, StoreMember, StoreNodeId, WaitReason};
 
 use super::control::StoreBackoff;
 use super::{BulkPool, PublishControl, RESPONSE_TIMEOUT, UploadConfig, UploadError};
-use crate::{ClientConfig, ClientError, StoreClient};
+use crate::StoreClient;
 
 /// Bytes per credit request. A build starts with this much, so a tiny one sends no request.
 const CREDIT_BYTES: u32 = 2 << 20;
@@ -33,14 +33,13 @@ pub struct CreditPacer {
 impl CreditPacer {
     /// Returns a pacer for `build`. It opens no connection yet.
     pub fn new(
-        client_config: &ClientConfig,
+        mut client: StoreClient,
         config: &UploadConfig,
         build: BuildId,
         control: Arc<PublishControl>,
-    ) -> Result<Self, ClientError> {
-        let mut client = StoreClient::new(client_config)?;
+    ) -> Self {
         client.set_timeout(Some(RESPONSE_TIMEOUT));
-        Ok(Self {
+        Self {
             build,
             control,
             store_full_timeout: config.store_full_timeout,
@@ -49,7 +48,7 @@ impl CreditPacer {
             replicas: Vec::new(),
             failure_times: HashMap::new(),
             balance_bytes: CREDIT_BYTES.into(),
-        })
+        }
     }
 
     /// Waits until the operator's controls and the replicas admit `byte_count` bytes of pages, and

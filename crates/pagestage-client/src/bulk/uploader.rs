@@ -22,7 +22,7 @@ use super::{
     BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, SourceError, UploadConfig, UploadError,
     lower_thread_priority, yield_cpu_if_due,
 };
-use crate::{ClientConfig, ClientError, StoreClient};
+use crate::StoreClient;
 
 /// Most pages per [`PageSource::read_pages`] call. They stay in the L2 cache until compressed.
 const READ_BATCH_PAGES: usize = 32;
@@ -66,15 +66,14 @@ type WorkQueue = Mutex<Result<std::vec::IntoIter<(u32, BlockRange)>, UploadError
 impl Uploader {
     /// Returns an uploader for `build`. It opens no connection yet.
     pub fn new(
-        client_config: &ClientConfig,
+        mut client: StoreClient,
         config: &UploadConfig,
         build: BuildId,
         control: Arc<PublishControl>,
-    ) -> Result<Self, ClientError> {
-        let mut client = StoreClient::new(client_config)?;
+    ) -> Self {
         client.set_timeout(Some(RESPONSE_TIMEOUT));
         let first_node_index = build.database.0.wrapping_add(build.generation.0 as u32);
-        Ok(Self {
+        Self {
             config: config.clone(),
             build,
             control,
@@ -83,7 +82,7 @@ impl Uploader {
             selector: NodeSelector::new(first_node_index as usize),
             next_sequence: 0,
             extents: Mutex::default(),
-        })
+        }
     }
 
     /// Returns the latest extent of each uploaded range, in manifest order.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestage_client::{ClientError, StoreClient};
+use pagestage_client::ClientError;
 use pagestage_proto::StoreError;
 
 use super::Core;
@@ -16,7 +16,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     let node = &core.node;
-    let mut client = StoreClient::new(&node.config.store)?;
+    let mut client = core.create_client();
     client.set_timeout(Some(HEARTBEAT_TIMEOUT));
     let log = node.log.clone();
     client.set_interrupt_check(move || log.is_closed());
@@ -32,6 +32,7 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
             Err(ClientError::Interrupted) => {}
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }
+        *core.client.lock() = client.clone();
     }
     Ok(())
 }

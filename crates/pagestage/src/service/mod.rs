@@ -57,6 +57,8 @@ pub(crate) struct Core {
     registry_changed: Condvar,
     directories: NodeDirectories,
     log_writer: LogWriter,
+    /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
+    client: Mutex<StoreClient>,
 }
 
 impl Service {
@@ -149,6 +151,11 @@ impl Drop for Service {
 }
 
 impl Core {
+    /// Returns a client that reads no TLS file, and works after all `store_nodes` have been retired.
+    fn create_client(&self) -> StoreClient {
+        self.client.lock().clone()
+    }
+
     fn recover(node: Node, mut client: StoreClient) -> Result<(Self, Epoch)> {
         let identity = ProcessIdentity::get_current();
         node.claim_service_role(
@@ -193,6 +200,7 @@ impl Core {
                 registry_changed: Condvar::new(),
                 directories,
                 log_writer,
+                client: Mutex::new(client.clone()),
             },
             epoch,
         ))

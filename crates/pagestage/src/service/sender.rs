@@ -74,11 +74,11 @@ impl<'a> PageSender<'a> {
             build,
             source: SealedRelation::new(&core.node, build),
             pacer: CreditPacer::new(
-                &config.store,
+                core.create_client(),
                 &config.upload,
                 build.id,
                 Arc::clone(&build.control),
-            )?,
+            ),
             extent_hashes: None,
             buffer: BytesMut::new(),
             pass_count: 0,
@@ -109,11 +109,11 @@ impl<'a> PageSender<'a> {
     pub fn upload_and_prepare(&mut self) -> Result<()> {
         let (config, build) = (&self.core.node.config, self.build);
         let mut uploader = Uploader::new(
-            &config.store,
+            self.core.create_client(),
             &config.upload,
             build.id,
             Arc::clone(&build.control),
-        )?;
+        );
         let mut unsent = self.list_unsent();
         let mut retry_count = 0;
         loop {
@@ -149,7 +149,7 @@ impl<'a> PageSender<'a> {
     /// Returns the blocks of the extents that lack copies. While the database has no reachable
     /// leader, silent holders prove no loss, and the whole build would be uploaded again.
     fn find_lost_pages(&self, uploader: &Uploader) -> Result<UnsentPages> {
-        let mut client = self.create_client()?;
+        let mut client = self.create_client();
         client.set_timeout(Some(RESPONSE_TIMEOUT));
         let mut has_leader = || client.find_leader(self.build.id.database).is_ok();
         let ranges = has_leader().then(|| uploader.find_lost_ranges());
@@ -158,15 +158,15 @@ impl<'a> PageSender<'a> {
         ))
     }
 
-    fn create_client(&self) -> Result<StoreClient, ClientError> {
-        let mut client = StoreClient::new(&self.core.node.config.store)?;
+    fn create_client(&self) -> StoreClient {
+        let mut client = self.core.create_client();
         let control = Arc::clone(&self.build.control);
         client.set_interrupt_check(move || control.check_not_cancelled().is_err());
-        Ok(client)
+        client
     }
 
     fn prepare_manifest(&self, uploader: &Uploader) -> Result<(), ClientError> {
-        let mut client = self.create_client()?;
+        let mut client = self.create_client();
         client.set_timeout(Some(PREPARE_TIMEOUT));
         let manifest = Manifest {
             fork_sizes: self.source.fork_sizes,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagestage_client::ClientConfig;
 use pagestage_client::bulk::{PageSource, PublishControl, SourceError, UploadConfig, Uploader};
+use pagestage_client::{ClientConfig, StoreClient};
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentIndex};
 use pagestage_proto::*;
 use pagestage_transport::{Channel, Connection, Connector, Role, Server, ServerConfig};
@@ -253,13 +253,14 @@ impl TestCluster {
             .unwrap()
     }
 
-    pub fn create_client_config(&self) -> ClientConfig {
+    pub fn create_client(&self) -> StoreClient {
         let members = self.log.lock().map.members.clone();
         let to_address = |StoreMember { id, address, .. }| StoreAddress { id, address };
-        ClientConfig::new(
+        let config = ClientConfig::new(
             self.get_cluster_id(),
             members.into_iter().map(to_address).collect(),
-        )
+        );
+        StoreClient::new(&config).unwrap()
     }
 
     pub fn create_uploader(&self) -> (Uploader, Arc<PublishControl>) {
@@ -270,13 +271,8 @@ impl TestCluster {
             ..UploadConfig::default()
         };
         let control = Arc::<PublishControl>::default();
-        let uploader = Uploader::new(
-            &self.create_client_config(),
-            &config,
-            BUILD,
-            control.clone(),
-        );
-        (uploader.unwrap(), control)
+        let uploader = Uploader::new(self.create_client(), &config, BUILD, control.clone());
+        (uploader, control)
     }
 
     /// Uploads `page_count` pages of seed 0.

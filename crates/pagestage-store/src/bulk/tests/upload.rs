@@ -141,14 +141,9 @@ fn full_store_fails_the_upload_and_serves_reads() {
         store_full_timeout: Duration::ZERO,
         ..UploadConfig::default()
     };
-    let pacer = CreditPacer::new(
-        &cluster.create_client_config(),
-        &config,
-        BUILD,
-        Arc::default(),
-    );
+    let mut pacer = CreditPacer::new(cluster.create_client(), &config, BUILD, Arc::default());
     assert!(matches!(
-        pacer.unwrap().acquire(64 << 20),
+        pacer.acquire(64 << 20),
         Err(UploadError::StoreFull(_))
     ));
 }
@@ -180,14 +175,13 @@ fn log_credits_wait_for_a_throttling_replica_and_not_for_a_dead_one() {
     let mut cluster =
         TestCluster::start_with_config(2, |config| config.max_rate = Some(ByteSize(1)));
     let control = Arc::<PublishControl>::default();
-    let client_config = cluster.create_client_config();
-    let pacer = CreditPacer::new(
-        &client_config,
+    let mut pacer = CreditPacer::new(
+        cluster.create_client(),
         &UploadConfig::default(),
         BUILD,
         control.clone(),
     );
-    let publish = thread::spawn(move || pacer.unwrap().acquire(64 << 20));
+    let publish = thread::spawn(move || pacer.acquire(64 << 20));
     wait_until(|| control.get_wait_reason() == Some(WaitReason::Credits));
     assert_eq!(control.get_published_bytes(), 0);
     cluster.stop_node(0);
