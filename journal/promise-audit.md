@@ -57,8 +57,10 @@ None lost data or returned a wrong page.
 
 1. **Imports hung after the last initial store node was retired**, in both migrations. Each publish
    created its clients from the configured `store_nodes`, although the heartbeat knew the current
-   members. The documented step, editing the list, has no effect on a running node. A publish now
-   clones the heartbeat's client, and a local `remove-node` updates the files. A newly attached
+   members. The documented step, editing the list, has no effect on a running node. Cloning the
+   heartbeat's client for each publish passed under load, but the regression test still hung: an idle
+   log appender had its own old map. All clones of a client now share the newest map, and a local
+   `remove-node` updates the files. A newly attached
    process still starts from the old list; the operations page says so. Keeping the members in shared
    memory would remove that limit, and was only reasoned about.
 2. **A publish read the TLS files again**, and aborted with `InvalidConfig` if it could not. The same

@@ -244,10 +244,8 @@ impl StoreClient {
 /// A clone shares no connection and has no interrupt check.
 impl Clone for StoreClient {
     fn clone(&self) -> Self {
-        Self::from_parts(
-            self.pool.connector.clone(),
-            self.pool.routing.clone(),
-            self.timeout,
-        )
+        let mut routing = self.pool.routing.clone();
+        routing.synchronize_map();
+        Self::from_parts(self.pool.connector.clone(), routing, self.timeout)
     }
 }

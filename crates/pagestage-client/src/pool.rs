@@ -79,6 +79,7 @@ impl ConnectionPool {
         node: StoreNodeId,
         channel: Channel,
     ) -> Result<Connection, TransportError> {
+        self.routing.synchronize_map();
         let Some(address) = self.routing.get_address(node) else {
             self.routing.is_stale = true;
             return Err(

@@ -1,8 +1,10 @@
 //! The client's view of membership, placement and leadership.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use pagestage_proto::{ClusterMap, DatabaseId, ReadPoint, StoreAddress, StoreMember, StoreNodeId};
+use parking_lot::Mutex;
 
 /// The nodes that can answer a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,8 @@ impl Route<'_> {
 #[derive(Debug, Clone)]
 pub(crate) struct RoutingTable {
     pub(crate) map: ClusterMap,
+    /// The newest map that any clone has received. An idle clone's own may name only retired nodes.
+    shared_map: Arc<Mutex<ClusterMap>>,
     pub(crate) leaders: HashMap<DatabaseId, StoreNodeId>,
     /// Makes the next request carry a request for the map.
     pub(crate) is_stale: bool,
@@ -51,6 +55,7 @@ impl RoutingTable {
                 members,
                 ..ClusterMap::default()
             },
+            shared_map: Arc::default(),
             leaders: HashMap::new(),
             is_stale: true,
         }
@@ -59,6 +64,17 @@ impl RoutingTable {
     pub(crate) fn update_map(&mut self, map: &ClusterMap) {
         if map.version >= self.map.version && !map.members.is_empty() {
             self.map = map.clone();
+            self.synchronize_map();
+        }
+    }
+
+    /// Replaces the older of this table's map and the shared one with the newer.
+    pub(crate) fn synchronize_map(&mut self) {
+        let mut shared_map = self.shared_map.lock();
+        if shared_map.version > self.map.version {
+            self.map.clone_from(&shared_map);
+        } else if shared_map.version < self.map.version {
+            shared_map.clone_from(&self.map);
         }
     }
 

@@ -35,7 +35,7 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
     core.request_flush(build)?;
     hit("manager.finish.flushed");
 
-    let mut publisher = Publisher::new(core, build)?;
+    let mut publisher = Publisher::new(core, build);
     let page_count = publisher.sender.count_pages() as u64;
     // For a tiny build, the log is faster than the round trips of an upload and a prepare.
     let is_tiny =
@@ -117,17 +117,17 @@ struct Publisher<'a> {
 }
 
 impl<'a> Publisher<'a> {
-    fn new(core: &'a Core, build: &'a BuildContext) -> Result<Self> {
+    fn new(core: &'a Core, build: &'a BuildContext) -> Self {
         let config = &core.node.config.publish;
-        Ok(Self {
+        Self {
             core,
             node: &core.node,
             build,
             mode: build.options.publish_mode.unwrap_or(config.mode),
-            sender: PageSender::new(core, build)?,
+            sender: PageSender::new(core, build),
             round_count: 0,
             max_hold_time: Duration::ZERO,
-        })
+        }
     }
 
     /// Step 5, repeated until one hold of the fence commits.

@@ -32,7 +32,6 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
             Err(ClientError::Interrupted) => {}
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }
-        *core.client.lock() = client.clone();
     }
     Ok(())
 }

@@ -67,9 +67,9 @@ impl UnsentPages {
 }
 
 impl<'a> PageSender<'a> {
-    pub fn new(core: &'a Core, build: &'a BuildContext) -> Result<Self> {
+    pub fn new(core: &'a Core, build: &'a BuildContext) -> Self {
         let config = &core.node.config;
-        Ok(Self {
+        Self {
             core,
             build,
             source: SealedRelation::new(&core.node, build),
@@ -84,7 +84,7 @@ impl<'a> PageSender<'a> {
             pass_count: 0,
             uploaded_bytes: 0,
             logged_bytes: 0,
-        })
+        }
     }
 
     pub fn count_pages(&self) -> usize {
