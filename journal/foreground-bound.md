@@ -58,6 +58,12 @@ With 5 s, the second cycle had stalls of 30 to 50 ms, while the disk discarded 5
 about 10 MB/s in the control. The workload now uses the default retention. That removes reclamation from
 the run; it does not fix it. On a disk with slow discards, reclamation still exceeds the bound.
 
+## Where it stands
+
+The run with a ratio of 0.96 did not generalize. At full size, three of three runs failed. In the two on
+an uncontended host, the second publish and both post-commit intervals were inside the bound, the write
+intervals just outside, and the first publish had stalls of 140 to 210 ms whose cause is unknown.
+
 ## Not tried
 
 - Reusing image files instead of freeing them, and charging reclamation to the credits.
