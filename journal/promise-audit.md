@@ -39,7 +39,7 @@ at its LSN. Retention was 2 s.
 | A replacement is atomic, and a failed one changes nothing | Exports at and before commit LSNs; controls | Held |
 | History lasts for the retention period, and is then an error | New checker rule; bad input | Held; finding 3 |
 | A replaced writer is fenced; provisional and local-only relations are invisible | Checker only | Held |
-| The next disk may go once `cluster status` succeeds | Rolling loss, two copies | Held |
+| The next disk may go once `cluster status` succeeds | Rolling loss, two copies, node loss | Finding 5 |
 | Nodes can be added and retired while publishes continue | Migration, node loss | Finding 1 |
 | A full store refuses bulk, and serves reads and drops | Full store | Held; finding 4 |
 | Status names a missing peer, and the override restores service | Full store | Held |
@@ -69,6 +69,13 @@ None lost data or returned a wrong page.
    for built ones only, and the page now says so.
 4. `bulk.quota` was documented as a limit, but two builds of 27 MiB each fitted into 40 MiB: extents in
    flight are not counted. The page now says so.
+5. **`cluster status` succeeded while a removed node was still one of four voters.** The next node loss
+   left that database without a quorum. Status now reports such a voter. The window itself remains:
+   a group stalls if it loses a second node between the promotion of a replacement and the removal
+   of the dead voter. Recovery from that state was not tested.
+
+The repeat on commit 3c131b7 passed 1,000 schedules, 103 sweep points and 19 of 20 scenario runs. The
+other run was finding 5, whose fix changes only `cluster status`.
 
 ## The three relaxed rules
 

@@ -77,6 +77,8 @@ pub fn get_cluster_status(cluster: &ClusterDirectory) -> Result<Report> {
         status.add_compute_nodes(layout);
     }
     status.add_groups(&probes);
+    let members = Vec::from_iter(probes.iter().map(|probe| probe.member.id));
+    status.check_voters(&members);
     status.healthy = status.problems.is_empty();
     Ok(Report {
         is_success: status.healthy,
@@ -258,6 +260,19 @@ impl ClusterStatus {
         });
     }
 
+    /// A removed node counts towards a group's quorum until the group has dropped it, even after
+    /// its replacement has caught up. One more failure would then leave two of four voters.
+    fn check_voters(&mut self, members: &[StoreNodeId]) {
+        for group in &self.groups {
+            for voter in group.replicas.iter().filter(|node| !members.contains(node)) {
+                self.problems.push(format!(
+                    "{} still has the removed store-{voter} as a voter",
+                    group.name
+                ));
+            }
+        }
+    }
+
     fn format_text(&self) -> String {
         let node_rows = self.nodes.iter().map(|row| {
             [
@@ -324,4 +339,28 @@ fn format_nodes(nodes: &[StoreNodeId]) -> String {
         .map(|node| format!("store-{node}"))
         .collect::<Vec<_>>()
         .join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_voter_is_a_problem() {
+        let mut status = ClusterStatus::default();
+        let voters = [0, 1, 2, 3].map(StoreNodeId);
+        status.groups.push(GroupRow {
+            name: "database 0".into(),
+            leader: Some(voters[0]),
+            replicas: voters.to_vec(),
+            lagging_replicas: Vec::new(),
+        });
+        status.check_voters(&voters);
+        assert!(status.problems.is_empty());
+        status.check_voters(&voters[..3]);
+        assert_eq!(
+            status.problems,
+            ["database 0 still has the removed store-3 as a voter"]
+        );
+    }
 }
