@@ -10,8 +10,8 @@ use pagestage_proto::{
 use pagestage_transport::Connector;
 
 use crate::call::{Call, InterruptCheck};
+use crate::extent_cache::ExtentCache;
 use crate::pool::ConnectionPool;
-use crate::read::ExtentCache;
 use crate::routing::RoutingTable;
 use crate::{ClientConfig, ClientError, Route};
 

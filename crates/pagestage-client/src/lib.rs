@@ -9,6 +9,7 @@ mod call;
 mod client;
 mod config;
 mod error;
+mod extent_cache;
 mod pool;
 mod read;
 mod routing;

@@ -263,6 +263,20 @@ impl ConnectionPool {
         });
     }
 
+    /// Claims the response to the prefetch of `request` if it has arrived. Never blocks.
+    pub(crate) fn poll_prefetch(&mut self, request: &Request) -> Option<ResponseResult> {
+        let mut prefetches = self.prefetches.iter();
+        let prefetch = prefetches.find(|prefetch| prefetch.request == *request)?;
+        let (ticket, mut response) = (prefetch.ticket, None);
+        if prefetch.response.is_none() {
+            match self.poll_response(ticket) {
+                Ok(polled) => response = Some(polled?),
+                Err(_) => self.close_connection(ticket.node),
+            }
+        }
+        self.take_prefetch(request)?.1.or(response)
+    }
+
     /// Claims the prefetch of `request`: its ticket, and its response if that has arrived.
     pub(crate) fn take_prefetch(
         &mut self,

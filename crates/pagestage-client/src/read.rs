@@ -1,14 +1,14 @@
 //! Page reads: splitting, pipelining, verification, and following extents to their holders.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BlockNumber, BuildId, ExtentDescriptor, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageImage,
-    PageRange, PageRun, ReadPoint, Request, Response, StoreError, StoreNodeId,
+    BlockNumber, ExtentDescriptor, ExtentId, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageImage, PageRange,
+    PageRun, ReadPoint, Request, Response, StoreError, StoreNodeId,
 };
 
 use crate::client::call_expecting;
+use crate::extent_cache::create_read_request;
 use crate::{ClientError, Route, StoreClient};
 
 /// Requests of one long read that are in flight ahead of the current one.
@@ -16,44 +16,6 @@ const READ_AHEAD_REQUEST_COUNT: usize = 2;
 
 /// Time after which an extent's holders are looked up again, because repair may have moved it.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
-
-const MAX_CACHED_EXTENT_COUNT: usize = 16_384;
-
-/// Locations of extents that a replica did not hold. They let the request to a holder overlap with
-/// the request to the replica, whose answer alone decides which pages are visible.
-#[derive(Default)]
-pub(crate) struct ExtentCache(BTreeMap<(BuildId, Fork, BlockNumber), ExtentDescriptor>);
-
-impl ExtentCache {
-    fn insert_extent(&mut self, extent: &ExtentDescriptor) {
-        if self.0.len() >= MAX_CACHED_EXTENT_COUNT {
-            self.0.pop_first();
-        }
-        self.0.insert(
-            (extent.id.build, extent.fork, extent.first_block),
-            extent.clone(),
-        );
-    }
-
-    /// Removes and returns the extent that covers all of `range`.
-    fn take_extent(&mut self, range: PageRange) -> Option<ExtentDescriptor> {
-        let build = BuildId {
-            database: range.database,
-            generation: range.relation.generation,
-        };
-        let (&key, extent) = self
-            .0
-            .range((build, range.fork, BlockNumber(0))..=(build, range.fork, range.first_block))
-            .next_back()?;
-        let end_index =
-            (range.first_block.0 - extent.first_block.0).saturating_add(range.block_count);
-        if end_index <= extent.block_count {
-            self.0.remove(&key)
-        } else {
-            None
-        }
-    }
-}
 
 /// Checks that a response has as many pages as its request names, and that each matches its hash.
 pub(crate) fn verify_response(request: &Request, response: &Response) -> Result<(), StoreError> {
@@ -103,23 +65,11 @@ fn split_range(range: PageRange) -> impl Iterator<Item = PageRange> + Clone {
         })
 }
 
-/// Pairs each run with its first block and its block count.
-fn locate_runs(
-    first_block: BlockNumber,
-    runs: &[PageRun],
-) -> impl Iterator<Item = (BlockNumber, u32, &PageRun)> {
-    runs.iter().scan(first_block, |next_block, run| {
-        let block_count = if let PageRun::InExtent { block_count, .. } = run {
-            *block_count
-        } else {
-            1
-        };
-        let block = std::mem::replace(
-            next_block,
-            BlockNumber(next_block.0.wrapping_add(block_count)),
-        );
-        Some((block, block_count, run))
-    })
+/// Returns the blocks of `range` that `extent` contains. One request fetches them all, also if
+/// logged pages override some, so that it can be sent before the replica has answered.
+fn intersect_extent(range: PageRange, extent: &ExtentDescriptor) -> PageRange {
+    let first_block = extent.first_block.0;
+    range.intersect(first_block..first_block.saturating_add(extent.block_count))
 }
 
 impl StoreClient {
@@ -191,6 +141,7 @@ impl StoreClient {
             for range in split_range(range) {
                 self.pool
                     .start_prefetch(&candidates, Request::ReadPages { range, at });
+                self.prefetch_cached_extents(Route::Replica(range.database), range);
             }
         }
     }
@@ -202,9 +153,7 @@ impl StoreClient {
         at: ReadPoint,
         output: &mut [u8],
     ) -> Result<Lsn, ClientError> {
-        if let Some(extent) = self.extent_cache.take_extent(range) {
-            self.prefetch_extent(&extent, range.first_block, range.block_count);
-        }
+        self.prefetch_cached_extents(route, range);
         let start_time = Instant::now();
         let timeout = self.timeout;
         let can_retry = || timeout.is_none_or(|timeout| start_time.elapsed() < timeout);
@@ -219,7 +168,7 @@ impl StoreClient {
             } else {
                 call_expecting!(self, route, request, Response::Pages { lsn, runs } => (lsn, runs))?
             };
-            match self.copy_runs(range.first_block, &runs, output) {
+            match self.copy_runs(range, &runs, output) {
                 Err(ClientError::Timeout { .. }) if can_retry() => {}
                 // Every holder failed. That is final once the same holders are named again.
                 Err(ClientError::Store(_)) if failed_runs.as_ref() != Some(&runs) => {
@@ -258,44 +207,75 @@ impl StoreClient {
         self.send_with_timeout(Route::Nodes(nodes), request, Some(timeout))
     }
 
-    fn prefetch_extent(
-        &mut self,
-        extent: &ExtentDescriptor,
-        first_block: BlockNumber,
-        block_count: u32,
-    ) {
-        self.pool.start_prefetch(
-            &extent.holders,
-            Request::ReadExtent {
-                extent: extent.id,
-                first_block,
-                block_count,
-            },
-        );
+    /// Asks the holders for the parts of `range` that the replica is not expected to have.
+    fn prefetch_cached_extents(&mut self, route: Route<'_>, range: PageRange) {
+        if let Some(request) = &self.extent_cache.pending_request
+            && let Some(Ok(Response::Extents(extents))) = self.pool.poll_prefetch(request)
+        {
+            self.extent_cache.pending_request = None;
+            self.extent_cache.insert_listing(&extents);
+        }
+        for location in self.extent_cache.locate_range(range) {
+            let candidates = self.pool.routing.list_candidates(route);
+            let replica = self.pool.select_node(&candidates);
+            if replica.is_none_or(|replica| !location.holders.contains(&replica)) {
+                (self.pool).start_prefetch(&location.holders, location.to_request(range));
+            }
+        }
+    }
+
+    /// Sends the requests for all extents of `runs` at once, and one for uncached locations.
+    fn request_extents(&mut self, range: PageRange, runs: &[PageRun]) {
+        let mut uncached_block = None;
+        for run in runs {
+            if let PageRun::InExtent { extent, .. } = run {
+                let request = create_read_request(extent.id, intersect_extent(range, extent));
+                self.pool.start_prefetch(&extent.holders, request);
+                if !self.extent_cache.update_extent(extent) {
+                    uncached_block = Some(extent.first_block);
+                }
+            }
+        }
+        let Some(block) = uncached_block else {
+            return;
+        };
+        let (build, fork) = (range.get_build(), range.fork);
+        let request = Request::ListExtents { build, fork, block };
+        let replicas = (self.pool.routing).list_candidates(Route::Replica(range.database));
+        self.pool.start_prefetch(&replicas, request.clone());
+        self.extent_cache.pending_request = Some(request);
     }
 
     fn copy_runs(
         &mut self,
-        first_block: BlockNumber,
+        range: PageRange,
         runs: &[PageRun],
         output: &mut [u8],
     ) -> Result<(), ClientError> {
-        for (block, block_count, run) in locate_runs(first_block, runs) {
-            if let PageRun::InExtent { extent, .. } = run {
-                self.extent_cache.insert_extent(extent);
-                self.prefetch_extent(extent, block, block_count);
-            }
-        }
-        let mut pages = output.chunks_exact_mut(PAGE_SIZE);
-        let mut take_page = || pages.next().expect("the response's length was verified");
-        for (first_block, block_count, run) in locate_runs(first_block, runs) {
+        self.request_extents(range, runs);
+        let mut pages = (range.first_block.0..=u32::MAX).zip(output.chunks_exact_mut(PAGE_SIZE));
+        let mut take_page = || pages.next().ok_or(ClientError::UnexpectedResponse);
+        let mut last_read: Option<(ExtentId, Vec<PageImage>)> = None;
+        for run in runs {
             match run {
-                PageRun::Image(image) => take_page().copy_from_slice(&image.data),
-                PageRun::Zero => take_page().fill(0),
-                PageRun::InExtent { extent, .. } => {
-                    for image in self.read_extent(extent, first_block, block_count)? {
-                        take_page().copy_from_slice(&image.data);
+                PageRun::Image(image) => take_page()?.1.copy_from_slice(&image.data),
+                PageRun::Zero => take_page()?.1.fill(0),
+                PageRun::InExtent {
+                    extent,
+                    block_count,
+                } => {
+                    let part = intersect_extent(range, extent);
+                    let images = match last_read {
+                        Some((id, images)) if id == extent.id => images,
+                        _ => self.read_extent(extent, part)?,
+                    };
+                    for _ in 0..*block_count {
+                        let (block, page) = take_page()?;
+                        let image = (block.checked_sub(part.first_block.0))
+                            .and_then(|index| images.get(index as usize));
+                        page.copy_from_slice(&image.ok_or(ClientError::UnexpectedResponse)?.data);
                     }
+                    last_read = Some((extent.id, images));
                 }
             }
         }
@@ -305,8 +285,7 @@ impl StoreClient {
     fn read_extent(
         &mut self,
         extent: &ExtentDescriptor,
-        first_block: BlockNumber,
-        block_count: u32,
+        range: PageRange,
     ) -> Result<Vec<PageImage>, ClientError> {
         if extent
             .holders
@@ -315,11 +294,7 @@ impl StoreClient {
         {
             self.get_cluster_map()?;
         }
-        let request = Request::ReadExtent {
-            extent: extent.id,
-            first_block,
-            block_count,
-        };
+        let request = create_read_request(extent.id, range);
         match self.send_to_nodes(&extent.holders, &request)? {
             Response::ExtentPages(images) => Ok(images),
             _ => Err(ClientError::UnexpectedResponse),

@@ -227,6 +227,59 @@ fn read_follows_an_extent_to_a_holder_that_has_it() {
 }
 
 #[test]
+fn listed_extent_is_requested_before_the_replica_answers_and_logged_pages_win() {
+    const LOGGED_BLOCK: u32 = 601;
+    let mut extents = [create_extent(), create_extent()];
+    (extents[1].id.sequence, extents[1].first_block) = (1, BlockNumber(512));
+    let (holder_read, holder_reads) = crossbeam_channel::unbounded();
+    let unclaimed_reads = holder_reads.clone();
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        serve_requests(connection, |request| match request {
+            Request::ListExtents { .. } => Ok(Response::Extents(extents.to_vec())),
+            Request::ReadPages { range, .. } if node == 0 => {
+                if range.first_block.0 >= 512 {
+                    assert_eq!(holder_reads.recv_timeout(TIMEOUT), Ok(range.block_count));
+                }
+                let images = create_images(range.first_block, range.block_count);
+                let to_run = |(block, image)| match block {
+                    LOGGED_BLOCK => PageRun::Image(image),
+                    _ => PageRun::InExtent {
+                        extent: extents[block as usize / 512].clone(),
+                        block_count: 1,
+                    },
+                };
+                let runs = (range.first_block.0..).zip(images).map(to_run).collect();
+                Ok(Response::Pages { lsn: Lsn(5), runs })
+            }
+            Request::ReadExtent {
+                first_block,
+                block_count,
+                ..
+            } => {
+                if first_block.0 >= 512 {
+                    holder_read.send(block_count).unwrap();
+                }
+                let images = (first_block.0..).zip(create_images(first_block, block_count));
+                let to_old_image = |(block, image)| match block {
+                    LOGGED_BLOCK => PageImage::new(vec![9; PAGE_SIZE].into()),
+                    _ => image,
+                };
+                Ok(Response::ExtentPages(images.map(to_old_image).collect()))
+            }
+            _ => Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(0)),
+            }),
+        });
+    });
+    // The replica answers in order, so the listing has arrived when the second read returns.
+    check_read(&mut client, 0, 1).unwrap();
+    check_read(&mut client, 1, 1).unwrap();
+    check_read(&mut client, 600, 3).unwrap();
+    assert!(unclaimed_reads.is_empty());
+    check_read(&mut client, LOGGED_BLOCK, 1).unwrap();
+}
+
+#[test]
 fn reclaimed_extent_named_by_a_lagging_replica_is_reported_as_reclaimed_history() {
     let expected_error = StoreError::HistoryReclaimed {
         lsn: Lsn(5),

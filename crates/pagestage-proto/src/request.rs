@@ -5,6 +5,8 @@
 //! retryable error; only [`Request::PrepareBuild`] and admin requests may take longer. Every
 //! request is idempotent.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminRequest, AdminResponse};
@@ -19,6 +21,9 @@ pub const MAX_READ_BLOCKS: u32 = 256;
 
 /// Most relations in one [`Response::Relations`].
 pub const MAX_LISTED_RELATIONS: usize = 16_384;
+
+/// Most extents in one [`Response::Extents`].
+pub const MAX_LISTED_EXTENTS: usize = 1024;
 
 /// The state of a database that a read observes (R4).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +48,27 @@ pub struct PageRange {
     pub fork: Fork,
     pub first_block: BlockNumber,
     pub block_count: u32,
+}
+
+impl PageRange {
+    /// Returns the build that created the relation, if a build did.
+    pub fn get_build(&self) -> BuildId {
+        BuildId {
+            database: self.database,
+            generation: self.relation.generation,
+        }
+    }
+
+    /// Returns the part of this range that is in `blocks`, which may be empty.
+    pub fn intersect(self, blocks: Range<u32>) -> Self {
+        let first_block = blocks.start.max(self.first_block.0);
+        let end_block = (blocks.end).min(self.first_block.0.saturating_add(self.block_count));
+        Self {
+            first_block: BlockNumber(first_block),
+            block_count: end_block.saturating_sub(first_block),
+            ..self
+        }
+    }
 }
 
 /// A replica's answer for a run of blocks.
@@ -154,6 +180,13 @@ pub enum Request {
     },
     /// Answers [`Response::Admin`].
     Admin(AdminRequest),
+    /// Any replica answers [`Response::Extents`] with consecutive extents of the committed `build`,
+    /// including the one that contains `block`, or with none. Logged pages can override them.
+    ListExtents {
+        build: BuildId,
+        fork: Fork,
+        block: BlockNumber,
+    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -184,6 +217,7 @@ pub enum Response {
     Build(BuildStatus),
     Builds(Vec<BuildStatus>),
     Admin(AdminResponse),
+    Extents(Vec<ExtentDescriptor>),
 }
 
 /// What a server sends for each [`Request`].

@@ -34,7 +34,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, BuildStatus, DatabaseId, Lsn, Manifest, PageImage, ReadPoint, StoreError,
+    BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, Lsn, Manifest,
+    PageImage, ReadPoint, StoreError,
 };
 use parking_lot::Mutex;
 
@@ -230,6 +231,21 @@ impl Database {
             .get_version()
             .state
             .get_build_extents(build.generation)
+    }
+
+    /// Returns the part of a committed build's manifest that contains `block`, or nothing.
+    pub fn list_extents(
+        &self,
+        build: BuildId,
+        fork: Fork,
+        block: BlockNumber,
+    ) -> Vec<ExtentDescriptor> {
+        match self.get_build_extents(build) {
+            BuildExtents::Retained(manifest) => {
+                relation::find_listing(&manifest, fork, block).to_vec()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns the manifest of every committed build that is live or inside the retention period,

@@ -4,7 +4,9 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use pagestage_proto::{BlockNumber, ExtentDescriptor, Fork, ForkSizes, Lsn, Manifest, Visibility};
+use pagestage_proto::{
+    BlockNumber, ExtentDescriptor, Fork, ForkSizes, Lsn, MAX_LISTED_EXTENTS, Manifest, Visibility,
+};
 use serde::{Deserialize, Serialize};
 
 use super::images::StoredImage;
@@ -252,6 +254,23 @@ impl Relation {
 pub(super) enum ExpiredChange {
     Size(Fork, Lsn),
     Truncation(Fork, Lsn),
+}
+
+/// Divides the extents of `fork` into parts of [`MAX_LISTED_EXTENTS`], and returns the part that
+/// covers `block`. The boundaries are fixed, so a client's cached parts never overlap.
+pub(super) fn find_listing(
+    manifest: &Manifest,
+    fork: Fork,
+    block: BlockNumber,
+) -> &[ExtentDescriptor] {
+    let Some(index) = find_extent_index(manifest, fork, block) else {
+        return &[];
+    };
+    let extents = &manifest.extents;
+    let fork_start = extents.partition_point(|extent| extent.fork < fork);
+    let fork_end = extents.partition_point(|extent| extent.fork <= fork);
+    let start = index - (index - fork_start) % MAX_LISTED_EXTENTS;
+    &extents[start..fork_end.min(start + MAX_LISTED_EXTENTS)]
 }
 
 /// Returns the index in `manifest.extents` of the extent that covers a block.

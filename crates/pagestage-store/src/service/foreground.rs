@@ -85,6 +85,10 @@ impl Service {
                         .read_extent_pages(extent, first_block, block_count)
                 })
                 .map(Response::ExtentPages),
+            Request::ListExtents { build, fork, block } => {
+                let database = &find_replica(build.database)?.database;
+                Ok(Response::Extents(database.list_extents(build, fork, block)))
+            }
             Request::LookupRelation {
                 database,
                 number,
