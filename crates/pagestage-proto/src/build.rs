@@ -72,6 +72,20 @@ pub enum BuildPhase {
     Committing,
 }
 
+impl BuildPhase {
+    /// Returns the name that commands and views show.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Writing => "writing",
+            Self::Flushing => "flushing",
+            Self::Uploading => "uploading",
+            Self::Preparing => "preparing",
+            Self::Fencing => "fencing",
+            Self::Committing => "committing",
+        }
+    }
+}
+
 /// What currently delays a build.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -15,7 +15,7 @@ use pagestage_proto::{
 use serde_json::json;
 
 use super::input::{CHUNK_PAGE_COUNT, InputFile, Stripe, count_known_pages, split_into_stripes};
-use super::status::{format_detail, get_phase_name};
+use super::status::format_detail;
 use crate::cluster_directory::ClusterDirectory;
 use crate::interrupt::InterruptFlag;
 use crate::output::{
@@ -241,7 +241,7 @@ fn show_progress(
         .iter()
         .find(|progress| progress.build == build_id)
     {
-        let (phase, detail) = (get_phase_name(progress.phase), format_detail(progress));
+        let (phase, detail) = (progress.phase.get_name(), format_detail(progress));
         if progress_bar.is_hidden() && last_line_time.elapsed() >= PROGRESS_LINE_INTERVAL {
             let (published_size, total_size) = (
                 ByteSize(progress.published_bytes),

@@ -121,7 +121,7 @@ impl BuildRow {
             self.build_id.clone(),
             format_optional(self.relation),
             progress
-                .map_or(self.outcome, |progress| get_phase_name(progress.phase))
+                .map_or(self.outcome, |progress| progress.phase.get_name())
                 .to_owned(),
             format_optional(size),
             format_optional(progress.map(ProgressRow::format_bar)),
@@ -171,17 +171,6 @@ impl ProgressRow {
 /// Describes what delays a build, and the controls that apply to it.
 pub fn format_detail(progress: &BuildProgress) -> String {
     ProgressRow::from(progress).format_detail()
-}
-
-pub fn get_phase_name(phase: BuildPhase) -> &'static str {
-    match phase {
-        BuildPhase::Writing => "writing",
-        BuildPhase::Flushing => "flushing",
-        BuildPhase::Uploading => "uploading",
-        BuildPhase::Preparing => "preparing",
-        BuildPhase::Fencing => "fencing",
-        BuildPhase::Committing => "committing",
-    }
 }
 
 pub fn format_builds(rows: &[BuildRow]) -> String {
