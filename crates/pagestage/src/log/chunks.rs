@@ -101,6 +101,23 @@ impl ChunkPool {
         &self.classes[class as usize].chunks_freed
     }
 
+    /// Yields the free chunks of `class`, starting at `cursor`.
+    fn iter_free_chunks(&self, class: LogClass, cursor: u32) -> impl Iterator<Item = u32> + Clone {
+        let range = &self.ranges[class as usize];
+        let start = range.start + cursor % range.len() as u32;
+        (start..range.end)
+            .chain(range.start..start)
+            .filter(|&chunk| self.get_header(chunk).owner.load(Relaxed) == FREE)
+    }
+
+    pub(super) fn has_free_chunks(&self, class: LogClass, chunk_count: usize) -> bool {
+        let cursor = self.classes[class as usize].cursor.load(Relaxed);
+        self.iter_free_chunks(class, cursor)
+            .take(chunk_count)
+            .count()
+            == chunk_count
+    }
+
     /// Allocates all of `chunk_count` chunks or none: waiting with a part of them could deadlock.
     pub(super) fn try_allocate(
         &self,
@@ -108,14 +125,10 @@ impl ChunkPool {
         owner: ProcessId,
         chunk_count: usize,
     ) -> Option<Vec<u32>> {
-        let range = &self.ranges[class as usize];
         let cursor = self.classes[class as usize]
             .cursor
             .fetch_add(chunk_count as u32, Relaxed);
-        let start = range.start + cursor % range.len() as u32;
-        let free_chunks = (start..range.end)
-            .chain(range.start..start)
-            .filter(|&chunk| self.get_header(chunk).owner.load(Relaxed) == FREE);
+        let free_chunks = self.iter_free_chunks(class, cursor);
         // Without this check, waiters on a nearly full log would wake each other with rollbacks.
         if free_chunks.clone().take(chunk_count).count() < chunk_count {
             return None;

@@ -147,13 +147,7 @@ impl NodeLog {
         chunk_count: usize,
         timeout: Duration,
     ) -> Result<Reservation<'_>, LogError> {
-        let capacity = self.get_capacity(class);
-        if chunk_count > capacity {
-            return Err(LogError::TooLarge {
-                chunk_count,
-                capacity,
-            });
-        }
+        self.check_capacity(class, chunk_count)?;
         let mut outcome = Err(LogError::TimedOut);
         self.chunks.get_freed_event(class).wait_until(timeout, || {
             if self.is_closed() {
@@ -166,6 +160,33 @@ impl NodeLog {
             !matches!(outcome, Err(LogError::TimedOut))
         });
         outcome
+    }
+
+    /// Waits until `chunk_count` foreground chunks are free, without reserving them.
+    pub(crate) fn wait_for_free_chunks(
+        &self,
+        chunk_count: usize,
+        timeout: Duration,
+    ) -> Result<(), LogError> {
+        let class = LogClass::Foreground;
+        self.check_capacity(class, chunk_count)?;
+        let has_ended = (self.chunks.get_freed_event(class)).wait_until(timeout, || {
+            self.is_closed() || self.chunks.has_free_chunks(class, chunk_count)
+        });
+        if self.is_closed() {
+            return Err(LogError::Closed);
+        }
+        has_ended.then_some(()).ok_or(LogError::TimedOut)
+    }
+
+    fn check_capacity(&self, class: LogClass, chunk_count: usize) -> Result<(), LogError> {
+        let capacity = self.get_capacity(class);
+        (chunk_count <= capacity)
+            .then_some(())
+            .ok_or(LogError::TooLarge {
+                chunk_count,
+                capacity,
+            })
     }
 
     /// Reserves capacity for `record` and appends it.

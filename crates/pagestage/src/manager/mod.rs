@@ -3,10 +3,12 @@
 mod build;
 mod extend;
 mod pages;
+mod prefetch;
 mod relations;
 mod remote;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
 use pagestage_shmem::{ProcessHandle, Region};
@@ -128,6 +130,23 @@ impl StorageManager {
         self.inner.wait_for_admission()?;
         let lsn = self.inner.node.log.get_last_lsn();
         self.inner.wait_until_durable(lsn).map(|()| lsn)
+    }
+
+    /// Returns whether `page_count` pages of `log.foreground_capacity` are free.
+    pub fn has_log_space(&self, page_count: usize) -> Result<bool> {
+        let node = &self.inner.node;
+        let result = node.log.wait_for_free_chunks(page_count, Duration::ZERO);
+        Ok(node.convert_log_result(result)?.is_some())
+    }
+
+    /// Waits until [`Self::has_log_space`] is true, and reserves nothing. A host can call it before
+    /// it takes a lock that it must not hold through a store outage.
+    pub fn wait_for_log_space(&self, page_count: usize) -> Result<()> {
+        let node = &self.inner.node;
+        node.wait_for_log(
+            || self.inner.check_wait(),
+            |timeout| node.log.wait_for_free_chunks(page_count, timeout),
+        )
     }
 
     /// Returns node-wide counters.

@@ -85,8 +85,8 @@ impl StorageManager {
         }
     }
 
-    /// Starts to fetch blocks without waiting. For a permanent relation, only a later
-    /// [`Self::read`] of exactly these blocks uses the result.
+    /// Starts to fetch blocks without waiting. For a permanent relation, this attachment's later
+    /// reads that start within these blocks use the result, unless their pages have changed.
     pub fn prefetch(
         &self,
         relation: RelationId,

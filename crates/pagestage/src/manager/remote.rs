@@ -9,6 +9,7 @@ use pagestage_proto::{
 };
 use parking_lot::Mutex;
 
+use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
@@ -20,6 +21,7 @@ const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
 pub(super) struct RemoteReader {
     client: StoreClient,
     buffer: Vec<Page>,
+    prefetches: PrefetchBuffer,
 }
 
 impl RemoteReader {
@@ -39,7 +41,35 @@ impl RemoteReader {
         Ok(Self {
             client,
             buffer: Vec::new(),
+            prefetches: PrefetchBuffer::default(),
         })
+    }
+
+    fn prefetch_pages(&mut self, range: PageRange, at: ReadPoint) {
+        self.prefetches.request_range(&mut self.client, range, at);
+    }
+
+    /// Takes the leading pages from prefetches that are current at `min_lsn`, and reads the rest.
+    fn read_with_prefetches(
+        &mut self,
+        mut range: PageRange,
+        at: ReadPoint,
+        min_lsn: Lsn,
+        mut pages: &mut [&mut Page],
+    ) -> Result<(), ClientError> {
+        while !pages.is_empty() {
+            let images = (self.prefetches).receive_pages(&mut self.client, range, min_lsn)?;
+            if images.is_empty() {
+                return self.read_pages(range, at, pages);
+            }
+            for (page, image) in pages.iter_mut().zip(images) {
+                **page = *image;
+            }
+            range.first_block.0 += images.len() as u32;
+            range.block_count -= images.len() as u32;
+            pages = &mut pages[images.len()..];
+        }
+        Ok(())
     }
 
     fn read_pages(
@@ -145,10 +175,12 @@ impl Attachment {
             block_count: pages.len() as u32,
         };
         loop {
-            let result = self
-                .remote
-                .lock()
-                .read_pages(range, self.get_read_point(min_lsn), pages);
+            let result = self.remote.lock().read_with_prefetches(
+                range,
+                self.get_read_point(min_lsn),
+                min_lsn,
+                pages,
+            );
             match result {
                 // P5: an outage costs time, not an error.
                 Err(ClientError::Timeout { .. }) => {}
@@ -179,7 +211,6 @@ impl Attachment {
             };
             self.remote
                 .lock()
-                .client
                 .prefetch_pages(range, self.get_read_point(min_lsn));
         }
     }

@@ -87,6 +87,33 @@ fn prefetched_page_is_not_returned_after_a_newer_write() {
 }
 
 #[test]
+fn reads_within_a_prefetched_range_see_later_writes_and_truncations() {
+    let node = TestNode::start(|_| {});
+    let (manager, writer) = (&node.manager, node.attach());
+    let relation = manager.create(NUMBER, RelationKind::Permanent).unwrap();
+    let prefetch_blocks = |block_count| {
+        manager.flush_log().unwrap();
+        manager
+            .prefetch(relation, MAIN, BlockNumber(0), block_count)
+            .unwrap();
+    };
+    manager.zero_extend(relation, MAIN, 8).unwrap();
+    for block in 0..8 {
+        write_pages(manager, relation, block..block + 1, block + 1).unwrap();
+    }
+    prefetch_blocks(6);
+    assert_eq!(read_versions(manager, relation, 1..3), Ok(vec![2, 3]));
+    assert_eq!(read_versions(manager, relation, 5..7), Ok(vec![6, 7]));
+    write_pages(&writer, relation, 4..5, 9).unwrap();
+    assert_eq!(read_versions(manager, relation, 3..5), Ok(vec![4, 9]));
+
+    prefetch_blocks(8);
+    writer.truncate(relation, MAIN, 2).unwrap();
+    writer.zero_extend(relation, MAIN, 3).unwrap();
+    assert_eq!(read_versions(manager, relation, 1..3), Ok(vec![2, 0]));
+}
+
+#[test]
 fn bad_arguments_are_refused_and_change_nothing() {
     let node = TestNode::start(|config| config.limits.max_relations = 1);
     let manager = &node.manager;
