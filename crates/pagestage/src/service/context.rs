@@ -14,7 +14,7 @@ use crate::catalog::CatalogIndex;
 use crate::node::Node;
 use crate::staging::segment::convert_to_bytes;
 use crate::state::State;
-use crate::{BuildOptions, Result};
+use crate::{BuildOptions, PublishMode, Result};
 
 /// The reported rate is the mean over at least this long.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -99,6 +99,12 @@ impl BuildContext {
         }
     }
 
+    pub fn get_publish_mode(&self, node: &Node) -> PublishMode {
+        self.options
+            .publish_mode
+            .unwrap_or(node.config.publish.mode)
+    }
+
     pub fn get_state(&self, node: &Node) -> State {
         node.catalog
             .get_entry(self.index)
@@ -134,6 +140,7 @@ impl BuildContext {
         if activity.phase == BuildPhase::Writing {
             // From here on the rate counts published bytes.
             *activity = Activity::new(phase);
+            activity.window_start.1 = self.control.get_published_bytes();
         }
         activity.phase = phase;
     }

@@ -2,6 +2,7 @@
 
 mod builds;
 mod concurrency;
+mod early_upload;
 mod fork;
 mod node;
 mod relations;
