@@ -47,6 +47,8 @@ pub enum RequestClass {
     LocalWrite,
     /// A read of a relation that another process is building.
     BuildingRead,
+    /// A linearizable single-page read from the store.
+    LatestRead,
     /// A request that returned an error.
     Failed,
 }
@@ -192,6 +194,9 @@ impl LatencyRow {
     }
 }
 
+/// The highest latency in milliseconds, by class and compute node.
+pub type MaxLatencies = BTreeMap<RequestClass, BTreeMap<u32, f64>>;
+
 /// Aggregates samples by interval, and those of the bounded classes also by time slot.
 pub struct LatencyAggregator {
     /// The interval that applies from each time until the next key.
@@ -200,6 +205,7 @@ pub struct LatencyAggregator {
     slot_duration: Duration,
     by_interval: BTreeMap<LatencyKey, LatencyHistogram>,
     by_slot: BTreeMap<(RequestClass, u32), LatencyHistogram>,
+    by_span: Vec<(Range<Timestamp>, MaxLatencies)>,
 }
 
 impl LatencyAggregator {
@@ -222,7 +228,18 @@ impl LatencyAggregator {
             slot_duration,
             by_interval: BTreeMap::new(),
             by_slot: BTreeMap::new(),
+            by_span: Vec::new(),
         }
+    }
+
+    /// Also records the highest latencies of the requests that overlap `span`.
+    pub fn track_span(&mut self, span: Range<Timestamp>) {
+        self.by_span.push((span, MaxLatencies::new()));
+    }
+
+    /// Returns the result of each call of [`Self::track_span`], in order.
+    pub fn take_span_latencies(&mut self) -> impl Iterator<Item = MaxLatencies> {
+        self.by_span.drain(..).map(|(_, latencies)| latencies)
     }
 
     pub fn add_sample(&mut self, node: u32, sample: Sample) {
@@ -233,6 +250,14 @@ impl LatencyAggregator {
         } = sample;
         if arrival < self.origin {
             return;
+        }
+        for (span, latencies) in &mut self.by_span {
+            if arrival < span.end
+                && arrival + Duration::from_micros(latency_us.into()) >= span.start
+            {
+                let max_ms = latencies.entry(class).or_default().entry(node).or_default();
+                *max_ms = max_ms.max(f64::from(latency_us) / 1000.0);
+            }
         }
         if RequestClass::BOUNDED.contains(&class) {
             let slot = (arrival - self.origin).div_duration_f64(self.slot_duration) as u32;

@@ -251,9 +251,14 @@ fn builds_commit_despite_each_kind_of_fault() {
             "run.cycles=1",
             "builds.1.start=1s",
             &faults,
+            "foreground.mix={point_read = 72, range_read = 2, logged_write = 5, local_write = 10, building_read = 1, index_read = 7, index_write = 1, foreign_index_read = 2, latest_read = 10}",
         ];
         let report = run_successfully(&mut create_smoke_command(&directory, &overrides));
         assert_eq!(report["faults"][0]["kind"], kind);
+        assert!(
+            report["faults"][0]["max_latency_ms"]["latest_read"]["0"].is_f64(),
+            "{report}"
+        );
         assert_eq!(count_builds_with(&report, "commit_lsn"), 3);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use pagestage::Result;
 use pagestage_buffer::{BufferPool, PageId};
-use pagestage_proto::{BlockNumber, DatabaseId, Fork, PAGE_SIZE, Page, RelationId};
+use pagestage_proto::{BlockNumber, DatabaseId, Fork, PAGE_SIZE, Page, ReadPoint, RelationId};
 use pagestage_shmem::shared_struct;
 
 use super::{Model, Promise};
@@ -136,6 +136,27 @@ impl TrackedRelation<'_> {
                 page,
             );
         }
+        Ok(())
+    }
+
+    /// Reads a page from the store at "latest", and checks that it has every acknowledged write.
+    pub fn read_latest_page(&self, pool: &BufferPool, block: u32, page: &mut Page) -> Result<()> {
+        let versions = &self.versions[block as usize];
+        let durable_version = versions.get_durable();
+        pool.storage().read_remote(
+            self.database,
+            self.id,
+            Fork::MAIN,
+            BlockNumber(block),
+            ReadPoint::Latest,
+            &mut [&mut *page],
+        )?;
+        self.check_page(
+            Promise::P5,
+            block,
+            durable_version..=versions.get_started(),
+            page,
+        );
         Ok(())
     }
 

@@ -26,6 +26,7 @@ enum RequestType {
     IndexRead,
     IndexWrite,
     ForeignIndexRead,
+    LatestRead,
 }
 
 /// Draws and runs the requests of one query process.
@@ -61,6 +62,7 @@ impl<'a> RequestRunner<'a> {
             (RequestType::IndexRead, mix.index_read),
             (RequestType::IndexWrite, mix.index_write),
             (RequestType::ForeignIndexRead, mix.foreign_index_read),
+            (RequestType::LatestRead, mix.latest_read),
         ];
         let select_indexes = |predicate: &dyn Fn(&&IndexPlan) -> bool| {
             model
@@ -124,6 +126,9 @@ impl<'a> RequestRunner<'a> {
         Ok(Some(match request_type {
             LoggedWrite | IndexWrite => self.write_durably(table, block)?,
             RangeRead => self.read_range(table, block)?,
+            LatestRead => table
+                .read_latest_page(self.pool, block, &mut self.pages[0])
+                .map(|()| RequestClass::LatestRead)?,
             LocalWrite => table
                 .update_page(self.pool, block)
                 .map(|()| RequestClass::LocalWrite)?,

@@ -18,7 +18,7 @@ pub use growth::{MIN_GROWTH_CYCLES, find_growth};
 pub use html::PlotFile;
 pub use text::create_table;
 
-use crate::latency::{LatencyRow, Percentiles};
+use crate::latency::{LatencyRow, MaxLatencies, Percentiles};
 use crate::model::Promise;
 use crate::resources::ProcessUsage;
 use crate::roofline::Roofline;
@@ -153,12 +153,15 @@ pub struct ResourceUsage {
 }
 
 /// An injected fault.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FaultSummary {
     pub kind: FaultKind,
     pub store_node: u32,
     pub start_seconds: f64,
     pub end_seconds: f64,
+    /// The stalls during the fault and the node's return.
+    #[serde(default)]
+    pub max_latency_ms: MaxLatencies,
 }
 
 /// A compute node's counters since it started.

@@ -112,6 +112,27 @@ impl Report {
         create_table(header, rows)
     }
 
+    fn create_fault_table(&self) -> Table {
+        use RequestClass::*;
+        let header = ["fault", "max read ms", "max latest read ms", "max write ms"];
+        let rows = self.faults.iter().map(|fault| {
+            let format_maximum = |classes: &[RequestClass]| {
+                let by_node = classes
+                    .iter()
+                    .filter_map(|class| fault.max_latency_ms.get(class));
+                let values = by_node.flat_map(|latencies| latencies.values().copied());
+                format_number(values.max_by(f64::total_cmp), 0)
+            };
+            [
+                format!("{} of store-{}", fault.kind, fault.store_node),
+                format_maximum(&[RemoteRead, CachedRead, RangeRead, BuildingRead]),
+                format_maximum(&[LatestRead]),
+                format_maximum(&[DurableWrite, LocalWrite]),
+            ]
+        });
+        create_table(header, rows)
+    }
+
     fn create_cycle_table(&self) -> Table {
         let header = [
             "cycle",
@@ -160,6 +181,9 @@ impl Display for Report {
                 self.load.requests_per_second,
                 format_number(self.worst_p99_ratio, 2)
             )?;
+        }
+        if !self.faults.is_empty() {
+            writeln!(formatter, "\n{}\n", self.create_fault_table())?;
         }
         let roofline = &self.roofline;
         writeln!(

@@ -67,6 +67,7 @@ impl<'a> FaultInjector<'a> {
                 store_node,
                 start_seconds,
                 end_seconds: self.run.get_run_seconds(Timestamp::now()),
+                max_latency_ms: Default::default(),
             })
         })
     }

@@ -19,6 +19,9 @@ use crate::workload::Mode;
 
 const MAX_TIMELINE_POINTS: u32 = 400;
 
+/// Time after a fault in which its node catches up and leads its groups again.
+const FAULT_RECOVERY_TIME: Duration = Duration::from_secs(5);
+
 /// What a run accumulates until its load stops.
 #[derive(Default)]
 pub struct Observations {
@@ -37,14 +40,24 @@ impl Run<'_> {
     pub(super) fn create_report(
         &self,
         load: ForegroundLoad<'_>,
-        observations: Observations,
+        mut observations: Observations,
     ) -> Result<Report> {
         let workload = &self.model.plan.workload;
         let elapsed = Timestamp::now() - self.origin;
         let slot_duration = (elapsed / MAX_TIMELINE_POINTS).max(SAMPLE_INTERVAL);
         let mut aggregator =
             LatencyAggregator::new(&observations.intervals, self.origin, slot_duration);
+        for fault in &observations.faults {
+            let [start, end] = [fault.start_seconds, fault.end_seconds]
+                .map(|seconds| self.origin + Duration::from_secs_f64(seconds));
+            aggregator.track_span(start..end + FAULT_RECOVERY_TIME);
+        }
         load.stop(&mut aggregator)?;
+        for (fault, latencies) in
+            (observations.faults.iter_mut()).zip(aggregator.take_span_latencies())
+        {
+            fault.max_latency_ms = latencies;
+        }
         let latencies = aggregator.compute_rows();
         let slots = 0..elapsed.div_duration_f64(slot_duration).ceil() as u32;
         let timeline = slots.map(|slot| {

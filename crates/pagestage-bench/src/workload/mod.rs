@@ -212,6 +212,7 @@ impl Default for Foreground {
                 index_read: 7,
                 index_write: 1,
                 foreign_index_read: 2,
+                latest_read: 0,
             },
             range_pages: 8,
             node_skew: 0.0,
@@ -246,6 +247,7 @@ pub struct Mix {
     pub index_read: u16,
     pub index_write: u16,
     pub foreign_index_read: u16,
+    pub latest_read: u16,
 }
 
 /// Indexes that are built in every cycle.
