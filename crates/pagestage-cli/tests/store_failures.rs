@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{LogAppender, Route, StoreClient};
-use pagestage_cluster::{ClusterOptions, LocalCluster, Node};
+use pagestage_cluster::{ClusterOptions, LocalCluster, Node, fetch_metrics};
 use pagestage_fault::{
     Action, ArmedFault, FaultController, MUTATION_VARIABLE, Mutation, PowerLoss, Rule,
     discard_unsynced_writes,
@@ -73,7 +73,10 @@ impl Store {
         self.wait_for_leader_status(|replica| replica.lagging_peers.is_empty());
     }
 
-    fn wait_for_leader_status(&mut self, predicate: impl Fn(&ReplicaStatus) -> bool) {
+    fn wait_for_leader_status(
+        &mut self,
+        predicate: impl Fn(&ReplicaStatus) -> bool,
+    ) -> ReplicaStatus {
         wait_until(|| {
             let response = self
                 .client
@@ -81,13 +84,13 @@ impl Store {
             let AdminResponse::NodeStatus(status) = response.unwrap() else {
                 panic!("expected a status")
             };
-            let is_leader = status.replicas.iter().any(|replica| {
+            let leader = status.replicas.iter().find(|replica| {
                 replica.group == GroupId::Database(DATABASE)
                     && replica.role == ReplicaRole::Leader
                     && predicate(replica)
             });
-            is_leader.then_some(()).ok_or(status.replicas)
-        });
+            leader.cloned().ok_or(status.replicas)
+        })
     }
 
     fn append_records(&mut self) -> Lsn {
@@ -185,6 +188,79 @@ fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
         "{response:?}"
     );
     drop(partitions);
+    store.verify_replicas();
+}
+
+#[test]
+fn a_paused_or_killed_leader_is_replaced_without_the_election_timeout() {
+    let mut store = Store::start(None);
+    for is_killed in [false, true] {
+        // A follower suspects a leader only after its first echo, so an attempt can be too early.
+        wait_until(|| {
+            store.client.set_timeout(Some(TIMEOUT));
+            store.wait_for_preferred_leader();
+            let _stopped_timers = NODES.map(|node| {
+                store.arm_point(
+                    node,
+                    "store.election.skip_tick",
+                    Rule::always(Action::Trigger),
+                )
+            });
+            match is_killed {
+                true => store.cluster.kill_node(LEADER).unwrap(),
+                false => store.cluster.pause_node(LEADER).unwrap(),
+            }
+            store.client.set_timeout(Some(TIMEOUT / 10));
+            let request = build_list_request(ReadPoint::Latest);
+            let result = store
+                .client
+                .send_request(Route::Nodes(&[1, 2].map(StoreNodeId)), &request);
+            if !is_killed {
+                store.cluster.resume_node(LEADER).unwrap();
+            }
+            result
+        });
+        store.append_records();
+    }
+    store.client.set_timeout(Some(TIMEOUT));
+    store.wait_for_preferred_leader();
+    store.verify_replicas();
+}
+
+#[test]
+fn one_suspicious_follower_does_not_depose_the_leader() {
+    let mut store = Store::start_with_options(|options| {
+        options.store_overrides =
+            "replication = { election_timeout = '3s', failure_timeout = '3s' }"
+                .parse()
+                .unwrap();
+    });
+    store.cluster.stop_node(FOLLOWER).unwrap();
+    let overrides = "replication.failure_timeout = '10ms'".parse().unwrap();
+    store.cluster.override_config(FOLLOWER, &overrides).unwrap();
+    store.wait_for_preferred_leader();
+    let term = store.wait_for_leader_status(|_| true).term;
+    let address = store.cluster.get_monitoring_address(FOLLOWER);
+    let count_suspicions = || -> u64 {
+        let metrics = fetch_metrics(address).unwrap();
+        let value = metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("pagestage_store_peer_suspicions_total "));
+        value.unwrap().parse().unwrap()
+    };
+    let initial_count = count_suspicions();
+    let point = get_partition_point(Direction::Send, Some(StoreNodeId(1)));
+    // Nothing is appended, so the follower's log would win an election.
+    wait_until(|| {
+        std::thread::sleep(Duration::from_millis(1500));
+        let _partition = store.arm_point(LEADER, &point, Rule::always(Action::Trigger));
+        std::thread::sleep(Duration::from_millis(500));
+        (count_suspicions() > initial_count)
+            .then_some(())
+            .ok_or("the follower has not suspected the leader")
+    });
+    store.append_records();
+    assert_eq!(store.wait_for_leader_status(|_| true).term, term);
     store.verify_replicas();
 }
 

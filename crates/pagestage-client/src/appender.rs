@@ -11,12 +11,15 @@ use pagestage_transport::{Channel, Connection, Waker, wait_readable};
 
 use crate::{ClientError, StoreClient};
 
-/// Silence after which the appender checks whether the leader has changed.
-const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Silence after which the appender first checks whether the leader has changed. The check costs a
+/// healthy leader one linearizable read, and otherwise returns as soon as there is a successor.
+const MIN_LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(15);
+const MAX_LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Bound on one leader lookup, so that [`LogAppender::wait_for_progress`] returns during an outage.
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Silence after which the connection to an unchanged leader is replaced.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Delay after a connection that ended without an acknowledgement.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 struct Batch {
@@ -36,6 +39,8 @@ pub struct LogAppender {
     in_flight: VecDeque<Batch>,
     in_flight_bytes: usize,
     leader: Option<(StoreNodeId, Connection)>,
+    /// The current connection has made a record durable.
+    has_acknowledgement: bool,
     last_progress_time: Instant,
     next_leader_check_time: Instant,
 }
@@ -54,6 +59,7 @@ impl LogAppender {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             leader: None,
+            has_acknowledgement: false,
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
         }
@@ -186,6 +192,7 @@ impl LogAppender {
     }
 
     fn acknowledge_lsn(&mut self, lsn: Lsn) {
+        self.has_acknowledgement |= lsn > self.durable_lsn;
         self.durable_lsn = self.durable_lsn.max(lsn);
         while let Some(batch) = self.in_flight.pop_front_if(|batch| batch.last_lsn <= lsn) {
             self.in_flight_bytes -= batch.size_bytes;
@@ -195,12 +202,15 @@ impl LogAppender {
 
     fn record_progress(&mut self) {
         self.last_progress_time = Instant::now();
-        self.next_leader_check_time = self.last_progress_time + LEADER_CHECK_INTERVAL;
+        self.next_leader_check_time = self.last_progress_time + MIN_LEADER_CHECK_INTERVAL;
     }
 
     fn disconnect_leader(&mut self) {
         self.leader = None;
-        self.next_leader_check_time = Instant::now() + RECONNECT_DELAY;
+        self.next_leader_check_time = Instant::now();
+        if !std::mem::take(&mut self.has_acknowledgement) {
+            self.next_leader_check_time += RECONNECT_DELAY;
+        }
     }
 
     /// Finds the leader, and resends all unacknowledged batches unless it already has them.
@@ -213,8 +223,10 @@ impl LogAppender {
             .leader
             .as_ref()
             .is_some_and(|(connected_node, _)| *connected_node == node);
-        if is_connected && self.last_progress_time.elapsed() < RECONNECT_TIMEOUT {
-            self.next_leader_check_time = Instant::now() + LEADER_CHECK_INTERVAL;
+        let silence = self.last_progress_time.elapsed();
+        if is_connected && silence < RECONNECT_TIMEOUT {
+            self.next_leader_check_time = Instant::now()
+                + (silence / 4).clamp(MIN_LEADER_CHECK_INTERVAL, MAX_LEADER_CHECK_INTERVAL);
             return Ok(());
         }
         self.disconnect_leader();

@@ -37,6 +37,8 @@ pub(crate) struct Call<'a> {
     attempts: Vec<Attempt>,
     /// When a node that failed may be asked again; `None` if asking again cannot help.
     retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
+    /// The leader that a redirect named. It is asked next, even if it failed recently.
+    redirect_target: Option<StoreNodeId>,
     last_error: Option<ClientError>,
 }
 
@@ -59,6 +61,7 @@ impl<'a> Call<'a> {
             attempt_timeout: INITIAL_ATTEMPT_TIMEOUT,
             attempts: Vec::new(),
             retry_times: BTreeMap::new(),
+            redirect_target: None,
             last_error: None,
         }
     }
@@ -120,12 +123,18 @@ impl<'a> Call<'a> {
                         .get(node)
                         .is_none_or(|time| time.is_some_and(|time| time <= now))
             });
-            let Some(node) = self.pool.select_node(&nodes) else {
+            let redirect_target = self.redirect_target.take_if(|node| nodes.contains(node));
+            let Some(node) = redirect_target.or_else(|| self.pool.select_node(&nodes)) else {
                 return;
             };
+            let is_silent = self.pool.is_silent(node);
             match self.pool.send_request(node, self.request) {
                 Ok(ticket) => self.track_attempt(ticket),
                 Err(error) => self.handle_transport_error(node, error),
+            }
+            if is_silent {
+                // An earlier call has already waited for this node.
+                self.next_hedge_time = now;
             }
         }
     }
@@ -200,6 +209,7 @@ impl<'a> Call<'a> {
                 Route::Leader(database) | Route::Replica(database),
             ) => {
                 self.pool.routing.leaders.insert(database, *leader);
+                self.redirect_target = Some(*leader);
             }
             (StoreError::NotLeader { .. }, _) => self.pool.routing.is_stale = true,
             // These concern one copy; another node may have a good one (R4).
@@ -222,7 +232,7 @@ impl<'a> Call<'a> {
     }
 
     fn record_failure(&mut self, node: StoreNodeId, is_retryable: bool, error: ClientError) {
-        let delay = (self.start_time.elapsed() / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let delay = (self.start_time.elapsed() / 16).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         self.retry_times
             .insert(node, is_retryable.then(|| Instant::now() + delay));
         self.next_hedge_time = self.start_time;

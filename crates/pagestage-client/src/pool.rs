@@ -196,8 +196,8 @@ impl ConnectionPool {
         self.failure_times.insert(node, Instant::now());
     }
 
-    /// Returns whether `node` recently failed or still owes an abandoned response.
-    pub(crate) fn is_suspect(&mut self, node: StoreNodeId) -> bool {
+    /// Returns whether `node` has sent nothing since a request to it was abandoned.
+    pub(crate) fn is_silent(&mut self, node: StoreNodeId) -> bool {
         if let Some(entry) = self.connections.get(&node)
             && let (Some(silent_since), Some(&ticket)) = (entry.silent_since, entry.pending.front())
         {
@@ -208,9 +208,16 @@ impl ConnectionPool {
                 _ => self.close_connection(node),
             }
         }
-        self.failure_times
-            .get(&node)
-            .is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+        false
+    }
+
+    /// Returns whether `node` recently failed or still owes an abandoned response.
+    pub(crate) fn is_suspect(&mut self, node: StoreNodeId) -> bool {
+        self.is_silent(node)
+            || self
+                .failure_times
+                .get(&node)
+                .is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
     }
 
     /// Returns the first of `nodes` that is not suspect, or else the first.

@@ -50,6 +50,10 @@ pub struct ReplicationConfig {
     /// Heartbeats are sent at a sixth of it.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
+    /// Least silence of a leader's node after which its followers start an election. It rises with
+    /// the delays that they observe. A value of `election_timeout` or more disables the detection.
+    #[serde(with = "humantime_serde")]
+    pub failure_timeout: Duration,
     /// Another writer is refused until the current one has been silent for this long.
     #[serde(with = "humantime_serde")]
     pub writer_lease: Duration,
@@ -80,6 +84,7 @@ impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             election_timeout: Duration::from_millis(600),
+            failure_timeout: Duration::from_millis(50),
             writer_lease: Duration::from_secs(10),
             writer_timeout: Duration::from_mins(10),
             node_timeout: Duration::from_mins(2),
@@ -197,6 +202,11 @@ impl ReplicationConfig {
                 "election_timeout",
                 self.election_timeout,
                 Duration::from_millis(60),
+            ),
+            (
+                "failure_timeout",
+                self.failure_timeout,
+                Duration::from_millis(10),
             ),
             (
                 "writer_lease",

@@ -16,6 +16,7 @@ use crate::data_directory::{open_or_replace, remove_directory};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
+use crate::failure_detector::FailureDetector;
 use crate::liveness::Liveness;
 use crate::metadata::{Metadata, MetadataCommand, Placement};
 use crate::placement::REPLICA_COUNT;
@@ -35,6 +36,7 @@ pub(crate) struct Groups {
     pub(crate) metadata: Arc<Metadata>,
     pub(crate) metadata_group: Arc<Group>,
     pub(crate) liveness: Liveness,
+    pub(crate) failure_detector: FailureDetector,
     pub(crate) process_incarnation: u64,
     /// Only [`Self::reconcile_replicas`] writes it, from one thread.
     databases: ArcSwap<DatabaseMap>,
@@ -112,6 +114,7 @@ impl Groups {
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
             removed_replicas: Mutex::default(),
             liveness: Liveness::new(&config.replication),
+            failure_detector: FailureDetector::default(),
             process_incarnation: rand::random(),
             config,
             context,
@@ -145,6 +148,13 @@ impl Groups {
             .chain(database_groups)
             .cloned()
             .collect()
+    }
+
+    /// Starts a pre-vote in each group that `node` leads.
+    pub(crate) fn suspect_node(&self, node: StoreNodeId) {
+        for group in self.list_groups() {
+            group.suspect_node(node);
+        }
     }
 
     /// Returns the local replica of `database`, or the error that tells a client where to go.

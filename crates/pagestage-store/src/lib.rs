@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `service` | Serves connections: requests, appends, peers and administration |
 //! | `consensus` | Raft groups, their shared log, restart quarantine and snapshots (R1, R7) |
+//! | `failure_detector`, `liveness` | Which peers are silent, slow or full |
 //! | [`database`] | The state machine of one database |
 //! | `metadata`, `placement` | The state machine of membership and placement, and its policy (R8) |
 //! | [`bulk`] | Extents and admission control (R2, R6) |
@@ -19,6 +20,7 @@ mod data_directory;
 pub mod database;
 mod database_replica;
 mod error;
+mod failure_detector;
 mod groups;
 mod lifecycle;
 mod liveness;
@@ -38,7 +40,8 @@ pub use node::StoreNode;
 /// The fault points of this crate, except those that [`database`] and [`bulk`] list.
 ///
 /// `store.log.write`, `store.log.fsync` and `store.snapshot.send` accept an errno. A triggered
-/// `reply` point closes the connection instead of answering.
+/// `reply` point closes the connection instead of answering, and a triggered `skip` point omits
+/// that step.
 pub const FAULT_POINTS: &[&str] = &[
     "store.log.write",
     "store.log.fsync",
@@ -49,6 +52,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.commit.reply",
     "store.request.reply",
     "store.prepare.verified",
+    "store.election.skip_tick",
     "store.recovery.replay",
     "store.snapshot.send",
     "store.snapshot.sent",

@@ -12,6 +12,7 @@ use pagestage_proto::{PageImage, StoreNodeId, encode};
 use crate::NodeError;
 use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
 use crate::database_replica::DatabaseReplica;
+use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::metadata::MetadataCommand;
 use crate::placement::plan_move;
@@ -71,6 +72,7 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
             silent_peers.for_each(|node| context.network.disconnect_node(node));
         }
         groups.list_groups().iter().for_each(|group| group.tick());
+        monitor_leaders(groups);
         if !context.lifecycle.sleep(context.get_tick_interval()) {
             return;
         }

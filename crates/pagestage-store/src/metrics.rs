@@ -81,6 +81,7 @@ pub(crate) struct Metrics {
     pub(crate) log_write_seconds: Histogram,
     pub(crate) log_written_bytes: Counter,
     pub(crate) leader_changes: Counter,
+    pub(crate) peer_suspicions: Counter,
     pub(crate) snapshots_sent: Counter,
     pub(crate) corrupt_images: Gauge,
     status_gauges: [Gauge; STATUS_GAUGES.len()],
@@ -95,6 +96,7 @@ impl Default for Metrics {
             log_write_seconds: create_histogram(),
             log_written_bytes: Counter::default(),
             leader_changes: Counter::default(),
+            peer_suspicions: Counter::default(),
             snapshots_sent: Counter::default(),
             corrupt_images: Gauge::default(),
             status_gauges: Default::default(),
@@ -130,6 +132,11 @@ impl Metrics {
             "leader_changes",
             "New leaders seen by this node's replicas",
             metrics.leader_changes,
+        );
+        registry.register(
+            "peer_suspicions",
+            "Times that a leader's node was silent for longer than the failure timeout",
+            metrics.peer_suspicions,
         );
         registry.register(
             "snapshots_sent",

@@ -20,7 +20,7 @@ use crate::NodeError;
 use crate::database::CommandResult;
 use crate::error::build_unavailable_error;
 
-/// Raft drops a read index request silently, for example before a leader's first commit.
+/// Raft drops a read index request silently, for example on a follower without a leader.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Least factor by which the retention limit rises while a follower is catching up.
@@ -243,7 +243,9 @@ impl Group {
                 .reads
                 .in_flight
                 .is_none_or(|(_, start)| start.elapsed() >= READ_RETRY_INTERVAL);
-            if replica.reads.confirmed_sequence < first_sequence && is_idle && replica.is_released()
+            if replica.reads.confirmed_sequence < first_sequence
+                && is_idle
+                && replica.can_request_read_index()
             {
                 self.run_event(replica, Replica::request_read_index);
             }
@@ -262,7 +264,14 @@ impl Group {
         self.update_replica(Replica::tick);
     }
 
-    /// Shortens the election timeout if `node`, which closed its connection, is the leader.
+    /// Returns the leader if that is another node and this replica votes.
+    pub(crate) fn get_followed_leader(&self) -> Option<StoreNodeId> {
+        let replica = self.replica.lock();
+        let is_voting_follower = replica.node.raft.promotable() && !replica.is_leader();
+        replica.get_leader().filter(|_| is_voting_follower)
+    }
+
+    /// Starts a pre-vote if `node`, which is silent or closed its connection, is the leader.
     pub(crate) fn suspect_node(&self, node: StoreNodeId) {
         self.update_replica(|replica| replica.suspect_node(node));
     }

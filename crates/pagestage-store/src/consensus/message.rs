@@ -28,6 +28,8 @@ pub(crate) enum PeerRequest {
         database: DatabaseId,
         keys: Vec<ImageKey>,
     },
+    /// Answered with an empty message. Only further echo requests follow.
+    Echo,
 }
 
 /// A one-way message. It may be lost, delayed or reordered.

@@ -5,6 +5,7 @@
 //! itself. Nothing under that mutex blocks: writes go to the log writer, messages to the senders,
 //! committed entries to the group's apply thread and reads of old entries to the log reader.
 
+mod election;
 mod file_system;
 mod group;
 mod log_store;

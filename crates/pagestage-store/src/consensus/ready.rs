@@ -85,10 +85,13 @@ impl Replica {
     fn handle_leader_change(&mut self) {
         self.fail_proposals(u64::MAX);
         self.reads.in_flight = None;
-        if let Some(leader) = self.get_leader() {
+        // A failed pre-vote ends with the same leader in the same term.
+        if let Some(leader) = self.get_leader()
+            && self.last_leader_term < self.node.raft.term
+        {
             tracing::info!(group = %self.id, %leader, term = self.node.raft.term, "the group has a leader");
             self.context.metrics.leader_changes.inc();
-            self.has_seen_leader = true;
+            self.last_leader_term = self.node.raft.term;
         }
     }
 

@@ -10,6 +10,7 @@ use pagestage_proto::{StoreError, StoreNodeId, encode};
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 
+use super::election::Suspicion;
 use super::log_store::Removal;
 use super::membership::Target;
 use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
@@ -62,7 +63,9 @@ pub(super) struct Replica {
     pub(super) durable_term: u64,
     /// `None` once the replica is closed.
     pub(super) apply_queue: Option<Sender<ApplyBatch>>,
-    pub(super) has_seen_leader: bool,
+    /// The last term whose leader this incarnation has seen, or zero.
+    pub(super) last_leader_term: u64,
+    pub(super) suspicion: Option<Suspicion>,
     pub(super) next_transfer_tick: u64,
     /// The node is shutting down.
     pub(super) is_resigning: bool,
@@ -108,7 +111,8 @@ impl Replica {
             reads: ReadProgress::default(),
             pending_writes: VecDeque::new(),
             apply_queue: Some(apply_queue),
-            has_seen_leader: false,
+            last_leader_term: 0,
+            suspicion: None,
             next_transfer_tick: 0,
             is_resigning: false,
         })
@@ -159,7 +163,7 @@ impl Replica {
 
     /// `raft` reads the entries after the applied index when it campaigns, and they do not exist
     /// while the write that records a snapshot is pending.
-    fn can_campaign(&self) -> bool {
+    pub(super) fn can_campaign(&self) -> bool {
         self.is_released()
             && self.node.raft.promotable()
             && self.get_applied_index() >= self.node.store().state.compacted.index
@@ -168,7 +172,9 @@ impl Replica {
     pub(super) fn tick(&mut self) {
         self.tick_count += 1;
         if self.can_campaign() {
-            self.node.tick();
+            if self.is_leader() || !pagestage_fault::is_triggered("store.election.skip_tick") {
+                self.node.tick();
+            }
         } else {
             // A silent leader must be forgotten, or its lease would block other candidates.
             let raft = &mut self.node.raft;
@@ -186,26 +192,19 @@ impl Replica {
     }
 
     /// Probes the peers, which ends a quarantine or reveals a removal. The preferred leader of a
-    /// starting group also campaigns without waiting for a timeout; pre-vote makes that harmless.
+    /// starting group, and a voter that suspects its leader, also campaign without waiting for a
+    /// timeout; pre-vote makes that harmless.
     pub(super) fn search_for_leader(&mut self) {
         self.send_probes();
         self.evaluate_summaries();
         let is_preferred = self.target.voters.first() == Some(&self.context.node_id);
-        if is_preferred
-            && !self.has_seen_leader
+        let is_first_candidate = is_preferred && self.last_leader_term == 0;
+        if (is_first_candidate || self.get_suspected_leader().is_some())
             && self.can_campaign()
             && self.node.raft.state != StateRole::Candidate
         {
             // A campaign that cannot start is repeated at the next tick.
             let _ = self.node.campaign();
-        }
-    }
-
-    /// Skips the fixed part of the election timeout if `node`, which closed its connection, leads.
-    pub(super) fn suspect_node(&mut self, node: StoreNodeId) {
-        if self.get_leader() == Some(node) {
-            let raft = &mut self.node.raft;
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS);
         }
     }
 
@@ -218,7 +217,7 @@ impl Replica {
             }
             // A vote request assumes nothing about its receiver.
             Body::Raft(message) if is_current || is_vote_request(&message.0) => {
-                self.step_message(*message.0)
+                self.step_message(sender, *message.0)
             }
             Body::Summary(summary) if is_current => self.handle_summary(sender, summary),
             Body::Admission(position) if is_current => self.handle_admission(position),
@@ -228,10 +227,11 @@ impl Replica {
         }
     }
 
-    fn step_message(&mut self, message: Message) {
+    fn step_message(&mut self, sender: StoreNodeId, message: Message) {
         let is_accepted = self.quarantine.accepts_message(&message)
             && match message.msg_type {
                 MessageType::MsgTimeoutNow => self.can_campaign(),
+                MessageType::MsgRequestPreVote => !self.has_precedence(sender, &message),
                 MessageType::MsgAppend => !self.is_overloaded(),
                 _ => true,
             };
@@ -268,6 +268,11 @@ impl Replica {
         for (_, (callback, _)) in self.proposals.extract_if(|_, (_, tick)| *tick < end_tick) {
             callback(Err(redirect.clone()));
         }
+    }
+
+    /// Raft drops the read index requests of a leader that has not committed an entry of its term.
+    pub(super) fn can_request_read_index(&self) -> bool {
+        self.is_released() && (!self.is_leader() || self.node.raft.commit_to_current_term())
     }
 
     pub(super) fn request_read_index(&mut self) {

@@ -53,7 +53,18 @@ impl Service {
                     .collect();
                 Ok(connection.send(&images, Instant::now() + SEND_TIMEOUT)?)
             }
+            PeerRequest::Echo => self.answer_echoes(connection),
         }
+    }
+
+    fn answer_echoes(&self, mut connection: Connection) -> Result<(), NodeError> {
+        while !self.is_stopping() {
+            connection.send(&(), Instant::now() + SEND_TIMEOUT)?;
+            let PeerRequest::Echo = connection.receive(Instant::now() + IDLE_TIMEOUT)? else {
+                return Err(io::Error::other("expected another echo request").into());
+            };
+        }
+        Ok(())
     }
 
     fn receive_messages(
@@ -62,8 +73,10 @@ impl Service {
         sender: StoreNodeId,
     ) -> Result<(), NodeError> {
         let mut carries_reports = false;
+        let activity = self.groups.failure_detector.get_activity(sender);
         while !self.is_stopping() {
-            match connection.receive(Instant::now() + IDLE_TIMEOUT) {
+            let message = connection.receive(Instant::now() + IDLE_TIMEOUT);
+            match message.inspect(|_| activity.record_message()) {
                 Ok(PeerMessage::Group(message)) => self.deliver_message(sender, message)?,
                 Ok(PeerMessage::Report(mut report)) => {
                     if let Some(address) = report
@@ -79,10 +92,7 @@ impl Service {
                 Err(error) => {
                     // This connection is never idle, so its end suggests that the sender has died.
                     if carries_reports {
-                        self.groups
-                            .list_groups()
-                            .iter()
-                            .for_each(|group| group.suspect_node(sender));
+                        self.groups.suspect_node(sender);
                     }
                     return Err(error.into());
                 }
