@@ -60,17 +60,30 @@ install_packages() {
         --override-channels --channel conda-forge "${CONDA_PACKAGES[@]}"
 }
 
+# Prints the configured APT repositories of this Debian release.
+list_debian_mirrors() {
+    local codename
+    codename=$(sed -n 's/^VERSION_CODENAME=//p' /etc/os-release)
+    # shellcheck disable=SC2016 # APT expands these fields.
+    apt-get indextargets --no-release-info --format '$(RELEASE) $(REPO_URI)' 'Component: main' |
+        sed -En "s/^($codename|oldstable|stable|testing|unstable|sid) //p" | sort -u
+}
+
 # Uses private package lists, so it needs no privileges and leaves the system's lists unchanged.
 download_debian_source() {
-    local keyring=/usr/share/keyrings/debian-archive-keyring.gpg
+    local mirror keyring=/usr/share/keyrings/debian-archive-keyring.gpg
     local options=(-o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
         -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
     [[ -f $keyring ]] || return
     mkdir -p lists/partial cache
-    echo "deb-src [signed-by=$keyring] http://deb.debian.org/debian trixie main" >sources.list
-    apt-get "${options[@]}" update &&
-        apt-get "${options[@]}" source --download-only postgresql-17 &&
-        mv postgresql-17_*.orig.tar.bz2 postgresql.tar.bz2
+    for mirror in $(list_debian_mirrors); do
+        echo "deb-src [signed-by=$keyring] $mirror trixie main" >sources.list
+        apt-get "${options[@]}" update &&
+            apt-get "${options[@]}" source --download-only postgresql-17 &&
+            mv postgresql-17_*.orig.tar.bz2 postgresql.tar.bz2 &&
+            return
+    done
+    return 1
 }
 
 download_source() {
