@@ -40,6 +40,12 @@ pub struct BenchOptions {
     /// Rows of the vector table.
     #[arg(long, default_value_t = 100_000)]
     embeddings: u32,
+    /// Seed of the tables' contents, from -1 to 1.
+    #[arg(long, default_value_t = dataset::DEFAULT_SEED)]
+    seed: f64,
+    /// Measure REINDEX INDEX CONCURRENTLY, which includes dropping the old index.
+    #[arg(long)]
+    reindex: bool,
     #[arg(long, default_value = "32MB")]
     shared_buffers: String,
     /// pgbench transactions per second.
@@ -62,6 +68,9 @@ struct Sample {
     wal_megabytes: f64,
     control_p99_ms: f64,
     build_p99_ms: f64,
+    /// NaN without a publish, like `publish_p99_ms`.
+    publish_seconds: f64,
+    publish_p99_ms: f64,
 }
 
 pub fn run_bench(options: &BenchOptions) -> Result<()> {
@@ -74,7 +83,7 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
     let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
     for &index in select_values(&options.indexes) {
         for (configuration, deployment) in (0..options.repeats).flat_map(|_| &deployments) {
-            let sample = measure_build(&deployment.primary, index, &queries, options.rate)?;
+            let sample = measure_build(&deployment.primary, index, &queries, options)?;
             eprintln!(
                 "{} on {}: {:.2} s",
                 format_value(index),
@@ -108,7 +117,7 @@ fn format_value(value: impl ValueEnum) -> String {
 
 fn start_deployment(configuration: Configuration, options: &BenchOptions) -> Result<Deployment> {
     let settings = format!(
-        "shared_buffers = {}\nautovacuum = off",
+        "shared_buffers = {}\nautovacuum = off\nlog_line_prefix = '%n '",
         options.shared_buffers
     );
     let (primary, directory) = match configuration {
@@ -127,7 +136,12 @@ fn start_deployment(configuration: Configuration, options: &BenchOptions) -> Res
             (testbed.server, testbed.directory)
         }
     };
-    dataset::create_tables(&mut primary.connect()?, options.places, options.embeddings)?;
+    dataset::create_tables(
+        &mut primary.connect()?,
+        options.places,
+        options.embeddings,
+        options.seed,
+    )?;
     Pgbench::create_tables(&primary, 10)?;
     if configuration == Configuration::Standbys {
         add_standbys(&primary, &directory)?;
@@ -177,15 +191,23 @@ fn measure_build(
     server: &Server,
     index: IndexKind,
     queries: &[NeighborQuery],
-    rate: u32,
+    options: &BenchOptions,
 ) -> Result<Sample> {
     let mut session = server.connect()?;
+    if options.reindex {
+        index.create_index(&mut session)?;
+    }
+    session.run_statement("SET log_min_messages = debug1")?;
     session.run_script("VACUUM pgbench_branches, pgbench_tellers; CHECKPOINT")?;
-    let pgbench = Pgbench::start(server, rate)?;
+    let pgbench = Pgbench::start(server, options.rate)?;
     let control_start = SystemTime::now() + WARM_UP_INTERVAL;
     std::thread::sleep(WARM_UP_INTERVAL + CONTROL_INTERVAL);
     let wal_start = session.get_wal_position()?;
-    let build = index.create_index(&mut session)?;
+    let build = if options.reindex {
+        index.rebuild_index(&mut session)?
+    } else {
+        index.create_index(&mut session)?
+    };
     let wal_bytes = session.get_wal_position()? - wal_start;
     let traffic = pgbench.stop()?;
     if index.is_approximate() {
@@ -198,21 +220,50 @@ fn measure_build(
         index.compare_with_table(&mut session)?;
     }
     index.drop_index(&mut session)?;
+    let (publish_seconds, publish_p99_ms) = find_last_publish(&server.read_log()).map_or(
+        (f64::NAN, f64::NAN),
+        |(end_time, duration)| {
+            (
+                duration.as_secs_f64(),
+                traffic.compute_p99_ms(&(end_time - duration..end_time)),
+            )
+        },
+    );
     Ok(Sample {
         seconds: build.seconds,
         index_megabytes: build.index_bytes as f64 / 1e6,
         wal_megabytes: wal_bytes as f64 / 1e6,
         control_p99_ms: traffic.compute_p99_ms(&(control_start..build.interval.start)),
         build_p99_ms: traffic.compute_p99_ms(&build.interval),
+        publish_seconds,
+        publish_p99_ms,
     })
+}
+
+/// Returns the end and the duration of the last publish in a server log.
+fn find_last_publish(log: &str) -> Option<(SystemTime, Duration)> {
+    let line = log
+        .lines()
+        .rfind(|line| line.contains("DEBUG:  pagestage: build"))?;
+    let end_seconds = line.split_once(' ')?.0.parse().ok()?;
+    let duration_text = line.rsplit_once(' ')?.1;
+    let seconds = [("µs", 1e-6), ("ms", 1e-3), ("s", 1.0)]
+        .into_iter()
+        .find_map(|(unit, factor)| {
+            Some(duration_text.strip_suffix(unit)?.parse::<f64>().ok()? * factor)
+        })?;
+    Some((
+        SystemTime::UNIX_EPOCH + Duration::from_secs_f64(end_seconds),
+        Duration::from_secs_f64(seconds),
+    ))
 }
 
 /// Prints a Markdown table of medians, with the worst run in parentheses.
 fn print_report(samples: &BTreeMap<(IndexKind, Configuration), Vec<Sample>>) {
     println!(
-        "| Index | Configuration | Size, MB | Build, s | p99 before, ms | p99 during, ms | WAL, MB |"
+        "| Index | Configuration | Size, MB | Build, s | Publish, s | p99 before, ms | p99 in build, ms | p99 in publish, ms | WAL, MB |"
     );
-    println!("|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|");
     for (&(index, configuration), samples) in samples {
         let summarize_field = |get_field: fn(&Sample) -> f64| {
             let mut values: Vec<_> = samples.iter().map(get_field).collect();
@@ -221,8 +272,10 @@ fn print_report(samples: &BTreeMap<(IndexKind, Configuration), Vec<Sample>>) {
         };
         let (seconds, worst_seconds) = summarize_field(|sample| sample.seconds);
         let (p99, worst_p99) = summarize_field(|sample| sample.build_p99_ms);
+        let (publish_seconds, _) = summarize_field(|sample| sample.publish_seconds);
+        let (publish_p99, worst_publish_p99) = summarize_field(|sample| sample.publish_p99_ms);
         println!(
-            "| {} | {} | {:.0} | {seconds:.2} ({worst_seconds:.2}) | {:.1} | {p99:.1} ({worst_p99:.1}) | {:.0} |",
+            "| {} | {} | {:.0} | {seconds:.3} ({worst_seconds:.3}) | {publish_seconds:.3} | {:.1} | {p99:.1} ({worst_p99:.1}) | {publish_p99:.1} ({worst_publish_p99:.1}) | {:.0} |",
             format_value(index),
             format_value(configuration),
             summarize_field(|sample| sample.index_megabytes).0,

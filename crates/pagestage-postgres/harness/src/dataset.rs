@@ -7,13 +7,20 @@ use anyhow::{Result, ensure};
 
 use crate::Session;
 
+pub const DEFAULT_SEED: f64 = 0.5;
+
 /// Creates `places` (clustered points with tags and names) and `embeddings` (clustered vectors of
-/// 128 dimensions). The contents depend only on the row counts.
-pub fn create_tables(session: &mut Session, place_count: u32, embedding_count: u32) -> Result<()> {
+/// 128 dimensions). The contents depend only on the row counts and on `seed`, from -1 to 1.
+pub fn create_tables(
+    session: &mut Session,
+    place_count: u32,
+    embedding_count: u32,
+    seed: f64,
+) -> Result<()> {
     session.run_script(&format!(
-        "CREATE EXTENSION postgis; CREATE EXTENSION vector; SELECT setseed(0.5);
+        "CREATE EXTENSION postgis; CREATE EXTENSION vector; SELECT setseed({seed});
          CREATE TABLE places AS
-         SELECT id, md5(id::text) AS name,
+         SELECT id, md5(id || '{seed}') AS name,
                 ST_Point(170 * sin(city) + random_normal(), 80 * cos(city * 7) + random_normal())
                     ::geometry(Point) AS location,
                 ARRAY[city, random(0, 9999), random(0, {place_count})] AS tags

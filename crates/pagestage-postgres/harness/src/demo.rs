@@ -25,7 +25,12 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
     testbed.start_server()?;
     let mut session = testbed.connect()?;
     println!("Loading {PLACE_COUNT} points and {EMBEDDING_COUNT} vectors, and indexing them");
-    dataset::create_tables(&mut session, PLACE_COUNT, EMBEDDING_COUNT)?;
+    dataset::create_tables(
+        &mut session,
+        PLACE_COUNT,
+        EMBEDDING_COUNT,
+        dataset::DEFAULT_SEED,
+    )?;
     Pgbench::create_tables(&testbed.server, 10)?;
     for index in INDEXES {
         index.create_index(&mut session)?;

@@ -15,7 +15,12 @@ fn start_traffic(place_count: u32, embedding_count: u32) -> Result<(Testbed, Ses
     ))?;
     testbed.start_server()?;
     let mut session = testbed.connect()?;
-    dataset::create_tables(&mut session, place_count, embedding_count)?;
+    dataset::create_tables(
+        &mut session,
+        place_count,
+        embedding_count,
+        dataset::DEFAULT_SEED,
+    )?;
     Pgbench::create_tables(&testbed.server, 2)?;
     let pgbench = Pgbench::start(&testbed.server, 100)?;
     Ok((testbed, session, pgbench))
