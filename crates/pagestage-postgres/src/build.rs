@@ -7,14 +7,14 @@
 use std::cell::{Cell, RefCell};
 
 use pagestage::{Build, BuildOptions, BuildWorker, Persistence, StorageManager};
-use pagestage_proto::{BuildId, RelationId, RelationNumber, Visibility};
+use pagestage_proto::{BuildId, RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
 
 use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::intent::IntentKind;
-use crate::{node, relation, settings, tablespace, transaction};
+use crate::{admission, node, relation, settings, tablespace, transaction};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
 struct StagedBuild {
@@ -131,6 +131,7 @@ fn stage_index(
         publish_mode: Some(settings::get_publish_mode()),
         ..BuildOptions::default()
     };
+    admission::wait_for_headroom(&manager)?;
     let build = manager.begin_build(number, options)?;
     let entry = BuildEntry {
         generation: build.relation().generation,
@@ -227,16 +228,17 @@ fn get_leader_pid() -> Option<u32> {
     }
 }
 
-/// Joins the build of `relation` if this process is a parallel worker of its builder. Workers do
-/// not run the build hook, so they join at their first read or extension.
-pub fn join_as_worker(manager: &StorageManager, relation: RelationId) -> Result<()> {
-    if get_leader_pid().is_some()
+/// Joins the leader's build if this process is a parallel worker of a builder. Workers do not run
+/// the build hook, so they join at their first read or extension. That includes the table scan,
+/// which would otherwise count as a query's (R6).
+pub fn join_as_worker(manager: &StorageManager) -> Result<()> {
+    if let Some(leader_pid) = get_leader_pid()
         && WORKER.with_borrow(Option::is_none)
-        && is_participant(relation.number)
+        && let Some(generation) = node::get_node().builds.find_innermost_build(leader_pid)
     {
         let build_id = BuildId {
             database: manager.get_database(),
-            generation: relation.generation,
+            generation,
         };
         WORKER.set(Some(manager.join_build(build_id)?));
         pagestage_fault::hit("postgres.build.worker_joined");

@@ -62,6 +62,14 @@ impl BuildTable {
         Ok(EntryGuard(slot))
     }
 
+    /// Returns the generation of the newest build of the process `builder_pid`.
+    pub fn find_innermost_build(&self, builder_pid: u32) -> Option<Generation> {
+        (self.slots.iter())
+            .filter(|slot| slot.builder_pid.load(Ordering::SeqCst) == builder_pid)
+            .map(|slot| Generation(slot.generation.load(Ordering::SeqCst)))
+            .max()
+    }
+
     pub fn find_entry(&self, number: RelationNumber) -> Option<BuildEntry> {
         let has_number = |slot: &BuildSlot| slot.number.load(Ordering::SeqCst) == number.0;
         let slot = self.slots.iter().find(|slot| has_number(slot))?;

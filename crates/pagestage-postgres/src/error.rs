@@ -57,6 +57,26 @@ pub enum Error {
         local_sequence: u64,
         store_sequence: u64,
     },
+    #[error(
+        "the WAL ends at {}, but store database {database} depends on the WAL up to {}; the data \
+         directory is an outdated copy, or has lost WAL",
+        format_wal_position(*wal_end),
+        format_wal_position(*store_position)
+    )]
+    WalTooShort {
+        database: DatabaseId,
+        wal_end: u64,
+        store_position: u64,
+    },
+    #[error(
+        "data checksums are enabled, but the pages in the store have none; run \
+         pg_checksums --disable"
+    )]
+    MissingChecksums,
+}
+
+fn format_wal_position(position: u64) -> String {
+    format!("{:X}/{:X}", position >> 32, position as u32)
 }
 
 impl Error {
@@ -81,6 +101,8 @@ impl Error {
             Self::NotPreloaded
             | Self::ServiceFailed
             | Self::ForeignDatabase(_)
+            | Self::WalTooShort { .. }
+            | Self::MissingChecksums
             | Self::SequenceMismatch { .. } => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         }
     }

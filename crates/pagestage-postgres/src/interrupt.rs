@@ -1,14 +1,33 @@
-//! Cancellation of waits on the store.
+//! Reporting and cancellation of waits on the store.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use pgrx::pg_sys::WaitEventIO;
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Shows an event in `pg_stat_activity.wait_event` until it is dropped.
+pub struct WaitEvent;
+
+impl WaitEvent {
+    pub fn report(event: WaitEventIO::Type) -> Self {
+        // SAFETY: the pointer is always valid, and only this process writes through it.
+        unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
+        Self
+    }
+}
+
+impl Drop for WaitEvent {
+    fn drop(&mut self) {
+        // SAFETY: as in `report`.
+        unsafe { pg_sys::my_wait_event_info.write_volatile(0) };
+    }
 }
 
 /// The storage manager's interrupt callback.

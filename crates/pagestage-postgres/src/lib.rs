@@ -8,7 +8,9 @@
 //! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
 //! | `build`, `build_table` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
-//! | `lifecycle`, `pairing`, `unlogged` | startup and checkpoints |
+//! | `lifecycle`, `unlogged` | startup and checkpoints |
+//! | `pairing`, `wal_position`, `wal_end` | refusal of a data directory that does not match the store |
+//! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `node`, `service` | shared memory, and the background worker that is the service process |
 //!
 //! # Safety
@@ -16,6 +18,7 @@
 //! The server calls every `extern` function here on its only thread, with pointers that are valid
 //! for the call. The service's other threads never call into the server.
 
+mod admission;
 mod build;
 mod build_table;
 mod error;
@@ -37,6 +40,8 @@ mod transaction;
 mod unlogged;
 mod views;
 mod wal;
+mod wal_end;
+mod wal_position;
 
 use pgrx::prelude::*;
 
@@ -54,6 +59,8 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     commit_prepared: Some(transaction::commit_prepared),
     checkpoint: Some(lifecycle::complete_checkpoint),
     finish_startup: Some(lifecycle::finish_startup),
+    admit_write: Some(admission::admit_write),
+    begin_chunk: Some(readahead::begin_chunk),
 };
 
 /// Entry point of the library.

@@ -8,7 +8,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{intent, pairing, state_file, unlogged, wal};
+use crate::{intent, pairing, state_file, tablespace, unlogged, wal, wal_position};
 
 /// Refuses every kind of recovery but crash recovery, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
@@ -22,6 +22,22 @@ pub fn prepare_data_directory() -> Result<()> {
     // Power loss must not remove a directory whose files have been synced.
     state_file::sync_directory(state_file::DIRECTORY)?;
     state_file::sync_directory(".")
+}
+
+/// Refuses data checksums that an unpatched `pg_checksums` has set only in the local files. It runs
+/// before the control file changes, because `pg_checksums --disable` needs a clean shutdown.
+pub fn check_data_checksums() -> Result<()> {
+    const FILE_NAME: &str = "checksums-disabled";
+    // SAFETY: the control file is in shared memory.
+    let are_disabled = !unsafe { pg_sys::DataChecksumsEnabled() };
+    let were_disabled = state_file::read_number(FILE_NAME)? != 0;
+    if are_disabled == were_disabled {
+        Ok(())
+    } else if were_disabled && tablespace::get_link_path().exists() {
+        Err(Error::MissingChecksums)
+    } else {
+        state_file::write_number(FILE_NAME, are_disabled.into())
+    }
 }
 
 /// Runs in the startup process, after redo and before the server accepts connections.
@@ -60,6 +76,7 @@ fn sync_store(flags: u32) -> Result<()> {
     // Until this flag is set, the startup process owns the intents and the sequence number.
     if node.has_flag(Flag::StartupComplete) {
         resolve::resolve_intents(Phase::Running)?;
+        wal_position::drop_superseded_relations(&node::get_manager()?)?;
         advance_sequence()?;
         if is_shutdown {
             unlogged::save_relations()?;

@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 
 use crate::build_table::{BuildSlot, BuildTable};
 use crate::error::{Error, OrRaise, Result};
-use crate::{lifecycle, settings, tablespace};
+use crate::{lifecycle, settings, tablespace, wal_end};
 
 /// How often the startup process checks for a shutdown request while the service starts.
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -44,6 +44,8 @@ pub struct Node {
     /// The storage manager's memory.
     pub region: Region,
     pub config: &'static NodeConfig,
+    /// The end of the WAL when this shared memory was created.
+    pub initial_wal_end: u64,
 }
 
 impl Node {
@@ -144,9 +146,12 @@ unsafe extern "C-unwind" fn initialize_memory() {
         builds: BuildTable::new(memory.view(layout.builds)),
         region: memory.view(layout.region),
         config: &layout.config,
+        initial_wal_end: wal_end::find_wal_end(),
     };
     pagestage::initialize_memory(&node.region, node.config).or_raise();
     node.set_tablespace(tablespace::read_oid().or_raise());
+    tablespace::restore_link(node.get_tablespace()).or_raise();
+    lifecycle::check_data_checksums().or_raise();
     NODE.set(Some(Box::leak(Box::new(node))));
 }
 
@@ -169,8 +174,15 @@ fn attach_manager() -> Result<StorageManager> {
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
     reserve_descriptors(node.config);
+    raise_heap_trim_threshold();
     MANAGER.set(Some(manager.clone()));
     Ok(manager)
+}
+
+/// Keeps glibc from returning the memory of each readahead response to the kernel. Its threshold
+/// rises to twice the largest freed allocation; `mallopt` would end that adaptation for the server.
+fn raise_heap_trim_threshold() {
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
 }
 
 /// Makes the server close its own files early enough for segments and store connections (S2).

@@ -3,6 +3,7 @@
 //! The catalogs and the WAL describe one state of the store. With an old copy of the data
 //! directory, or with another or an empty store database, queries would return wrong results. So
 //! both sides hold a sequence number that advances at every start and checkpoint.
+//! [`crate::wal_position`] covers the time since then.
 
 use pagestage::{RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationId, RelationNumber};
@@ -17,8 +18,11 @@ pub const CONTROL_RELATION: RelationNumber = RelationNumber(0);
 const FORMAT_VERSION: u64 = 1;
 const FILE_NAME: &str = "sequence";
 
-/// Checks the pairing and advances the sequence number. All earlier writes are durable afterwards.
-pub fn advance_sequence(manager: &StorageManager, system_id: u64) -> Result<()> {
+/// Fails unless both sides belong together. Returns the control relation and the next sequence number.
+pub fn check_sequence(
+    manager: &StorageManager,
+    system_id: u64,
+) -> Result<(Option<RelationId>, u64)> {
     let database = manager.get_database();
     let local_sequence = state_file::read_number(FILE_NAME)?;
     let control = manager
@@ -38,6 +42,12 @@ pub fn advance_sequence(manager: &StorageManager, system_id: u64) -> Result<()> 
             store_sequence,
         });
     }
+    Ok((control, next_sequence))
+}
+
+/// Checks the pairing and advances the sequence number. All earlier writes are durable afterwards.
+pub fn advance_sequence(manager: &StorageManager, system_id: u64) -> Result<()> {
+    let (control, next_sequence) = check_sequence(manager, system_id)?;
     state_file::write_number(FILE_NAME, next_sequence)?;
     pagestage_fault::hit("postgres.pairing.file_written");
 

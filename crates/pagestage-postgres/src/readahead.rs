@@ -6,21 +6,69 @@
 use std::cell::RefCell;
 
 use pagestage::{RelationDescriptor, StorageManager};
-use pagestage_proto::{BlockNumber, Fork, RelationId};
+use pagestage_proto::{BlockNumber, Fork, RelationNumber};
+use pgrx::pg_sys::RelFileLocator;
+use pgrx::prelude::*;
 
-use crate::settings;
+use crate::{relation, settings};
 
-/// Sequential reads of this many forks can interleave, as those of a table and its index do.
+/// This many sequences can interleave, as those of a table and its index do.
 const MAX_SEQUENCE_COUNT: usize = 8;
 
-/// Consecutive reads of the same size in one fork.
+/// Blocks per prefetch, whatever the size of the server's reads.
+const REQUEST_BLOCK_COUNT: u32 = 32;
+
+/// Ascending reads in one fork. They skip the blocks that are in shared buffers.
 struct Sequence {
-    fork: (RelationId, Fork),
-    read_block_count: u32,
-    read_count: u32,
+    fork: (RelationNumber, Fork),
     next_block: u32,
     /// The first block that has been neither read nor prefetched.
     prefetch_block: u32,
+    /// In a parallel scan, the first block after this process's chunk.
+    chunk_end: Option<u32>,
+    /// Blocks read minus blocks skipped. It limits the readahead distance, so that a short or
+    /// mostly buffered sequence wastes few reads.
+    score: u32,
+}
+
+impl Sequence {
+    fn new(fork: (RelationNumber, Fork), first_block: u32) -> Self {
+        Self {
+            fork,
+            next_block: first_block,
+            prefetch_block: first_block,
+            chunk_end: None,
+            score: 0,
+        }
+    }
+
+    fn is_continued_by(&self, block: u32) -> bool {
+        (self.next_block..self.chunk_end.unwrap_or(self.prefetch_block + 1)).contains(&block)
+    }
+
+    fn record_read(&mut self, first_block: u32, block_count: u32) {
+        let max_distance = settings::READAHEAD_DEPTH.get().unsigned_abs() * REQUEST_BLOCK_COUNT;
+        let skipped_count = first_block - self.next_block;
+        self.score = (self.score + block_count)
+            .saturating_sub(skipped_count)
+            .min(max_distance);
+        self.next_block = first_block + block_count;
+        self.prefetch_block = self.prefetch_block.max(self.next_block);
+    }
+
+    /// Returns the first block and the block count of the next prefetch that is due.
+    fn take_prefetch(&mut self, fork_size: u32) -> Option<(BlockNumber, u32)> {
+        let first_block = self.prefetch_block;
+        let end_block = self.chunk_end.unwrap_or(fork_size).min(fork_size);
+        let block_count = end_block
+            .saturating_sub(first_block)
+            .min(REQUEST_BLOCK_COUNT);
+        if block_count == 0 || first_block - self.next_block + REQUEST_BLOCK_COUNT > self.score {
+            return None;
+        }
+        self.prefetch_block += block_count;
+        Some((BlockNumber(first_block), block_count))
+    }
 }
 
 thread_local! {
@@ -28,66 +76,63 @@ thread_local! {
     static SEQUENCES: RefCell<Vec<Sequence>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Records a read, and prefetches the reads that would continue its sequence.
-pub fn prefetch_following_reads(
+fn insert_sequence(sequences: &mut Vec<Sequence>, sequence: Sequence) -> &mut Sequence {
+    if sequences.len() == MAX_SEQUENCE_COUNT {
+        // Random reads replace each other rather than a scan.
+        let index = (sequences[..MAX_SEQUENCE_COUNT / 2].iter())
+            .position(|sequence| sequence.score < REQUEST_BLOCK_COUNT);
+        sequences.remove(index.unwrap_or(0));
+    }
+    sequences.push_mut(sequence)
+}
+
+/// Continues a parallel scan's readahead in the next chunk that this process has claimed.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_chunk(
+    locator: RelFileLocator,
+    first_block: u32,
+    block_count: u32,
+) {
+    let fork = (relation::get_number(locator), Fork::MAIN);
+    SEQUENCES.with_borrow_mut(|sequences| {
+        let score = (sequences.iter().rev())
+            .filter(|previous| previous.fork == fork)
+            .find_map(|previous| {
+                let unread_count = previous.chunk_end?.saturating_sub(previous.next_block);
+                Some(previous.score.saturating_sub(unread_count))
+            });
+        let sequence = Sequence {
+            chunk_end: Some(first_block.saturating_add(block_count)),
+            score: score.unwrap_or(0),
+            ..Sequence::new(fork, first_block)
+        };
+        insert_sequence(sequences, sequence);
+    });
+}
+
+/// Records a read, and prefetches the blocks that would continue its sequence.
+pub fn prefetch_following_blocks(
     manager: &StorageManager,
     descriptor: &RelationDescriptor,
     fork: Fork,
     first_block: u32,
     block_count: u32,
 ) -> pagestage::Result<()> {
+    let key = (descriptor.relation.number, fork);
+    let fork_size = descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0);
     SEQUENCES.with_borrow_mut(|sequences| {
-        let sequence = record_read(
-            sequences,
-            (descriptor.relation, fork),
-            first_block,
-            block_count,
-        );
-        // The depth grows with the sequence, so that a short one wastes few reads.
-        let depth = (sequence.read_count / 2).min(settings::READAHEAD_DEPTH.get().unsigned_abs());
-        let fork_size = descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0);
-        let end_block = sequence
-            .next_block
-            .saturating_add(depth * block_count)
-            .min(fork_size);
-        while end_block.saturating_sub(sequence.prefetch_block) >= block_count {
-            manager.prefetch(
-                descriptor.relation,
-                fork,
-                BlockNumber(sequence.prefetch_block),
-                block_count,
-            )?;
-            sequence.prefetch_block += block_count;
+        let sequence = sequences
+            .iter()
+            .rposition(|sequence| sequence.fork == key && sequence.is_continued_by(first_block))
+            .map_or_else(
+                || Sequence::new(key, first_block),
+                |index| sequences.remove(index),
+            );
+        let sequence = insert_sequence(sequences, sequence);
+        sequence.record_read(first_block, block_count);
+        while let Some((first_block, block_count)) = sequence.take_prefetch(fork_size) {
+            manager.prefetch(descriptor.relation, fork, first_block, block_count)?;
         }
         Ok(())
-    })
-}
-
-fn record_read(
-    sequences: &mut Vec<Sequence>,
-    fork: (RelationId, Fork),
-    first_block: u32,
-    block_count: u32,
-) -> &mut Sequence {
-    let previous = sequences
-        .iter()
-        .position(|sequence| sequence.fork == fork)
-        .map(|index| sequences.remove(index))
-        .filter(|sequence| {
-            sequence.next_block == first_block && sequence.read_block_count == block_count
-        });
-    let (read_count, prefetch_block) = previous.map_or((0, 0), |sequence| {
-        (sequence.read_count, sequence.prefetch_block)
-    });
-    if sequences.len() == MAX_SEQUENCE_COUNT {
-        sequences.remove(0);
-    }
-    let next_block = first_block + block_count;
-    sequences.push_mut(Sequence {
-        fork,
-        read_block_count: block_count,
-        read_count: read_count + 1,
-        next_block,
-        prefetch_block: prefetch_block.max(next_block),
     })
 }

@@ -9,7 +9,7 @@ use pgrx::prelude::*;
 
 use crate::error::Result;
 use crate::node::{self, Flag, Node};
-use crate::pairing;
+use crate::{pairing, wal_position};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const START_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -96,10 +96,11 @@ fn start_service(node: &Node, system_id: u64) -> Result<Service> {
             result => break result?,
         }
     };
-    pairing::advance_sequence(
-        &StorageManager::attach(&node.region, node.config)?,
-        system_id,
-    )?;
+    let manager = StorageManager::attach(&node.region, node.config)?;
+    pairing::check_sequence(&manager, system_id)?;
+    // A copy that advanced the sequence number would lock out the current data directory.
+    wal_position::check_wal_end(&manager, node.initial_wal_end)?;
+    pairing::advance_sequence(&manager, system_id)?;
     Ok(service)
 }
 

@@ -10,7 +10,7 @@ use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
 
 use crate::error::{Error, PathContext, Result};
-use crate::state_file;
+use crate::{admission, state_file};
 
 type TextSetting = GucSetting<Option<CString>>;
 type IntegerSetting = GucSetting<i32>;
@@ -63,7 +63,7 @@ pub fn define_settings() {
     );
     GucRegistry::define_int_guc(
         c"pagestage.readahead_depth",
-        c"Reads that a sequential scan keeps in flight to the store.",
+        c"Reads of 256kB that a sequential scan keeps in flight to the store.",
         c"",
         &READAHEAD_DEPTH,
         0,
@@ -152,7 +152,8 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         ByteSize(u64::from(get_integer(&SEGMENT_BLOCKS)) * PAGE_SIZE as u64);
     config.staging.quota = ByteSize::mib(get_integer(&STAGING_QUOTA_MIB).into());
     config.staging.min_free_space = ByteSize::mib(get_integer(&MIN_FREE_SPACE_MIB).into());
-    config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into());
+    config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
+        + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
     config.publish.rate_cap =
         Some(ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB).into())).filter(|cap| cap.0 > 0);
     // The service empties these directories, and a relative path is inside the data directory.

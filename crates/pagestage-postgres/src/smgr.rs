@@ -16,15 +16,12 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
-use crate::{build, ffi, interrupt, node, readahead, relation, transaction};
+use crate::interrupt::{self, WaitEvent};
+use crate::{admission, build, ffi, node, readahead, relation, transaction, wal_position};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
 /// store. The next checkpoint completes them.
 const DROP_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The background writer holds a buffer while it waits for log space, and a backend's wait for that
-/// buffer cannot be cancelled. After this timeout the write fails, and the buffer stays dirty.
-const BACKGROUND_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_init: None,
@@ -46,24 +43,6 @@ pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_registersync: Some(register_sync),
 };
 
-/// Shows an event in `pg_stat_activity.wait_event` until it is dropped.
-struct WaitEvent;
-
-impl WaitEvent {
-    fn report(event: WaitEventIO::Type) -> Self {
-        // SAFETY: the pointer is always valid, and only this process writes through it.
-        unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
-        Self
-    }
-}
-
-impl Drop for WaitEvent {
-    fn drop(&mut self) {
-        // SAFETY: as in `report`.
-        unsafe { pg_sys::my_wait_event_info.write_volatile(0) };
-    }
-}
-
 /// `handle` must be the argument of a callback.
 fn get_number(handle: SMgrRelation) -> RelationNumber {
     // SAFETY: the handle is valid during the callback.
@@ -80,9 +59,7 @@ fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) 
 /// Resolves `handle` for an operation that is reserved for the participants of a build (P4, S1).
 fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) {
     let (manager, descriptor) = resolve_handle(handle);
-    if descriptor.persistence == Persistence::Building {
-        build::join_as_worker(&manager, descriptor.relation).or_raise();
-    }
+    build::join_as_worker(&manager).or_raise();
     (manager, descriptor)
 }
 
@@ -118,10 +95,11 @@ pub unsafe extern "C-unwind" fn create_storage(
         pg_sys::RELPERSISTENCE_PERMANENT => RelationKind::Provisional,
         _ => RelationKind::LocalOnly,
     };
-    node::get_manager()
-        .or_raise()
-        .create(number, kind)
-        .or_raise();
+    let manager = node::get_manager().or_raise();
+    if kind == RelationKind::Provisional {
+        admission::prepare_change(&manager).or_raise();
+    }
+    manager.create(number, kind).or_raise();
     pagestage_fault::hit("postgres.create.created");
 }
 
@@ -209,7 +187,13 @@ pub fn remove_storage(
     let Some(descriptor) = manager.lookup_relation(relation::get_number(locator.locator))? else {
         return Ok(());
     };
-    match interrupt::run_with_timeout(timeout, || manager.drop_relation(descriptor.relation)) {
+    let drop_relation = || {
+        if descriptor.persistence == Persistence::Permanent {
+            admission::prepare_change(&manager)?;
+        }
+        manager.drop_relation(descriptor.relation)
+    };
+    match interrupt::run_with_timeout(timeout, drop_relation) {
         // The checkpointer and the transaction's backend can both get here.
         Err(Error::Manager(pagestage::Error::RelationNotFound(_))) => Ok(()),
         result => result,
@@ -229,11 +213,19 @@ unsafe extern "C-unwind" fn extend_fork(
         return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
-    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
+    let (manager, descriptor) = resolve_and_join(handle);
+    if descriptor.persistence == Persistence::Permanent {
+        admission::prepare_change(&manager).or_raise();
+    }
     // SAFETY: the server extends from a whole page in private memory.
     let page = unsafe { &*page.cast::<Page>() };
     manager
-        .extend(relation, Fork(fork as u8), BlockNumber(block), &[page])
+        .extend(
+            descriptor.relation,
+            Fork(fork as u8),
+            BlockNumber(block),
+            &[page],
+        )
         .or_raise();
 }
 
@@ -250,9 +242,16 @@ unsafe extern "C-unwind" fn zero_extend_fork(
         return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
-    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
+    let (manager, descriptor) = resolve_and_join(handle);
+    if descriptor.persistence == Persistence::Permanent {
+        admission::wait_for_headroom(&manager).or_raise();
+    }
     manager
-        .zero_extend(relation, Fork(fork as u8), first_block + block_count as u32)
+        .zero_extend(
+            descriptor.relation,
+            Fork(fork as u8),
+            first_block + block_count as u32,
+        )
         .or_raise();
 }
 
@@ -302,7 +301,7 @@ unsafe extern "C-unwind" fn read_blocks(
         .read(descriptor.relation, fork, BlockNumber(first_block), pages)
         .or_raise();
     if descriptor.persistence == Persistence::Permanent {
-        readahead::prefetch_following_reads(&manager, &descriptor, fork, first_block, block_count)
+        readahead::prefetch_following_blocks(&manager, &descriptor, fork, first_block, block_count)
             .or_raise();
     }
 }
@@ -331,9 +330,6 @@ unsafe extern "C-unwind" fn write_blocks(
     ) = resolve_handle(handle);
     // Readers set hint bits while a page is being written, except in an index that is being built.
     let may_change = persistence != Persistence::Building || fork != MAIN_FORKNUM;
-    // SAFETY: reads a process-local variable.
-    let is_background_writer = unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_BG_WRITER;
-    let timeout = is_background_writer.then_some(BACKGROUND_WRITE_TIMEOUT);
     // PostgreSQL 17 writes one block per call.
     for index in 0..block_count {
         let mut copy = MaybeUninit::<Page>::uninit();
@@ -350,10 +346,12 @@ unsafe extern "C-unwind" fn write_blocks(
             }
         };
         let block = BlockNumber(first_block + index);
-        interrupt::run_with_timeout(timeout, || {
-            manager.write(relation, Fork(fork as u8), block, &[page])
-        })
-        .or_raise();
+        if persistence == Persistence::Permanent {
+            admission::prepare_write(&manager).or_raise();
+        }
+        manager
+            .write(relation, Fork(fork as u8), block, &[page])
+            .or_raise();
     }
 }
 
@@ -377,7 +375,7 @@ unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumb
     relation::get_block_count(&manager, get_number(handle), Fork(fork as u8)).or_raise()
 }
 
-/// Runs in a critical section, where the wait for log space cannot be cancelled.
+/// Runs in a critical section, after [`admission::admit_write`] has waited for log space.
 #[pg_guard]
 unsafe extern "C-unwind" fn truncate_fork(
     handle: SMgrRelation,
@@ -386,13 +384,17 @@ unsafe extern "C-unwind" fn truncate_fork(
     block_count: u32,
 ) {
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_TRUNCATE);
-    let (manager, RelationDescriptor { relation, .. }) = resolve_handle(handle);
+    let (manager, descriptor) = resolve_handle(handle);
+    let relation = descriptor.relation;
     pagestage_fault::hit("postgres.truncate.started");
     if block_count == 0 {
         transaction::record_truncation(relation.number);
     }
     // Redo can request a larger size, if the store already has a later truncation.
     if block_count < old_block_count {
+        if descriptor.persistence == Persistence::Permanent {
+            wal_position::record_flush_position(&manager).or_raise();
+        }
         manager
             .truncate(relation, Fork(fork as u8), block_count)
             .or_raise();

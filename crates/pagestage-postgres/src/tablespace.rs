@@ -3,7 +3,10 @@
 //! The tablespace is chosen by name when it is created. From then on its OID, kept in a file,
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, OsStr, c_void};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
@@ -11,8 +14,8 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
 
-use crate::error::{Error, OrRaise, Result};
-use crate::{ffi, intent, node, pairing, relation, settings, state_file};
+use crate::error::{Error, OrRaise, PathContext, Result};
+use crate::{admission, ffi, intent, node, relation, settings, state_file};
 
 const FILE_NAME: &str = "tablespace";
 
@@ -79,7 +82,33 @@ fn register_tablespace(tablespace: Oid) -> Result<()> {
     }
     state_file::write_number(FILE_NAME, tablespace.to_u32().into())?;
     node.set_tablespace(tablespace);
+    create_link(tablespace)
+}
+
+/// Returns the link by which the server and its tools recognize the tablespace without the extension.
+pub fn get_link_path() -> &'static Path {
+    Path::new(OsStr::from_bytes(pg_sys::SMGR_TABLESPACE_LINK.to_bytes()))
+}
+
+fn get_link_target(tablespace: Oid) -> PathBuf {
+    format!("pg_tblspc/{}", tablespace.to_u32()).into()
+}
+
+/// Creates the link if it is missing, as in a data directory of version 0.1.0.
+pub fn restore_link(tablespace: Oid) -> Result<()> {
+    if get_link_target(tablespace).exists() && !get_link_path().exists() {
+        create_link(tablespace)?;
+    }
     Ok(())
+}
+
+fn create_link(tablespace: Oid) -> Result<()> {
+    let (path, target) = (get_link_path(), get_link_target(tablespace));
+    if path.is_symlink() {
+        fs::remove_file(path).with_path("remove", path)?;
+    }
+    std::os::unix::fs::symlink(target, path).with_path("create", path)?;
+    state_file::sync_directory(".")
 }
 
 fn wait_for_checkpoint() {
@@ -90,7 +119,7 @@ fn wait_for_checkpoint() {
 
 /// The invalid OID stands for all databases.
 fn is_in_database(number: RelationNumber, database: Oid) -> bool {
-    number != pairing::CONTROL_RELATION
+    !relation::is_internal(number)
         && (database == Oid::INVALID || relation::get_locator(number).dbOid == database)
 }
 
@@ -134,6 +163,7 @@ pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
 fn drop_relations(database: Oid) -> Result<()> {
     let manager = node::get_manager()?;
     for descriptor in list_relations(database)? {
+        admission::prepare_change(&manager)?;
         manager.drop_relation(descriptor.relation)?;
     }
     // A crash must not lose a drop whose intent is gone.

@@ -15,7 +15,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::intent::{Intent, IntentKind};
-use crate::{build, interrupt, node, relation, tablespace, wal};
+use crate::{admission, build, interrupt, node, relation, tablespace, wal};
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits, each with the
@@ -177,6 +177,7 @@ pub fn lookup_provisional(
 /// Exposes `relations`, and waits until the node's log is durable.
 pub fn expose_relations(manager: &StorageManager, relations: &[RelationId]) -> Result<()> {
     for &relation in relations {
+        admission::prepare_change(manager)?;
         match manager.expose(relation) {
             // A later transaction has dropped or replaced it.
             Ok(()) | Err(pagestage::Error::RelationNotFound(_)) => {}

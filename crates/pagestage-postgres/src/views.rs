@@ -1,7 +1,7 @@
 //! The SQL functions that `sql/pagestage--1.0.sql` declares.
 
 use pagestage::Persistence;
-use pagestage_proto::{BuildPhase, Visibility, WaitReason};
+use pagestage_proto::{Visibility, WaitReason};
 use pgrx::PgRelation;
 use pgrx::prelude::*;
 
@@ -33,7 +33,7 @@ fn list_builds() -> TableIterator<
             entry.map(|entry| entry.builder_pid as i32),
             relation::get_locator(progress.relation).dbOid,
             entry.map(|entry| entry.index_oid),
-            format_phase(progress.phase),
+            progress.phase.get_name(),
             progress.wait_reason.map(format_wait_reason),
             progress.total_bytes as i64,
             progress.published_bytes as i64,
@@ -41,17 +41,6 @@ fn list_builds() -> TableIterator<
             progress.elapsed_ms as i64,
         )
     }))
-}
-
-fn format_phase(phase: BuildPhase) -> &'static str {
-    match phase {
-        BuildPhase::Writing => "writing",
-        BuildPhase::Flushing => "flushing",
-        BuildPhase::Uploading => "uploading",
-        BuildPhase::Preparing => "preparing",
-        BuildPhase::Fencing => "fencing",
-        BuildPhase::Committing => "committing",
-    }
 }
 
 fn format_wait_reason(reason: WaitReason) -> String {

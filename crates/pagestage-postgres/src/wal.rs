@@ -15,10 +15,21 @@ pub fn register_resource_manager() {
         rm_redo: Some(redo_record),
         rm_desc: Some(describe_record),
         rm_identify: Some(identify_record),
+        rm_startup: Some(begin_redo),
         ..Default::default()
     };
     // SAFETY: the server copies the struct, and the name is static.
     unsafe { pg_sys::RegisterCustomRmgr(RESOURCE_MANAGER_ID, &resource_manager) };
+}
+
+/// Waits until the service has accepted the data directory. Otherwise the recovery of an outdated
+/// copy could complete, and lengthen its WAL with each refused start.
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_redo() {
+    // SAFETY: reads a process-local flag.
+    if unsafe { pg_sys::IsUnderPostmaster } {
+        crate::node::get_manager().or_raise();
+    }
 }
 
 /// Makes `intents` durable.

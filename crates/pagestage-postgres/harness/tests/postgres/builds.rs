@@ -199,6 +199,22 @@ fn parallel_workers_join_the_build() -> Result<()> {
 }
 
 #[test]
+fn worker_that_only_scans_the_table_joins_the_build() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let joins = testbed.arm_point("postgres.build.worker_joined", Action::Trigger)?;
+    session
+        .run_script("ALTER TABLE items SET (parallel_workers = 2); SELECT count(*) FROM items")?;
+    assert_eq!(joins.count_hits(), 0);
+    // The first reader waits, so a worker scans a part of the table.
+    let pause = testbed.arm_point("manager.read.state_read", Action::Pause)?;
+    let build = BackgroundScript::start(&testbed, "CREATE INDEX ON items (name)")?;
+    joins.wait_for_hit(TIMEOUT)?;
+    drop(pause);
+    build.join()?;
+    testbed.check_consistency()
+}
+
+#[test]
 fn terminated_parallel_worker_aborts_the_build() -> Result<()> {
     let (testbed, mut session) = start_with_items("")?;
     session.run_statement("CREATE EXTENSION vector")?;

@@ -231,3 +231,22 @@ fn scan_does_not_use_prefetched_pages_that_were_written_since() -> Result<()> {
     assert_eq!(session.count_rows("items")?, ITEM_COUNT / 2);
     Ok(())
 }
+
+#[test]
+fn parallel_scan_returns_each_row_once_from_any_start_block() -> Result<()> {
+    let (_testbed, mut session) = start_with_items(
+        "min_parallel_table_scan_size = 0\nparallel_setup_cost = 0\nmax_parallel_workers_per_gather = 3",
+    )?;
+    let query = "SELECT sum(id) FROM items";
+    let plan: Vec<String> = session.query_column(&format!("EXPLAIN {query}"))?;
+    assert!(plan.concat().contains("Parallel Seq Scan"), "{plan:?}");
+    for skipped_count in [0, 17_000, 41_000] {
+        // A synchronized scan starts where this one stops, and wraps around.
+        session.count_rows(&format!("(TABLE items LIMIT {skipped_count}) AS prefix"))?;
+        assert_eq!(
+            session.query_value::<i64>(query)?,
+            ITEM_COUNT * (ITEM_COUNT + 1) / 2
+        );
+    }
+    Ok(())
+}

@@ -111,28 +111,119 @@ fn checkpoint_does_not_complete_before_the_store_has_its_writes() -> Result<()> 
     Ok(())
 }
 
+fn wait_for_event(session: &mut Session, process_condition: &str, event: &str) -> Result<()> {
+    wait_until(
+        session,
+        &format!(
+            "EXISTS (SELECT FROM pg_stat_activity WHERE {process_condition} AND wait_event = '{event}')"
+        ),
+    )
+}
+
+fn cancel_script(session: &mut Session, script: BackgroundScript) -> Result<()> {
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", script.pid))?;
+    assert_eq!(script.join_error()?, SqlState::QUERY_CANCELED);
+    Ok(())
+}
+
+/// Extends the table `filler` until the node's log is full. The store must be unavailable.
+fn fill_log(testbed: &Testbed, session: &mut Session) -> Result<()> {
+    let writer = BackgroundScript::start(testbed, &format_insert("filler", 1, ITEM_COUNT))?;
+    wait_for_event(session, &format!("pid = {}", writer.pid), "DataFileExtend")?;
+    session.run_statement("SET statement_timeout = '1s'")?;
+    session.expect_error(&format_insert("filler", 1, ITEM_COUNT))?;
+    session.run_statement("RESET statement_timeout")?;
+    cancel_script(session, writer)
+}
+
 #[test]
-fn cancel_during_a_blocked_truncation_does_not_crash_the_server() -> Result<()> {
+fn truncation_does_not_wait_in_its_critical_section() -> Result<()> {
     let (testbed, mut session) =
         start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
-    session.run_script("CREATE TABLE filler (LIKE items); DELETE FROM items WHERE id > 1000")?;
+    session.run_script(
+        "CREATE TABLE filler (LIKE items); CREATE TABLE emptied (id int);
+         INSERT INTO emptied VALUES (1); VACUUM emptied; DELETE FROM emptied;
+         DELETE FROM items WHERE id > 1000",
+    )?;
     let pause = testbed.arm_point("postgres.truncate.started", pagestage_fault::Action::Pause)?;
-    let vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
+    let started_vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
     pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
     testbed.cluster.kill_all_nodes()?;
-    session.run_statement("SET statement_timeout = '1s'")?;
-    // The first statement fills the node's log. The second waits while the truncation does.
-    session.expect_error(&format_insert("filler", 1, ITEM_COUNT))?;
-    session.run_statement(&format!("SELECT pg_cancel_backend({})", vacuum.pid))?;
+    fill_log(&testbed, &mut session)?;
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", started_vacuum.pid))?;
     drop(pause);
-    session.expect_error("CREATE TABLE empty (id int)")?;
-    assert!(!vacuum.thread.is_finished());
+    assert_eq!(started_vacuum.join_error()?, SqlState::QUERY_CANCELED);
+
+    let waiting_vacuum = BackgroundScript::start(&testbed, "VACUUM emptied")?;
+    let condition =
+        "pid IN (SELECT pid FROM pg_stat_progress_vacuum WHERE phase = 'truncating heap')";
+    wait_for_event(&mut session, condition, "DataFileWrite")?;
+    cancel_script(&mut session, waiting_vacuum)?;
+
     testbed.cluster.up()?;
-    assert_eq!(vacuum.join_error()?, SqlState::QUERY_CANCELED);
     assert_eq!(testbed.server.count_resets(), 0);
-    let mut session = testbed.connect()?;
     assert_eq!(session.count_rows("items")?, 1000);
     assert!(session.query_value::<i64>("SELECT pg_relation_size('items')")? < 100_000);
+    testbed.check_consistency()
+}
+
+#[test]
+fn blocked_checkpoint_holds_no_buffer() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    let mut writer = testbed.connect()?;
+    writer.run_script("CHECKPOINT; BEGIN; CREATE TABLE discarded AS TABLE items")?;
+    testbed.cluster.kill_all_nodes()?;
+    let checkpoint = BackgroundScript::start(&testbed, "CHECKPOINT")?;
+    wait_for_event(
+        &mut session,
+        "backend_type = 'checkpointer'",
+        "DataFileWrite",
+    )?;
+    // The first statement locks every dirty buffer of the store, and the second discards them.
+    BackgroundScript::start_in(writer, "DELETE FROM discarded; ROLLBACK")?.join()?;
+    assert!(!checkpoint.thread.is_finished());
+    testbed.cluster.up()?;
+    checkpoint.join()?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn waits_for_a_blocked_session_can_be_cancelled() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    // The first table page has keys from both ends of the index.
+    session.run_script(
+        "CREATE TABLE keys AS SELECT id FROM items ORDER BY id NOT IN (1, 50000), id;
+         CREATE UNIQUE INDEX ON keys (id); VACUUM ANALYZE keys",
+    )?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    // Loads all pages that the insertions need, except the first table page.
+    session
+        .run_script("SELECT id FROM keys WHERE id IN (1, 50000); INSERT INTO keys VALUES (0)")?;
+    testbed.cluster.kill_all_nodes()?;
+    let mut start_blocked = |script: &str, event: &str| -> Result<BackgroundScript> {
+        let script = BackgroundScript::start(&testbed, script)?;
+        wait_for_event(&mut session, &format!("pid = {}", script.pid), event)?;
+        Ok(script)
+    };
+    // A uniqueness check reads the table while it holds the lock of an index page.
+    let holder = start_blocked("INSERT INTO keys VALUES (1)", "DataFileRead")?;
+    let io_waiter = start_blocked("INSERT INTO keys VALUES (50000)", "BufferIo")?;
+    let [cancelled, terminated, remaining] =
+        [(); 3].map(|()| start_blocked("INSERT INTO keys VALUES (1)", "BufferContent"));
+    cancel_script(&mut session, io_waiter)?;
+    cancel_script(&mut session, cancelled?)?;
+    let terminated = terminated?;
+    session.run_statement(&format!("SELECT pg_terminate_backend({})", terminated.pid))?;
+    assert!(terminated.join().is_err());
+
+    testbed.cluster.up()?;
+    for script in [holder, remaining?] {
+        assert_eq!(script.join_error()?, SqlState::UNIQUE_VIOLATION);
+    }
+    assert_eq!(testbed.server.count_resets(), 0);
     testbed.check_consistency()
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pagestage_postgres_harness::{Server, run_command};
+use pagestage_postgres_harness::{Server, create_command, run_command};
 
 use super::*;
 
@@ -17,6 +17,17 @@ fn assert_fails_with<T>(result: Result<T>, expected: &str) {
         message.contains(expected),
         "expected {expected:?} in: {message}"
     );
+}
+
+/// Returns a stopped server with a copy of the testbed's data directory.
+fn copy_server(testbed: &Testbed, name: &str) -> Result<Server> {
+    let copy = Server::new(testbed.directory.get_path().join(name))?;
+    let directories = [
+        testbed.server.get_data_directory(),
+        copy.get_data_directory(),
+    ];
+    run_command(std::process::Command::new("cp").arg("-a").args(directories))?;
+    Ok(copy)
 }
 
 #[test]
@@ -82,7 +93,7 @@ fn crash_recovery_with_wrong_settings_is_refused_and_loses_nothing() -> Result<(
     for (setting, expected) in [
         (
             "shared_preload_libraries = ''",
-            "resource manager with ID 128 not registered",
+            "storage manager extension that is not loaded",
         ),
         ("pagestage.database = 1", "from different points in time"),
         ("pagestage.cluster = ''", "pagestage.cluster: it is not set"),
@@ -95,8 +106,17 @@ fn crash_recovery_with_wrong_settings_is_refused_and_loses_nothing() -> Result<(
         fs::write(&settings_path, setting)?;
         assert_fails_with(testbed.server.start(), expected);
     }
+    // The WAL also refuses, and the extension restores the link.
+    let link_path = testbed.server.get_data_directory().join("smgr_tablespace");
+    fs::remove_file(&link_path)?;
+    fs::write(&settings_path, "shared_preload_libraries = ''")?;
+    assert_fails_with(
+        testbed.server.start(),
+        "resource manager with ID 128 not registered",
+    );
     fs::write(&settings_path, "")?;
     testbed.server.start()?;
+    assert!(link_path.exists());
     assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT - 1000);
     testbed.check_consistency()
 }
@@ -105,11 +125,7 @@ fn crash_recovery_with_wrong_settings_is_refused_and_loses_nothing() -> Result<(
 fn old_and_foreign_data_directories_are_refused() -> Result<()> {
     let (mut testbed, _) = start_with_items("")?;
     testbed.server.stop()?;
-    let mut old_copy = Server::new(testbed.directory.get_path().join("old"))?;
-    run_command(std::process::Command::new("cp").arg("-a").args([
-        testbed.server.get_data_directory(),
-        old_copy.get_data_directory(),
-    ]))?;
+    let mut old_copy = copy_server(&testbed, "old")?;
     testbed.server.start()?;
     testbed.server.stop()?;
     assert_fails_with(old_copy.start(), "from different points in time");
@@ -145,4 +161,173 @@ fn unknown_format_versions_are_refused_untouched() -> Result<()> {
     }
     testbed.server.start()?;
     testbed.check_consistency()
+}
+
+#[test]
+fn copy_from_after_the_last_checkpoint_is_refused_and_changes_nothing() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    session.run_script("CREATE TABLE dropped AS SELECT 1; CHECKPOINT")?;
+    // Each second script changes the store in a way that the copy's WAL does not describe.
+    let scenarios = [
+        ("eviction", "SELECT", "DELETE FROM items WHERE id % 3 = 0"),
+        (
+            "hint-bits",
+            "BEGIN; DELETE FROM items WHERE id % 3 = 1",
+            "COMMIT; SELECT count(*) FROM items",
+        ),
+        ("drop", "SELECT", "DROP TABLE dropped"),
+    ];
+    for (name, script_before_copy, script_after_copy) in scenarios {
+        let mut session = testbed.connect()?;
+        session.run_script(script_before_copy)?;
+        let mut copy = copy_server(&testbed, name)?;
+        session.run_script(script_after_copy)?;
+        // These wait until the store has the evicted pages and the drop.
+        let row_count = session.count_rows("items")?;
+        testbed.check_store_matches_catalog()?;
+        testbed.server.kill()?;
+        for _ in 0..2 {
+            fs::write(copy.get_directory().join("log"), "")?;
+            assert_fails_with(copy.start(), "is an outdated copy");
+        }
+        testbed.server.start()?;
+        assert_eq!(testbed.connect()?.count_rows("items")?, row_count, "{name}");
+    }
+    testbed.check_consistency()
+}
+
+#[test]
+fn wal_position_is_checked_across_position_relations() -> Result<()> {
+    let (mut testbed, _) = start_with_items("checkpoint_timeout = 1d")?;
+    testbed.server.stop()?;
+    // The last segment before 16 GiB, where the second position relation starts.
+    run_command(
+        create_command("pg_resetwal")
+            .arg("--next-wal-file=0000000100000003000000FF")
+            .arg(testbed.server.get_data_directory()),
+    )?;
+    testbed.server.start()?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    let mut session = testbed.connect()?;
+    // The scans write hint bits while the flush position is the end of a switched segment.
+    session.run_script(
+        "BEGIN; DELETE FROM items; ROLLBACK; SELECT pg_switch_wal();
+         SELECT count(*) FROM items; SELECT count(*) FROM items",
+    )?;
+    testbed.server.kill()?;
+    assert_fails_with(copy.start(), "depends on the WAL up to 4/");
+    testbed.server.start()?;
+    testbed.connect()?.run_statement("CHECKPOINT")?;
+    let mut later_copy = copy_server(&testbed, "later-copy")?;
+    testbed
+        .connect()?
+        .run_statement("CREATE TABLE created ()")?;
+    testbed.server.kill()?;
+    assert_fails_with(later_copy.start(), "depends on the WAL up to 4/");
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    testbed.check_consistency()
+}
+
+#[test]
+fn pg_upgrade_is_refused_from_and_to_the_extension() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    testbed.server.stop()?;
+    let stock = Server::initialize(testbed.directory.get_path().join("stock"))?;
+    for (old, new, options) in [
+        (&testbed.server, &stock, ""),
+        (&testbed.server, &stock, "-c shared_preload_libraries="),
+        (&stock, &testbed.server, ""),
+    ] {
+        let mut command = new.create_client_command("pg_upgrade");
+        let programs = pagestage_postgres_harness::get_build_directory().join("install/bin");
+        command.arg("--old-bindir").arg(programs);
+        command.arg("--old-datadir").arg(old.get_data_directory());
+        command.arg("--new-datadir").arg(new.get_data_directory());
+        command.args(["--old-options", options]);
+        assert_fails_with(run_command(&mut command), "could not connect to");
+        let output_directory = new.get_data_directory().join("pg_upgrade_output.d");
+        let run = fs::read_dir(&output_directory)?
+            .next()
+            .context("no output")??;
+        let log = fs::read_to_string(run.path().join("log/pg_upgrade_server.log"))?;
+        assert!(log.contains("pg_upgrade cannot transfer"), "{log}");
+        fs::remove_dir_all(output_directory)?;
+    }
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn pg_rewind_is_refused_for_target_and_source() -> Result<()> {
+    let mut testbed = Testbed::create("wal_log_hints = on\nwal_keep_size = 1GB")?;
+    // A copy without the tablespace diverges on a new timeline.
+    let mut diverged = copy_server(&testbed, "diverged")?;
+    diverged.append_settings(
+        "shared_preload_libraries = ''\nrestore_command = 'false'\nhot_standby = off",
+    )?;
+    fs::write(diverged.get_data_directory().join("recovery.signal"), "")?;
+    diverged.start()?;
+    diverged.stop()?;
+    testbed.start_server()?;
+    testbed
+        .connect()?
+        .run_statement("CREATE TABLE kept AS SELECT 1")?;
+    testbed.server.stop()?;
+    for (target, source) in [(&testbed.server, &diverged), (&diverged, &testbed.server)] {
+        let mut command = create_command("pg_rewind");
+        command
+            .arg("--target-pgdata")
+            .arg(target.get_data_directory());
+        command
+            .arg("--source-pgdata")
+            .arg(source.get_data_directory());
+        assert_fails_with(run_command(&mut command), "of a storage manager extension");
+    }
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("kept")?, 1);
+    Ok(())
+}
+
+#[test]
+fn pg_checksums_is_refused_until_the_tablespace_is_dropped() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    testbed.server.stop()?;
+    let data_directory = testbed.server.get_data_directory();
+    let run_pg_checksums = |mode: &str| {
+        run_command(
+            create_command("pg_checksums")
+                .arg(mode)
+                .arg(&data_directory),
+        )
+    };
+    assert_fails_with(
+        run_pg_checksums("--enable"),
+        "of a storage manager extension",
+    );
+
+    // Without the link, the program behaves like an unpatched one.
+    fs::remove_file(data_directory.join("smgr_tablespace"))?;
+    run_pg_checksums("--enable")?;
+    assert_fails_with(testbed.server.start(), "run pg_checksums --disable");
+    assert_fails_with(
+        run_pg_checksums("--check"),
+        "of a storage manager extension",
+    );
+    run_pg_checksums("--disable")?;
+
+    testbed.server.start()?;
+    testbed
+        .connect()?
+        .run_script("ALTER TABLE items SET TABLESPACE pg_default; DROP TABLESPACE pagestage")?;
+    testbed.server.stop()?;
+    run_pg_checksums("--enable")?;
+    for settings in ["", "shared_preload_libraries = ''"] {
+        testbed.server.append_settings(settings)?;
+        testbed.server.start()?;
+        assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+        testbed.server.stop()?;
+    }
+    Ok(())
 }

@@ -1,0 +1,63 @@
+//! Moves the wait for log space ahead of buffer locks and critical sections.
+//!
+//! Every logged change first waits until [`HEADROOM_PAGE_COUNT`] pages of the node's log are free.
+//! The server does that before it locks a buffer for a write and before it starts a truncation. Their
+//! records then fit even if the store has become unavailable.
+
+use std::cell::Cell;
+
+use pagestage::{Persistence, StorageManager};
+use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
+use pgrx::prelude::*;
+
+use crate::error::OrRaise;
+use crate::interrupt::WaitEvent;
+use crate::{node, relation, wal_position};
+
+/// Log space beyond `pagestage.log_capacity`. An admitted write takes two pages, so 256 processes
+/// can be between admission and append. Any others wait in the append.
+pub const HEADROOM_PAGE_COUNT: usize = 512;
+
+thread_local! {
+    /// Whether the server has already obtained admission for this process's next page write.
+    static IS_WRITE_ADMITTED: Cell<bool> = const { Cell::new(false) };
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait: bool) -> bool {
+    let manager = node::get_manager().or_raise();
+    // The relation may have been dropped, because a waiting caller holds no pin.
+    let is_logged = manager
+        .lookup_newest_relation(relation::get_number(locator))
+        .or_raise()
+        .is_some_and(|descriptor| descriptor.persistence == Persistence::Permanent);
+    if !is_logged {
+        return true;
+    }
+    if should_wait {
+        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+        wait_for_headroom(&manager).or_raise();
+    }
+    IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
+    IS_WRITE_ADMITTED.get()
+}
+
+/// Precedes a logged change that is consistent with any earlier state of the WAL.
+pub fn wait_for_headroom(manager: &StorageManager) -> pagestage::Result<()> {
+    manager.wait_for_log_space(HEADROOM_PAGE_COUNT)
+}
+
+/// Precedes a logged change that may depend on the WAL.
+pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
+    wait_for_headroom(manager)?;
+    wal_position::record_flush_position(manager)
+}
+
+/// Precedes a logged page write. The page must not change afterwards, because a hint bit depends
+/// on a commit record.
+pub fn prepare_write(manager: &StorageManager) -> pagestage::Result<()> {
+    if !IS_WRITE_ADMITTED.take() {
+        wait_for_headroom(manager)?;
+    }
+    wal_position::record_flush_position(manager)
+}
