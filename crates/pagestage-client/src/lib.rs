@@ -11,6 +11,7 @@ mod config;
 mod error;
 mod extent_cache;
 mod pool;
+pub mod rate_control;
 mod read;
 mod routing;
 

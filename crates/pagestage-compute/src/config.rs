@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pagestage::{
-    ClientConfig, DatabaseId, LimitsConfig, LogConfig, NodeConfig, PublishConfig, StagingConfig,
-    UploadConfig,
+    ClientConfig, DatabaseId, LimitsConfig, LogConfig, NodeConfig, PacingConfig, PublishConfig,
+    StagingConfig, UploadConfig,
 };
 use pagestage_buffer::BufferConfig;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub struct ComputeConfig {
     /// The upload of extents.
     #[serde(default)]
     pub upload: UploadConfig,
+    /// How builds yield to the node's queries.
+    #[serde(default)]
+    pub pacing: PacingConfig,
     /// The node's log.
     #[serde(default)]
     pub log: LogConfig,
@@ -65,6 +68,7 @@ impl ComputeConfig {
             staging: StagingConfig::default(),
             publish: PublishConfig::default(),
             upload: UploadConfig::default(),
+            pacing: PacingConfig::default(),
             log: LogConfig::default(),
             buffer: BufferConfig::default(),
         }
@@ -80,6 +84,7 @@ impl ComputeConfig {
             staging: self.staging.clone(),
             publish: self.publish.clone(),
             upload: self.upload.clone(),
+            pacing: self.pacing,
             log: self.log.clone(),
         }
     }

@@ -9,7 +9,7 @@ use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use pagestage_shmem::ProcessTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, LogConfig, Result, UploadConfig};
+use crate::{Error, LogConfig, PacingConfig, Result, UploadConfig};
 
 /// Upper bound on `max_relations`: a cache entry has 24 bits for a catalog index.
 const MAX_CATALOG_ENTRIES: u32 = (1 << 24) - 1;
@@ -32,6 +32,8 @@ pub struct NodeConfig {
     pub publish: PublishConfig,
     #[serde(default)]
     pub upload: UploadConfig,
+    #[serde(default)]
+    pub pacing: PacingConfig,
     #[serde(default)]
     pub log: LogConfig,
 }
@@ -178,6 +180,7 @@ impl NodeConfig {
             staging: StagingConfig::default(),
             publish: PublishConfig::default(),
             upload: UploadConfig::default(),
+            pacing: PacingConfig::default(),
             log: LogConfig::default(),
         }
     }
@@ -297,6 +300,9 @@ impl NodeConfig {
         self.upload
             .validate()
             .or_else(|detail| refuse("upload", detail))?;
+        self.pacing
+            .validate()
+            .or_else(|detail| refuse("pacing", detail))?;
         self.log.validate()
     }
 }

@@ -46,6 +46,7 @@ mod log;
 mod mailbox;
 mod manager;
 mod node;
+mod pacing;
 mod page_lsn;
 mod service;
 mod staging;
@@ -62,6 +63,7 @@ pub use manager::{Build, BuildWorker, StorageManager};
 pub use node::{compute_memory_size, initialize_memory};
 pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
+pub use pagestage_client::rate_control::PacingConfig;
 pub use pagestage_proto::{
     AbortReason, BlockNumber, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, Page,
     ReadPoint, RelationId, RelationNumber, Visibility,

@@ -13,6 +13,7 @@ use crate::cache::PersistenceCache;
 use crate::catalog::{Catalog, CatalogEntry, CatalogIndex};
 use crate::log::{LogError, NodeLog};
 use crate::mailbox::Mailboxes;
+use crate::pacing::Pacing;
 use crate::page_lsn::PageLsnTable;
 use crate::staging::page_table::{FANOUT, PageTable, TreeNode};
 use crate::staging::segment::SegmentLayout;
@@ -22,7 +23,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 2,
+    version: 3,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -124,6 +125,7 @@ pub(crate) struct Node {
     pub page_lsns: PageLsnTable,
     pub mailboxes: Mailboxes,
     pub statistics: StatisticsTable,
+    pub pacing: Shared<Pacing>,
     pub log: NodeLog,
     pub tree_nodes: Shared<[TreeNode]>,
     stop_detail: SharedBytes,
@@ -144,6 +146,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let mut layout = Layout::new();
     let header = layout.add();
     let service_exit = layout.add();
+    let pacing = layout.add();
     let stop_detail = layout.add_bytes(STOP_DETAIL_CAPACITY);
     let processes = layout.add_region(ProcessTable::get_memory_size(slot_count));
     let fences = layout.add_region(FenceTable::get_memory_size(relation_count, slot_count));
@@ -191,6 +194,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
             rows: region.view(rows),
             fence_hold_nanos: region.view(fence_holds),
         },
+        pacing: region.view(pacing),
         log: NodeLog::attach(&region.view(log), &config.log),
         tree_nodes: region.view(tree_nodes),
         stop_detail: region.view(stop_detail),

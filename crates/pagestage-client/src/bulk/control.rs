@@ -23,13 +23,33 @@ struct State {
 }
 
 /// Lets any thread cancel, pause, prioritize, cap and observe one publish.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct PublishControl {
     state: Mutex<State>,
     changed: Condvar,
+    node_limiter: Option<NodeLimiter>,
+}
+
+type NodeLimiter = Box<dyn Fn(u64) -> Result<(), Duration> + Send + Sync>;
+
+impl std::fmt::Debug for PublishControl {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.state.fmt(formatter)
+    }
 }
 
 impl PublishControl {
+    /// Returns a control whose admissions also need the consent of `try_admit`. That function takes
+    /// a byte count, and refuses with the time to wait before the next attempt.
+    pub fn with_node_limiter(
+        try_admit: impl Fn(u64) -> Result<(), Duration> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            node_limiter: Some(Box::new(try_admit)),
+            ..Self::default()
+        }
+    }
+
     /// Applies an operator's instruction.
     pub fn apply_control(&self, control: BuildControl) {
         let mut state = self.state.lock();
@@ -73,7 +93,7 @@ impl PublishControl {
             .or(is_capped.then_some(WaitReason::RateCap))
     }
 
-    /// Waits until the publish is not paused and its rate cap admits `byte_count` more bytes.
+    /// Waits until the publish is not paused and its rate limits admit `byte_count` more bytes.
     pub fn wait_for_admission(&self, byte_count: u64) -> Result<(), UploadError> {
         let mut state = self.state.lock();
         loop {
@@ -84,6 +104,10 @@ impl PublishControl {
                 self.changed.wait(&mut state);
             } else if let Some(deadline) = state.next_admission.filter(|time| *time > now) {
                 self.changed.wait_until(&mut state, deadline);
+            } else if let Some(try_admit) = &self.node_limiter
+                && let Err(delay) = try_admit(byte_count)
+            {
+                self.changed.wait_for(&mut state, delay);
             } else {
                 state.next_admission = state.rate_cap.map(|rate| {
                     now + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use pagestage_client::rate_control::PacingConfig;
 use serde::{Deserialize, Serialize};
 
 /// Settings of a store node's extents and credits. Rates are in stored bytes per second.
@@ -17,8 +18,7 @@ pub struct BulkConfig {
     /// it when the disk serves a workload whose latency this node cannot observe. See
     /// journal/adaptive-credits.md.
     pub max_rate: Option<ByteSize>,
-    /// Bulk traffic may raise the foreground p99 to this multiple of its value without bulk
-    /// traffic, or by `latency_slack` if that is more.
+    /// See [`PacingConfig::latency_ratio`].
     pub latency_ratio: f64,
     /// See `latency_ratio`.
     #[serde(with = "humantime_serde")]
@@ -40,7 +40,7 @@ pub struct BulkConfig {
     /// Time between two rounds of reclamation, and between two rounds of repair.
     #[serde(with = "humantime_serde")]
     pub maintenance_interval: Duration,
-    /// Rate at which the space of reclaimed extents is freed.
+    /// Highest rate at which the space of reclaimed extents is freed. It also takes credits.
     pub reclaim_rate: ByteSize,
     /// Time after which the copies of an unreachable node are rebuilt elsewhere.
     #[serde(with = "humantime_serde")]
@@ -54,12 +54,13 @@ pub struct BulkConfig {
 
 impl Default for BulkConfig {
     fn default() -> Self {
+        let pacing = PacingConfig::default();
         Self {
             adaptive_rate: true,
             min_rate: ByteSize::mib(8),
             max_rate: None,
-            latency_ratio: 1.3,
-            latency_slack: Duration::from_micros(300),
+            latency_ratio: pacing.latency_ratio,
+            latency_slack: pacing.latency_slack,
             max_extents_in_flight: 32,
             max_extents_in_flight_per_build: 8,
             credit_timeout: Duration::from_secs(20),
@@ -79,7 +80,6 @@ impl BulkConfig {
     /// Returns a message that names the first key with an impossible value.
     pub fn validate(&self) -> Result<(), String> {
         let zero_checks = [
-            ("min_rate", self.min_rate.0 == 0),
             ("max_rate", self.max_rate == Some(ByteSize(0))),
             ("max_extents_in_flight", self.max_extents_in_flight == 0),
             (
@@ -96,12 +96,15 @@ impl BulkConfig {
         if let Some((key, _)) = zero_checks.iter().find(|(_, is_zero)| *is_zero) {
             return Err(format!("bulk.{key} must be greater than zero"));
         }
-        if !(1.0..=1000.0).contains(&self.latency_ratio) {
-            return Err(format!(
-                "bulk.latency_ratio is {}, and must be from 1 to 1000",
-                self.latency_ratio
-            ));
+        (self.to_pacing_config().validate()).map_err(|message| format!("bulk.{message}"))
+    }
+
+    pub(super) fn to_pacing_config(&self) -> PacingConfig {
+        PacingConfig {
+            adaptive_rate: self.adaptive_rate,
+            min_rate: self.min_rate,
+            latency_ratio: self.latency_ratio,
+            latency_slack: self.latency_slack,
         }
-        Ok(())
     }
 }

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_client::bulk::BulkPool;
+use pagestage_client::rate_control::{LatencySamples, Tick};
 use pagestage_proto::{
     BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentId, Manifest, PageImage, StoreError,
     StoreNodeId,
@@ -68,6 +69,9 @@ pub trait ClusterView: Send + Sync {
 
     /// Returns a value that changes when a member restarts or the node's leaderships change.
     fn get_topology_version(&self) -> u64;
+
+    /// Returns the durations, since the last call, of the log writes that held foreground pages.
+    fn take_log_write_latencies(&self) -> LatencySamples;
 
     /// Proposes `relocations` to the log of `database`, and waits until they are applied.
     fn relocate_extents(
@@ -117,8 +121,10 @@ impl BulkNode {
 
 fn run_admission(node: &BulkNode) -> Result<(), Stopped> {
     loop {
-        node.sleep(admission::TICK_INTERVAL)?;
-        node.admission.update_rate();
+        let (tick, remaining_time) = Tick::get_current();
+        node.sleep(remaining_time)?;
+        node.admission
+            .update_rate(tick, node.cluster.take_log_write_latencies());
         node.buffers.free_idle_buffers();
     }
 }

@@ -6,17 +6,21 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::{Inventory, RESPONSE_TIMEOUT};
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition, EXTENT_COPY_COUNT};
 use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreMember};
 
+use super::admission::{Claim, Claimant};
 use super::{BulkNode, Stopped};
 use crate::database::BuildExtents;
 
 /// Bytes freed by one truncation. Freeing a whole file at once stalls other I/O behind discards.
-const RECLAIM_STEP_BYTES: u64 = 4 << 20;
+const RECLAIM_STEP_BYTES: u64 = 1 << 20;
+
+/// Freed bytes that cost one byte of credit. A discard occupies the disk about half as long as a write.
+const FREED_BYTES_PER_CREDIT: u64 = 2;
 
 pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
     match node.cluster.get_build_extents(build) {
@@ -140,19 +144,34 @@ fn remove_unneeded_extents(
             }
         };
         if !is_needed {
+            let start_time = Instant::now();
             node.storage.remove_extent(extent.header().id);
-            node.sleep_for_bytes(extent.get_stored_bytes(), node.config.reclaim_rate)?;
+            pace_reclamation(node, extent.get_stored_bytes(), start_time)?;
         }
     }
     Ok(())
 }
 
+/// Waits for the credits and the `reclaim_rate` of a step that began at `start_time` (R6).
+fn pace_reclamation(node: &BulkNode, freed_bytes: u64, start_time: Instant) -> Result<(), Stopped> {
+    let claim = Claim {
+        claimant: Claimant::Reclamation,
+        byte_count: (freed_bytes / FREED_BYTES_PER_CREDIT) as u32,
+        priority: 1,
+        needs_slot: false,
+    };
+    node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
+    let seconds = freed_bytes as f64 / node.config.reclaim_rate.0 as f64;
+    node.sleep(Duration::from_secs_f64(seconds).saturating_sub(start_time.elapsed()))
+}
+
 fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopped> {
     node.metrics.is_full.set(node.storage.is_full().into());
     while Instant::now() < deadline {
+        let start_time = Instant::now();
         match node.storage.shrink_obsolete_files(RECLAIM_STEP_BYTES) {
             None => break,
-            Some(Ok(freed_bytes)) => node.sleep_for_bytes(freed_bytes, node.config.reclaim_rate)?,
+            Some(Ok(freed_bytes)) => pace_reclamation(node, freed_bytes, start_time)?,
             Some(Err(error)) => {
                 tracing::warn!(%error, "cannot reclaim an extent file");
                 break;

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_client::rate_control::LatencySamples;
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{DatabaseId, decode, encode};
+use pagestage_proto::{DatabaseId, PAGE_SIZE, decode, encode};
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
@@ -30,6 +31,10 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 
 /// An idle log's last latency says nothing about the disk after this long.
 const LATENCY_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Sizes of the entries that a query is likely to wait for. A smaller entry has no page, and a larger
+/// one is a batch of a build or a checkpoint.
+const FOREGROUND_ENTRY_BYTES: Range<usize> = PAGE_SIZE..16 * PAGE_SIZE;
 
 type Engine = raft_engine::Engine<LogFileSystem>;
 type Job = Box<dyn FnOnce() + Send>;
@@ -75,6 +80,7 @@ struct WriteLatency {
     average: Duration,
     write_start: Option<Instant>,
     last_completion: Option<Instant>,
+    foreground_samples: LatencySamples,
 }
 
 /// Entries and Raft state of all groups. The replicas bound both queues: writes by
@@ -144,6 +150,7 @@ impl LogStore {
             metrics: metrics.clone(),
             writes: write_receiver,
             batch: LogBatch::default(),
+            has_foreground_entry: false,
         };
         let latency = writer.latency.clone();
         lifecycle.spawn_thread("raft-log-write", || writer.run())?;
@@ -228,6 +235,11 @@ impl LogStore {
         self.engine.get_used_size() as u64
     }
 
+    /// Returns the durations, since the last call, of the writes that held foreground pages.
+    pub(crate) fn take_foreground_latencies(&self) -> LatencySamples {
+        std::mem::take(&mut self.latency.lock().foreground_samples)
+    }
+
     /// Returns the recent average duration of a durable write, or the current one's if longer.
     pub(crate) fn get_write_latency(&self) -> Duration {
         let latency = self.latency.lock();
@@ -257,6 +269,7 @@ struct LogWriter {
     metrics: Metrics,
     writes: Receiver<LogWrite>,
     batch: LogBatch,
+    has_foreground_entry: bool,
 }
 
 impl LogWriter {
@@ -291,6 +304,8 @@ impl LogWriter {
 
     fn add_write(&mut self, write: LogWrite) -> Result<Job, NodeError> {
         let region = to_region_id(write.group);
+        self.has_foreground_entry |=
+            (write.entries.iter()).any(|entry| FOREGROUND_ENTRY_BYTES.contains(&entry.data.len()));
         match write.removal {
             Some(Removal::Before(index)) => {
                 self.batch.add_command(region, Command::Compact { index })
@@ -305,16 +320,17 @@ impl LogWriter {
         Ok(write.on_durable)
     }
 
-    fn record_write(&self, written_bytes: usize, duration: Duration) {
+    fn record_write(&mut self, written_bytes: usize, duration: Duration) {
         self.metrics.log_written_bytes.inc_by(written_bytes as u64);
         self.metrics
             .log_write_seconds
             .observe(duration.as_secs_f64());
         let mut latency = self.latency.lock();
-        *latency = WriteLatency {
-            average: (latency.average * 7 + duration) / 8,
-            write_start: None,
-            last_completion: Some(Instant::now()),
-        };
+        latency.average = (latency.average * 7 + duration) / 8;
+        latency.write_start = None;
+        latency.last_completion = Some(Instant::now());
+        if std::mem::take(&mut self.has_foreground_entry) {
+            latency.foreground_samples.add_sample(duration);
+        }
     }
 }

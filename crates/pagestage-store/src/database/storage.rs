@@ -1,5 +1,5 @@
-//! Publishes immutable versions of a replica: one thread changes it at a time, and readers take
-//! no lock.
+//! Publishes immutable versions of a replica: one thread changes it at a time, and readers lock only
+//! to clone a pointer.
 //!
 //! Lock order: `checkpoints`, `appender`, then any one of the others.
 
@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use imbl::OrdMap;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::checkpoint::CheckpointHistory;
 use super::config::DatabaseConfig;
@@ -61,7 +60,8 @@ pub(super) struct Storage {
     pub synced_bytes: AtomicU64,
     pub is_checkpoint_requested: AtomicBool,
     appended_bytes: AtomicU64,
-    current: ArcSwap<Version>,
+    /// Not an `ArcSwap`, whose every store visits each thread of the process.
+    current: RwLock<Arc<Version>>,
     publication_lock: Mutex<()>,
     published: Condvar,
     sync_failure: OnceLock<String>,
@@ -86,7 +86,7 @@ impl Storage {
             synced_bytes: AtomicU64::default(),
             is_checkpoint_requested: AtomicBool::default(),
             appended_bytes: AtomicU64::default(),
-            current: ArcSwap::from_pointee(version),
+            current: RwLock::new(Arc::new(version)),
             publication_lock: Mutex::default(),
             published: Condvar::new(),
             sync_failure: OnceLock::new(),
@@ -94,7 +94,7 @@ impl Storage {
     }
 
     pub fn get_version(&self) -> Arc<Version> {
-        self.current.load_full()
+        Arc::clone(&self.current.read())
     }
 
     /// Returns the first version that satisfies `is_ready`, or the current one after `timeout`.
@@ -172,7 +172,7 @@ impl Storage {
 
     /// Makes `version` current. The caller holds `appender`.
     pub fn publish_version(&self, version: Version) {
-        self.current.store(Arc::new(version));
+        let _previous = std::mem::replace(&mut *self.current.write(), Arc::new(version));
         // Without the lock, a waiter could miss a notification between its check and its wait.
         drop(self.publication_lock.lock());
         self.published.notify_all();

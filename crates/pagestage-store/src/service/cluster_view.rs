@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
+use pagestage_client::rate_control::LatencySamples;
 use pagestage_proto::{BuildId, ClusterMap, DatabaseId, Manifest, StoreError};
 
 use super::REQUEST_TIMEOUT;
@@ -47,6 +48,10 @@ impl ClusterView for Groups {
             (replica.id, replica.group.check_leadership().ok()).hash(&mut hasher);
         }
         hasher.finish()
+    }
+
+    fn take_log_write_latencies(&self) -> LatencySamples {
+        self.context.log.take_foreground_latencies()
     }
 
     fn relocate_extents(

@@ -2,6 +2,7 @@
 
 mod build;
 mod extend;
+mod pacing;
 mod pages;
 mod prefetch;
 mod relations;
@@ -9,18 +10,21 @@ mod remote;
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
 use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
 pub use self::build::{Build, BuildWorker};
+use self::pacing::BuilderBatch;
 use self::remote::RemoteReader;
 use crate::cache::CachedRelation;
 use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
 use crate::node::{Node, WAIT_SLICE};
+use crate::pacing::RequestKind;
 use crate::staging::handles::HandleCache;
 use crate::state::State;
 use crate::statistics::Statistic;
@@ -59,6 +63,7 @@ struct Attachment {
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
+    builder_batch: BuilderBatch,
     interrupt: InterruptCheck,
 }
 
@@ -98,6 +103,7 @@ impl StorageManager {
             handles,
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
+            builder_batch: BuilderBatch::default(),
             interrupt,
             node,
         };
@@ -129,7 +135,12 @@ impl StorageManager {
     pub fn flush_log(&self) -> Result<Lsn> {
         self.inner.wait_for_admission()?;
         let lsn = self.inner.node.log.get_last_lsn();
-        self.inner.wait_until_durable(lsn).map(|()| lsn)
+        let start_time = (lsn > self.inner.node.log.get_durable_lsn()).then(Instant::now);
+        self.inner.wait_until_durable(lsn)?;
+        if let Some(start_time) = start_time {
+            self.inner.record_latency(RequestKind::LogFlush, start_time);
+        }
+        Ok(lsn)
     }
 
     /// Returns whether `page_count` pages of `log.foreground_capacity` are free.

@@ -1,6 +1,7 @@
 //! Reads from the page store.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
+use crate::pacing::RequestKind;
 use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
 use crate::{NodeConfig, Result};
@@ -164,6 +166,7 @@ impl Attachment {
         min_lsn: Lsn,
         pages: &mut [&mut Page],
     ) -> Result<()> {
+        let start_time = Instant::now();
         self.wait_until_durable(min_lsn)?;
         self.add_statistic(Statistic::RemotePageReads, pages.len());
         let database = self.node.config.database;
@@ -186,6 +189,11 @@ impl Attachment {
                 Err(ClientError::Timeout { .. }) => {}
                 Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
                     self.node.stop(&error.to_string())
+                }
+                // A longer read is part of a scan, whose duration says little about the load.
+                Ok(()) if pages.len() == 1 => {
+                    self.record_latency(RequestKind::PageRead, start_time);
+                    return Ok(());
                 }
                 result => return Ok(result?),
             }

@@ -19,7 +19,13 @@ use crate::node::Node;
 use crate::staging::segment::Run;
 
 /// Bytes that one truncation frees.
-const DELETION_STEP_BYTES: u64 = 16 << 20;
+const DELETION_STEP_BYTES: u64 = 2 << 20;
+
+/// Freed bytes that count as one published byte against the node's rate (R6).
+const FREED_BYTES_PER_PUBLISHED_BYTE: u64 = 4;
+
+/// Longest wait of one step for that rate, so that publishers cannot starve the deletion.
+const MAX_DELETION_DELAY: Duration = Duration::from_millis(10);
 
 /// Only a backstop: a new deletion and the node's stop both end the wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -150,6 +156,13 @@ pub(super) fn shrink_segment(node: &Node, path: &Path, target_size: u64) -> bool
         io::Result::Ok((size - freed_bytes, freed_bytes))
     };
     let (new_size, freed_bytes) = truncate_file().unwrap_or_default();
+    // The last step does not wait, or small relations could be dropped faster than they are deleted.
+    while new_size > target_size
+        && let Err(delay) =
+            (node.pacing.publishers).try_admit(freed_bytes / FREED_BYTES_PER_PUBLISHED_BYTE)
+        && start_time.elapsed() < MAX_DELETION_DELAY
+        && !node.wait_for_stop(delay)
+    {}
     let step_seconds = freed_bytes as f64 / node.config.staging.deletion_rate.0 as f64;
     node.wait_for_stop(Duration::from_secs_f64(step_seconds).saturating_sub(start_time.elapsed()));
     new_size <= target_size

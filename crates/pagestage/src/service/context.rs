@@ -78,7 +78,10 @@ impl BuildContext {
         builder: ProcessId,
         begin_lsn: Lsn,
     ) -> Self {
-        let control = Arc::new(PublishControl::default());
+        let pacing = node.pacing.clone();
+        let control = Arc::new(PublishControl::with_node_limiter(move |byte_count| {
+            pacing.publishers.try_admit(byte_count)
+        }));
         let rate_cap = node.config.publish.rate_cap.map(|cap| cap.0);
         control.set_rate_cap(rate_cap);
         Self {

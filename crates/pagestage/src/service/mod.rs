@@ -7,6 +7,7 @@ mod directories;
 mod heartbeat;
 mod late_records;
 mod metrics;
+mod pacing;
 mod recovery;
 mod registry;
 mod relations;
@@ -93,6 +94,7 @@ impl Service {
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
         service.spawn_thread("deletion", cleanup::delete_segments)?;
         service.spawn_thread("writeback", writeback::write_back_segments)?;
+        service.spawn_thread("pacing", pacing::adapt_rates)?;
         tracing::info!(database = %config.database, %epoch, "the compute node admits processes");
         Ok(service)
     }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagestage_client::rate_control::BulkUsage;
 use pagestage_proto::BuildId;
 use parking_lot::{Condvar, Mutex};
 
@@ -21,6 +22,7 @@ const BURST_SECONDS: f64 = 0.002;
 pub enum Claimant {
     Build(BuildId),
     Repair,
+    Reclamation,
 }
 
 /// A request for credit.
@@ -37,12 +39,6 @@ pub struct Claim {
 pub struct Credit<'a> {
     scheduler: &'a CreditScheduler,
     claim: Claim,
-}
-
-/// What happened since the last [`CreditScheduler::take_usage`].
-pub(super) struct CreditUsage {
-    pub granted_bytes: u64,
-    pub is_active: bool,
 }
 
 #[derive(Default)]
@@ -179,7 +175,7 @@ impl CreditScheduler {
     }
 
     /// Also forgets the idle claimants whose last grant no longer affects the order.
-    pub(super) fn take_usage(&self) -> CreditUsage {
+    pub(super) fn take_usage(&self) -> BulkUsage {
         let state = &mut *self.0.lock();
         let is_busy = |share: &Share| share.slot_count + share.waiter_count > 0;
         let granted_bytes = std::mem::take(&mut state.granted_bytes);
@@ -189,8 +185,8 @@ impl CreditScheduler {
         state.shares.retain(|_, share| {
             is_busy(share) || is_contended && share.virtual_time > state.virtual_time
         });
-        CreditUsage {
-            granted_bytes,
+        BulkUsage {
+            byte_count: granted_bytes,
             is_active,
         }
     }

@@ -1,32 +1,27 @@
 //! Admission control of bulk traffic (R6).
 //!
-//! One [`RateController`] per kind of foreground request finds the bulk rate that keeps its p99
-//! in bounds. The [`CreditScheduler`] shares the lower rate between builds, and disk writes are
+//! One [`RateController`] per kind of foreground request finds the bulk rate that keeps its latency
+//! in bounds. The [`CreditScheduler`] shares the lowest rate between builds, and disk writes are
 //! spread evenly at that rate.
 
-mod controller;
 mod credits;
-mod histogram;
 
 use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_client::rate_control::{LatencyAccumulator, LatencySamples, RateController, Tick};
 use pagestage_proto::extent_format::EXTENT_ALIGNMENT;
 use parking_lot::Mutex;
 
 use super::BulkConfig;
 use super::metrics::BulkMetrics;
-use controller::{BulkLoad, RateController};
 pub(super) use credits::{Claim, Claimant, Credit, CreditScheduler};
-use histogram::AtomicHistogram;
 
-/// Time between two calls of [`Admission::update_rate`].
-pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
-
-/// Weight of one tick in the moving average of the granted rate.
-const THROUGHPUT_SMOOTHING: f64 = 0.1;
+/// A write of the log is one part of a commit, and may slow down by this multiple of what a whole
+/// request may. It is the only latency that a follower without readers can observe.
+const LOG_WRITE_ALLOWANCE_FACTOR: f64 = 3.0;
 
 /// A paced disk write carries this much time's worth of the rate, within the bounds below.
 const WRITE_CHUNK_SECONDS: f64 = 0.002;
@@ -50,19 +45,12 @@ pub enum ForegroundKind {
     Append,
 }
 
-const KIND_COUNT: usize = 2;
-
-struct ControlState {
-    controllers: [RateController; KIND_COUNT],
-    granted_bytes_per_second: f64,
-}
-
 pub(super) struct Admission {
     pub credits: CreditScheduler,
-    is_adaptive: bool,
     max_rate: Option<f64>,
-    latencies: [AtomicHistogram; KIND_COUNT],
-    control: Mutex<ControlState>,
+    latencies: [LatencyAccumulator; 2],
+    /// One for each [`ForegroundKind`], and one for writes of the log.
+    controllers: Mutex<[RateController; 3]>,
     /// When the next chunk of any extent may be written.
     next_write_time: Mutex<Instant>,
     /// A semaphore: each paced write in progress has one message in the channel.
@@ -73,15 +61,17 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(config: &BulkConfig, metrics: BulkMetrics) -> Self {
         let max_rate = config.max_rate.map(|rate| rate.0 as f64);
+        let pacing = config.to_pacing_config();
+        let log_pacing = pacing.scale_allowance(LOG_WRITE_ALLOWANCE_FACTOR);
         Self {
             credits: CreditScheduler::new(config, max_rate),
-            is_adaptive: config.adaptive_rate,
             max_rate,
-            latencies: Default::default(),
-            control: Mutex::new(ControlState {
-                controllers: std::array::from_fn(|_| RateController::new(config)),
-                granted_bytes_per_second: 0.0,
-            }),
+            latencies: std::array::from_fn(|_| LatencySamples::create_accumulator()),
+            controllers: Mutex::new([
+                RateController::new("reads", pacing),
+                RateController::new("appends", pacing),
+                RateController::new("log writes", log_pacing),
+            ]),
             next_write_time: Mutex::new(Instant::now()),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
             metrics,
@@ -89,28 +79,24 @@ impl Admission {
     }
 
     pub fn record_latency(&self, kind: ForegroundKind, latency: Duration) {
-        self.latencies[kind as usize].record(latency);
+        LatencySamples::record(&self.latencies[kind as usize], latency);
     }
 
-    /// Feeds the latencies of the last tick to the controllers, and applies their rate.
-    pub fn update_rate(&self) {
+    /// Feeds the latencies of `tick`, which has just ended, to the controllers, and applies their rate.
+    pub fn update_rate(&self, tick: Tick, log_writes: LatencySamples) {
         let usage = self.credits.take_usage();
-        let mut control = self.control.lock();
-        let tick_rate = usage.granted_bytes as f64 / TICK_INTERVAL.as_secs_f64();
-        control.granted_bytes_per_second +=
-            THROUGHPUT_SMOOTHING * (tick_rate - control.granted_bytes_per_second);
-        let load = BulkLoad {
-            is_active: usage.is_active,
-            bytes_per_second: control.granted_bytes_per_second,
-        };
-        let rate = (control.controllers.iter_mut().zip(&self.latencies))
-            .filter_map(|(controller, latencies)| controller.advance(&latencies.take(), load))
-            .filter(|_| self.is_adaptive)
-            .chain(self.max_rate)
-            .reduce(f64::min);
+        let [reads, appends] = self.latencies.each_ref().map(LatencySamples::take);
+        let rate = (self
+            .controllers
+            .lock()
+            .iter_mut()
+            .zip([reads, appends, log_writes]))
+        .filter_map(|(controller, samples)| controller.advance(tick, &samples, usage))
+        .chain(self.max_rate)
+        .reduce(f64::min);
         self.credits.set_rate(rate);
         (self.metrics.credit_rate_bytes).set(rate.unwrap_or(0.0) as i64);
-        self.metrics.granted_bytes.inc_by(usage.granted_bytes);
+        self.metrics.granted_bytes.inc_by(usage.byte_count);
     }
 
     /// Calls `write_chunk` with consecutive aligned chunks of `data` and their offsets, evenly

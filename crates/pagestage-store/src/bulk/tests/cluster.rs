@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use pagestage_client::bulk::{PageSource, PublishControl, SourceError, UploadConfig, Uploader};
+use pagestage_client::rate_control::LatencySamples;
 use pagestage_client::{ClientConfig, StoreClient};
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentIndex};
 use pagestage_proto::*;
@@ -104,6 +105,10 @@ impl ClusterView for NodeView {
 
     fn get_topology_version(&self) -> u64 {
         self.log.lock().map.version
+    }
+
+    fn take_log_write_latencies(&self) -> LatencySamples {
+        LatencySamples::default()
     }
 
     fn relocate_extents(

@@ -1,0 +1,212 @@
+//! The feedback loop for one kind of foreground request.
+//!
+//! The controller compares the latency of short windows with a baseline: the median, over recent
+//! periods, of the latency without bulk work. The rate falls faster than it rises, because a fraction
+//! of a second of overload determines the p99 of a whole publish. See journal/foreground-bound.md.
+
+use std::collections::VecDeque;
+
+use super::presence::ForegroundPresence;
+use super::tick::{Phase, TICKS_PER_SECOND};
+use super::{LatencySamples, PacingConfig, Tick};
+
+/// A window ends when it has both minimums.
+const MIN_WINDOW_TICKS: u32 = 4;
+const MIN_WINDOW_SAMPLES: u32 = 8;
+
+/// Periods that the baseline spans. It ignores a disturbance of less than half of that time.
+const BASELINE_PERIOD_COUNT: usize = 15;
+
+/// How many periods one measurement counts for while the rate is at the floor. The cause of the
+/// latency is then likely to be another, and the baseline should follow it soon.
+const FLOOR_BASELINE_WEIGHT: usize = 3;
+/// The rate counts as at the floor within this distance, because each window adds an increment.
+const FLOOR_MARGIN: f64 = 8.0 * RATE_INCREMENT;
+
+/// Rate at the start of the first bulk work. Later work starts where the last one ended.
+pub(super) const INITIAL_RATE: f64 = (96 << 20) as f64;
+
+/// A window multiplies the rate by (threshold / latency) to this power, within the bounds below.
+const GAIN: f64 = 0.5;
+const MIN_RATE_FACTOR: f64 = 0.7;
+const MAX_RATE_FACTOR: f64 = 1.15;
+
+/// Bytes per second that each window also adds. Controllers that share a resource get the same
+/// factors, and would otherwise keep any difference between their rates.
+const RATE_INCREMENT: f64 = (1 << 20) as f64;
+
+/// A rate below its long-term average is also multiplied by their ratio to this power. Without it, a
+/// few seconds of slightly higher latency with another cause would take the rate to the floor.
+const RECOVERY_GAIN: f64 = 0.04;
+
+/// Weight of one window in that average.
+const RATE_SMOOTHING: f64 = 0.01;
+
+/// The rate grows only up to this multiple of what is used, so that a decrease has effect.
+const MAX_UNUSED_RATE_FACTOR: f64 = 1.4;
+
+/// Weight of one tick in the moving average of the used rate.
+const USAGE_SMOOTHING: f64 = 0.15;
+
+/// The bulk work of one tick.
+#[derive(Debug, Clone, Copy)]
+pub struct BulkUsage {
+    /// Whether the node had any bulk work, including work that another controller limits.
+    pub is_active: bool,
+    /// The bytes that were admitted at this controller's rate.
+    pub byte_count: u64,
+}
+
+/// Accumulates the samples of several ticks.
+#[derive(Debug, Default)]
+struct Window {
+    samples: LatencySamples,
+    tick_count: u32,
+}
+
+impl Window {
+    /// Adds one tick, and returns the window's latency in seconds if that ends it.
+    fn add_tick(&mut self, samples: &LatencySamples) -> Option<f64> {
+        self.samples += samples;
+        self.tick_count += 1;
+        (self.tick_count >= MIN_WINDOW_TICKS && self.samples.count_samples() >= MIN_WINDOW_SAMPLES)
+            .then(|| std::mem::take(self).samples.compute_rms_seconds())
+    }
+}
+
+/// The windows of the current period.
+#[derive(Debug, Default)]
+struct Period {
+    index: u64,
+    has_bulk_work: bool,
+    pause_latency: Option<f64>,
+    work_latencies: Vec<f64>,
+}
+
+fn compute_median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+
+/// Adapts a rate in bytes per second to the latency of one kind of request. It reads no clock.
+#[derive(Debug)]
+pub struct RateController {
+    name: &'static str,
+    config: PacingConfig,
+    presence: ForegroundPresence,
+    pause_window: Window,
+    work_window: Window,
+    period: Period,
+    /// The latency without bulk work in recent periods, newest first.
+    baselines: VecDeque<f64>,
+    used_rate: f64,
+    average_rate: f64,
+    rate: f64,
+}
+
+impl RateController {
+    /// Returns a controller that has no baseline yet. `name` identifies it in trace messages.
+    pub fn new(name: &'static str, config: PacingConfig) -> Self {
+        Self {
+            name,
+            config,
+            presence: ForegroundPresence::default(),
+            pause_window: Window::default(),
+            work_window: Window::default(),
+            period: Period::default(),
+            baselines: VecDeque::new(),
+            used_rate: 0.0,
+            average_rate: 0.0,
+            rate: INITIAL_RATE.max(config.min_rate.0 as f64),
+        }
+    }
+
+    /// Processes `tick`, which has just ended. Returns the rate for the next tick, or `None` if
+    /// there are no foreground requests to protect.
+    pub fn advance(
+        &mut self,
+        tick: Tick,
+        samples: &LatencySamples,
+        usage: BulkUsage,
+    ) -> Option<f64> {
+        if !self
+            .presence
+            .advance(samples.count_samples(), usage.is_active)
+            || !self.config.adaptive_rate
+        {
+            return None;
+        }
+        if self.period.index != tick.get_period() {
+            self.begin_period(tick.get_period());
+        }
+        self.period.has_bulk_work |= usage.is_active;
+        match tick.get_phase() {
+            Phase::Drain => {}
+            Phase::Baseline => {
+                let latency = self.pause_window.add_tick(samples);
+                self.period.pause_latency = latency.or(self.period.pause_latency);
+            }
+            Phase::Work => {
+                let tick_rate = usage.byte_count as f64 * TICKS_PER_SECOND as f64;
+                self.used_rate += USAGE_SMOOTHING * (tick_rate - self.used_rate);
+                if let Some(latency) = self.work_window.add_tick(samples) {
+                    self.period.work_latencies.push(latency);
+                    self.adjust_rate(latency);
+                }
+            }
+        }
+        Some(match Tick(tick.0 + 1).get_phase() {
+            Phase::Work => self.rate,
+            Phase::Drain | Phase::Baseline => self.get_min_rate(),
+        })
+    }
+
+    fn get_min_rate(&self) -> f64 {
+        self.config.min_rate.0 as f64
+    }
+
+    fn begin_period(&mut self, index: u64) {
+        let ended = std::mem::take(&mut self.period);
+        self.period.index = index;
+        let (latency, weight) = if !ended.has_bulk_work {
+            (compute_median(ended.work_latencies), 1)
+        } else if self.rate < self.get_min_rate() + FLOOR_MARGIN {
+            (ended.pause_latency, FLOOR_BASELINE_WEIGHT)
+        } else {
+            (ended.pause_latency, 1)
+        };
+        if let Some(latency) = latency {
+            (0..weight).for_each(|_| self.baselines.push_front(latency));
+            self.baselines.truncate(BASELINE_PERIOD_COUNT);
+        }
+    }
+
+    fn adjust_rate(&mut self, latency: f64) {
+        // Work below the floor is not the cause of any latency, and a lower rate would not slow it.
+        if self.used_rate < self.get_min_rate() / 2.0 {
+            return;
+        }
+        let Some(baseline) = compute_median(self.baselines.iter().copied().collect()) else {
+            return;
+        };
+        let threshold = (baseline * self.config.latency_ratio)
+            .max(baseline + self.config.latency_slack.as_secs_f64());
+        let factor = (threshold / latency)
+            .powf(GAIN)
+            .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
+        let factor = factor * (self.average_rate / self.rate).max(1.0).powf(RECOVERY_GAIN);
+        let max_rate = self.rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
+        self.rate = (self.rate * factor + RATE_INCREMENT)
+            .min(max_rate)
+            .max(self.get_min_rate());
+        self.average_rate += RATE_SMOOTHING * (self.rate - self.average_rate);
+        tracing::trace!(
+            self.name,
+            baseline,
+            latency,
+            self.used_rate,
+            self.rate,
+            "measured a window"
+        );
+    }
+}

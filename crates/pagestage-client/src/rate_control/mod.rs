@@ -1,0 +1,16 @@
+//! Finds the highest rate of bulk work that keeps foreground latency in bounds (R6).
+//!
+//! Store nodes apply the rate to credits, and compute nodes to builders and publishers.
+
+mod config;
+mod controller;
+mod presence;
+mod samples;
+#[cfg(test)]
+mod tests;
+mod tick;
+
+pub use config::PacingConfig;
+pub use controller::{BulkUsage, RateController};
+pub use samples::{LatencyAccumulator, LatencySamples};
+pub use tick::Tick;

@@ -1,0 +1,80 @@
+//! A process's part in pacing: a query reports its latency, and a builder waits (R6).
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagestage_proto::{PAGE_SIZE, RelationId};
+use parking_lot::Mutex;
+
+use super::Attachment;
+use crate::pacing::RequestKind;
+use crate::statistics::Statistic;
+
+/// Pages that a builder processes between two waits.
+const BATCH_PAGES: usize = 32;
+
+/// A builder waits at most this multiple of the time that its last batch took. A rate in bytes would
+/// otherwise stop a builder that reads each page hundreds of times.
+const MAX_WAIT_TO_RUN_RATIO: u32 = 7;
+
+/// Limit of one wait, which no interrupt ends.
+const MAX_WAIT: Duration = Duration::from_millis(50);
+
+/// What an attachment has done since its last wait.
+pub(super) struct BuilderBatch {
+    page_count: AtomicUsize,
+    start_time: Mutex<Instant>,
+}
+
+impl Default for BuilderBatch {
+    fn default() -> Self {
+        Self {
+            page_count: AtomicUsize::new(0),
+            start_time: Mutex::new(Instant::now()),
+        }
+    }
+}
+
+impl Attachment {
+    /// Reports a request that began at `start_time`, unless this process takes part in a build.
+    pub(super) fn record_latency(&self, kind: RequestKind, start_time: Instant) {
+        if self.joined_builds.lock().is_empty() {
+            self.node.pacing.record_latency(kind, start_time);
+        }
+    }
+
+    /// Counts pages that were added to or read from `relation`. If this process builds it, the call
+    /// may wait, so the caller must hold no fence. A write never waits: it may be an eviction, during
+    /// which the host locks buffers of other relations.
+    #[inline]
+    pub(super) fn pace_builder(&self, relation: RelationId, page_count: usize) {
+        // Threads that share an attachment may lose counts, which is cheaper than an atomic addition.
+        let batch_pages = self.builder_batch.page_count.load(Relaxed) + page_count;
+        self.builder_batch
+            .page_count
+            .store(batch_pages % BATCH_PAGES, Relaxed);
+        if batch_pages >= BATCH_PAGES && self.joined_builds.lock().contains(&relation) {
+            self.wait_for_builder_rate(batch_pages - batch_pages % BATCH_PAGES);
+        }
+    }
+
+    fn wait_for_builder_rate(&self, page_count: usize) {
+        let mut start_time = self.builder_batch.start_time.lock();
+        let mut now = Instant::now();
+        let deadline = now + ((now - *start_time) * MAX_WAIT_TO_RUN_RATIO).min(MAX_WAIT);
+        while let Err(delay) = self
+            .node
+            .pacing
+            .builders
+            .try_admit((page_count * PAGE_SIZE) as u64)
+            && now < deadline
+        {
+            thread::sleep(delay.min(deadline - now));
+            let wait_time = now.elapsed();
+            self.add_statistic(Statistic::BuilderWaitMicros, wait_time.as_micros() as usize);
+            now += wait_time;
+        }
+        *start_time = now;
+    }
+}

@@ -1,0 +1,37 @@
+//! Adapts the rates of builders and publishers to the latency of the node's queries (R6).
+
+use pagestage_client::rate_control::{BulkUsage, RateController, Tick};
+
+use super::Core;
+use crate::Result;
+
+/// Publishers may cause this multiple of the latency that builders may. The store's credits then
+/// limit a publish first where the store is the bottleneck, and they are fair between nodes.
+const PUBLISHER_ALLOWANCE_FACTOR: f64 = 1.25;
+
+pub(super) fn adapt_rates(core: &Core) -> Result<()> {
+    let (node, config) = (&core.node, core.node.config.pacing);
+    let limiters = [&node.pacing.builders, &node.pacing.publishers];
+    let publisher_config = config.scale_allowance(PUBLISHER_ALLOWANCE_FACTOR);
+    let mut controllers = [
+        ["builders by reads", "builders by flushes"].map(|name| RateController::new(name, config)),
+        ["publishers by reads", "publishers by flushes"]
+            .map(|name| RateController::new(name, publisher_config)),
+    ];
+    loop {
+        let (tick, remaining_time) = Tick::get_current();
+        if node.wait_for_stop(remaining_time) {
+            return Ok(());
+        }
+        let latencies = node.pacing.take_latencies();
+        let usages = limiters.map(|limiter| limiter.take_usage());
+        let is_active = usages.iter().any(|usage| usage.is_active);
+        for ((limiter, controllers), usage) in limiters.iter().zip(&mut controllers).zip(usages) {
+            let usage = BulkUsage { is_active, ..usage };
+            let rate = (controllers.iter_mut().zip(&latencies))
+                .filter_map(|(controller, samples)| controller.advance(tick, samples, usage))
+                .reduce(f64::min);
+            limiter.set_rate(rate);
+        }
+    }
+}
