@@ -17,6 +17,9 @@ const MIN_WINDOW_SAMPLES: u32 = 8;
 /// Periods that the baseline spans. It ignores a disturbance of less than half of that time.
 const BASELINE_PERIOD_COUNT: usize = 15;
 
+/// When all of this many latest periods were faster, the baseline falls at once.
+const RECENT_PERIOD_COUNT: usize = 4;
+
 /// How many periods one measurement counts for while the rate is at the floor. The cause of the
 /// latency is then likely to be another, and the baseline should follow it soon.
 const FLOOR_BASELINE_WEIGHT: usize = 3;
@@ -38,6 +41,9 @@ const RATE_INCREMENT: f64 = (1 << 20) as f64;
 /// A rate below its long-term average is also multiplied by their ratio to this power. Without it, a
 /// few seconds of slightly higher latency with another cause would take the rate to the floor.
 const RECOVERY_GAIN: f64 = 0.04;
+
+/// The average stays within this multiple of the rate: a deeper fall is not noise.
+const MAX_RECOVERY_FACTOR: f64 = 4.0;
 
 /// Weight of one window in that average.
 const RATE_SMOOTHING: f64 = 0.01;
@@ -189,6 +195,8 @@ impl RateController {
         let Some(baseline) = compute_median(self.baselines.iter().copied().collect()) else {
             return;
         };
+        let recent_baselines = self.baselines.iter().take(RECENT_PERIOD_COUNT);
+        let baseline = baseline.min(recent_baselines.copied().fold(0.0, f64::max));
         let threshold = (baseline * self.config.latency_ratio)
             .max(baseline + self.config.latency_slack.as_secs_f64());
         let factor = (threshold / latency)
@@ -200,6 +208,7 @@ impl RateController {
             .min(max_rate)
             .max(self.get_min_rate());
         self.average_rate += RATE_SMOOTHING * (self.rate - self.average_rate);
+        self.average_rate = self.average_rate.min(MAX_RECOVERY_FACTOR * self.rate);
         tracing::trace!(
             self.name,
             baseline,
