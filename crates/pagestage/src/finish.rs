@@ -9,8 +9,6 @@
 //!
 //! Fenced mode skips steps 3 and 4, so its remainder is the whole relation. Streamed mode runs
 //! step 5 the same way when late writes arrive as fast as they are sent.
-//!
-//! After [`crate::Build::start_upload`], most of step 3 runs before step 1.
 
 use std::time::{Duration, Instant};
 
@@ -28,14 +26,8 @@ use crate::{BuildReport, Error, PublishMode, Result};
 /// A shorter pass says little about the rate of late writes.
 const MIN_SIGNIFICANT_PASS_PAGES: usize = 1024;
 
-/// How often an early upload checks whether the relation has grown.
-const GROWTH_CHECK_INTERVAL: Duration = Duration::from_millis(2);
-
 /// Publishes and commits `build`. After an error, the caller aborts it unless it has committed.
 pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildReport> {
-    let mut publisher = Publisher::new(core, build);
-    publisher.upload_until_finish()?;
-
     let (node, start_time) = (&core.node, Instant::now());
     build.set_phase(BuildPhase::Flushing);
     seal_build(core, build)?;
@@ -43,11 +35,17 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
     core.request_flush(build)?;
     hit("manager.finish.flushed");
 
-    let page_count = publisher.sender.load_final_sizes() as u64;
+    let mut publisher = Publisher::new(core, build);
+    let page_count = publisher.sender.count_pages() as u64;
     // For a tiny build, the log is faster than the round trips of an upload and a prepare.
     let is_tiny =
         page_count == 0 || convert_to_bytes(page_count) < node.config.publish.min_upload_size.0;
     if publisher.mode == PublishMode::Streamed && !is_tiny {
+        // A store node accepts extents only of a build that it can find in the log (C5).
+        node.wait_for_log(
+            || build.check_running(node),
+            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
+        )?;
         publisher.sender.upload_and_prepare()?;
         hit("manager.finish.prepared");
     }
@@ -129,18 +127,6 @@ impl<'a> Publisher<'a> {
             round_count: 0,
             max_hold_time: Duration::ZERO,
         }
-    }
-
-    fn upload_until_finish(&mut self) -> Result<()> {
-        let mut timeout = Duration::ZERO;
-        while !self.core.await_finish_request(self.build.id, timeout) {
-            self.build.check_running(self.node)?;
-            timeout = match self.sender.upload_appended_extents()? {
-                true => Duration::ZERO,
-                false => GROWTH_CHECK_INTERVAL,
-            };
-        }
-        Ok(())
     }
 
     /// Step 5, repeated until one hold of the fence commits.

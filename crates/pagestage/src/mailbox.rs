@@ -43,7 +43,6 @@ pub(crate) enum Request {
         build: BuildId,
         is_complete: bool,
     },
-    StartUpload(BuildId),
     /// This and the next two are answered with `FlushBuffers`, `Committed`, or after a short wait `Done`.
     StartFinish(BuildId),
     ConfirmFlush(BuildId),

@@ -66,17 +66,6 @@ impl Build {
         self.0.relation
     }
 
-    /// Lets the service upload the main fork as it grows, so that [`Self::finish`] has little left
-    /// to send. The pages stay invisible until the commit, and later writes still take effect.
-    ///
-    /// It hides most of the publish time of a build that appends its pages. It is not the default,
-    /// because a rewritten page is sent twice, and a truncation may then fail with
-    /// [`Error::BuildSealed`] (`journal/postgres-speed.md`). It has no effect in fenced mode.
-    pub fn start_upload(&self) -> Result<()> {
-        let request = Request::StartUpload(self.id());
-        self.0.manager.inner.call_service(request).map(drop)
-    }
-
     /// Waits for the workers to leave, then seals, flushes, publishes and commits the relation.
     ///
     /// `flush_buffers` must write every dirty buffer of the relation, and wait for evictions in

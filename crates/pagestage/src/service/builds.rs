@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use pagestage_fault::hit;
 use pagestage_proto::{
@@ -21,16 +20,13 @@ use crate::mailbox::Response;
 use crate::node::{Node, WAIT_SLICE};
 use crate::state::State;
 use crate::statistics::Statistic;
-use crate::{BuildOptions, BuildReport, Error, Persistence, PublishMode, Result};
+use crate::{BuildOptions, BuildReport, Error, Persistence, Result};
 
 /// Exists from `begin_build` until both the builder and the publisher are done with the build.
 pub(super) struct BuildRecord {
     context: Arc<BuildContext>,
     workers: Vec<ProcessId>,
     publisher: PublisherState,
-    /// The publisher reads the relation before it is sealed.
-    pub has_early_upload: bool,
-    is_finish_requested: bool,
     is_flush_requested: bool,
     /// The builder has sent its last request, or has died.
     is_released: bool,
@@ -52,8 +48,6 @@ impl BuildRecord {
             context: Arc::new(context),
             workers: Vec::new(),
             publisher: PublisherState::NotStarted,
-            has_early_upload: false,
-            is_finish_requested: false,
             is_flush_requested: false,
             is_released: false,
             is_abort_logged: false,
@@ -64,18 +58,6 @@ impl BuildRecord {
 
     fn is_publishing(&self) -> bool {
         matches!(self.publisher, PublisherState::Running)
-    }
-
-    /// Returns the context if the caller must start the publisher's thread.
-    fn claim_publisher(&mut self, node: &Node) -> Result<Option<Arc<BuildContext>>> {
-        // After an abort the files may be gone already.
-        self.context.check_not_aborted(node)?;
-        Ok(
-            matches!(self.publisher, PublisherState::NotStarted).then(|| {
-                self.publisher = PublisherState::Running;
-                Arc::clone(&self.context)
-            }),
-        )
     }
 
     /// Has no effect on a build that has committed or aborted.
@@ -201,7 +183,7 @@ impl Core {
     pub(super) fn join_build(&self, worker: ProcessId, build: BuildId) -> Result<RelationId> {
         self.update_build(build, |record| {
             record.context.check_not_aborted(&self.node)?;
-            if record.is_finish_requested {
+            if !matches!(record.publisher, PublisherState::NotStarted) {
                 return Err(Error::BuildSealed(build));
             }
             record.workers.push(worker);
@@ -336,34 +318,13 @@ impl Core {
 
 /// Calls of a build's publisher.
 impl Core {
-    pub(super) fn begin_early_upload(&self, build: BuildId) -> Result<Option<Arc<BuildContext>>> {
-        let mut registry = self.registry.lock();
-        let context = Arc::clone(&get_record(&mut registry, build)?.context);
-        // The publisher holds no fence, so it cannot read a page table that is being shrunk.
-        if context.get_publish_mode(&self.node) == PublishMode::Fenced
-            || registry.space.is_shrinking(context.relation)
-        {
-            return Ok(None);
-        }
-        let record = get_record(&mut registry, build)?;
-        record.has_early_upload = true;
-        record.claim_publisher(&self.node)
-    }
-
-    pub(super) fn begin_publish(&self, build: BuildId) -> Result<Option<Arc<BuildContext>>> {
+    pub(super) fn begin_publish(&self, build: BuildId) -> Result<Arc<BuildContext>> {
         self.update_build(build, |record| {
-            record.is_finish_requested = true;
-            record.claim_publisher(&self.node)
+            // After an abort the files may be gone already.
+            record.context.check_not_aborted(&self.node)?;
+            record.publisher = PublisherState::Running;
+            Ok(Arc::clone(&record.context))
         })?
-    }
-
-    /// Returns whether the builder has called `finish`, after waiting at most `timeout` for that.
-    pub fn await_finish_request(&self, build: BuildId, timeout: Duration) -> bool {
-        let is_writing =
-            |registry: &mut Registry| !registry.builds[&build.generation].is_finish_requested;
-        let mut registry = self.registry.lock();
-        (self.registry_changed).wait_while_for(&mut registry, is_writing, timeout);
-        !is_writing(&mut registry)
     }
 
     pub(super) fn end_publish(&self, build: BuildId, outcome: Result<BuildReport>) {

@@ -3,14 +3,13 @@
 //! Each process slot with recent requests has its own thread, so a request that waits (for a
 //! fence, log capacity or staging space) delays no other process.
 
-use std::sync::Arc;
 use std::thread::{self, Scope};
 use std::time::Duration;
 
-use pagestage_proto::AbortReason;
+use pagestage_proto::{AbortReason, BuildId};
 use pagestage_shmem::ProcessId;
 
-use super::{BuildContext, Core};
+use super::Core;
 use crate::finish::publish_build;
 use crate::mailbox::{Mailbox, Request, Response};
 use crate::node::WAIT_SLICE;
@@ -132,13 +131,8 @@ fn execute_request<'scope>(
         Request::LeaveBuild { build, is_complete } => core
             .leave_build(caller.id, build, is_complete)
             .map(acknowledge),
-        Request::StartUpload(build) => {
-            start_publisher(core, scope, core.begin_early_upload(build)?);
-            Ok(Response::Done)
-        }
         Request::StartFinish(build) => {
-            start_publisher(core, scope, core.begin_publish(build)?);
-            core.await_finish(build)
+            start_publisher(core, scope, build).and_then(|()| core.await_finish(build))
         }
         Request::ConfirmFlush(build) => core
             .confirm_flush(build)
@@ -156,10 +150,9 @@ fn execute_request<'scope>(
 fn start_publisher<'scope>(
     core: &'scope Core,
     scope: &'scope Scope<'scope, '_>,
-    context: Option<Arc<BuildContext>>,
-) {
-    let Some(context) = context else { return };
-    let build = context.id;
+    build: BuildId,
+) -> Result<()> {
+    let context = core.begin_publish(build)?;
     let publish = move || core.end_publish(build, publish_build(core, &context));
     if let Err(error) = spawn_scoped(core, scope, "publisher", publish) {
         let cause = Error::BuildAborted {
@@ -169,4 +162,5 @@ fn start_publisher<'scope>(
         };
         core.end_publish(build, Err(cause));
     }
+    Ok(())
 }

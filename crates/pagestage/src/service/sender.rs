@@ -1,4 +1,4 @@
-//! Moves the pages of a staged relation to the store, as extents or as log records.
+//! Moves the pages of a sealed relation to the store, as extents or as log records.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use pagestage_proto::{
     PageImage, Record, StoreError, WaitReason,
 };
 
-use super::source::RelationSource;
+use super::source::SealedRelation;
 use super::{BuildContext, Core};
 use crate::log::{LogClass, Reservation};
 use crate::staging::segment::convert_to_bytes;
@@ -26,20 +26,11 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Uploads of lost extents after which a refused prepare aborts the build.
 const MAX_UPLOAD_RETRIES: u32 = 8;
 
-/// An early upload stays 1/64 of the fork behind its end, up to this many blocks. A tree's inner
-/// page is allocated before its children, and written after them.
-const MAX_UPLOAD_LAG_BLOCKS: u32 = 512;
-
-/// A logged page is assumed to cost as much as this many pages of an extent.
-const LOGGED_PAGE_COST: usize = 8;
-
 pub(crate) struct PageSender<'a> {
     core: &'a Core,
     build: &'a BuildContext,
-    source: RelationSource<'a>,
+    source: SealedRelation<'a>,
     pacer: CreditPacer,
-    /// Has uploaded the blocks that `source` covered before the seal.
-    early_uploader: Option<Uploader>,
     /// After an upload, the hash in its extent of each block that a logged image overrides.
     extent_hashes: Option<HashMap<(Fork, BlockNumber), PageHash>>,
     buffer: BytesMut,
@@ -81,14 +72,13 @@ impl<'a> PageSender<'a> {
         Self {
             core,
             build,
-            source: RelationSource::new(&core.node, build),
+            source: SealedRelation::new(&core.node, build),
             pacer: CreditPacer::new(
                 core.create_client(),
                 &config.upload,
                 build.id,
                 Arc::clone(&build.control),
             ),
-            early_uploader: None,
             extent_hashes: None,
             buffer: BytesMut::new(),
             pass_count: 0,
@@ -97,10 +87,7 @@ impl<'a> PageSender<'a> {
         }
     }
 
-    /// Covers the whole relation, which must be sealed, and returns its page count.
-    pub fn load_final_sizes(&mut self) -> usize {
-        let entry = self.core.node.catalog.get_entry(self.build.index);
-        self.source.grow_forks(entry.get_fork_sizes());
+    pub fn count_pages(&self) -> usize {
         self.source.count_pages()
     }
 
@@ -118,80 +105,23 @@ impl<'a> PageSender<'a> {
         })
     }
 
-    /// Uploads the extents that the main fork has filled since the last call. Returns whether
-    /// there were any.
-    pub fn upload_appended_extents(&mut self) -> Result<bool> {
-        let (node, mut fork_sizes) = (&self.core.node, self.source.fork_sizes);
-        let entry = node.catalog.get_entry(self.build.index);
-        let block_count = entry.get_size(Fork::MAIN).unwrap_or(0);
-        let settled_count = block_count - block_count.div_ceil(64).min(MAX_UPLOAD_LAG_BLOCKS);
-        let end_block = settled_count - settled_count % node.config.upload.extent_page_count;
-        let blocks = fork_sizes[0].replace(end_block).unwrap_or(0)..end_block;
-        if blocks.is_empty() || convert_to_bytes(end_block) < node.config.publish.min_upload_size.0
-        {
-            return Ok(false);
-        }
-        self.source.grow_forks(fork_sizes);
-        let mut uploader = self.take_uploader()?;
-        self.upload_pages(&mut uploader, &UnsentPages(vec![(Fork::MAIN, blocks)]))?;
-        self.early_uploader = Some(uploader);
-        Ok(true)
-    }
-
-    fn take_uploader(&mut self) -> Result<Uploader> {
-        let (node, build) = (&self.core.node, self.build);
-        // A store node accepts extents only of a build that it can find in the log (C5).
-        node.wait_for_log(
-            || build.check_running(node),
-            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
-        )?;
-        Ok(self.early_uploader.take().unwrap_or_else(|| {
-            let control = Arc::clone(&build.control);
-            Uploader::new(
-                self.core.create_client(),
-                &node.config.upload,
-                build.id,
-                control,
-            )
-        }))
-    }
-
-    fn upload_pages(&mut self, uploader: &mut Uploader, pages: &UnsentPages) -> Result<()> {
-        uploader
-            .upload_pass(&pages.0, &self.source)
-            .map_err(|error| self.convert_error(error))?;
-        self.uploaded_bytes += convert_to_bytes(pages.count() as u64);
-        Ok(())
-    }
-
-    /// Returns the blocks that have no extent yet, and the extents with many rewritten pages.
-    fn list_upload_ranges(&self, uploader: &Uploader) -> UnsentPages {
-        let (mut ranges, extents) = (self.source.list_all_blocks(), uploader.get_extents());
-        let Some(last_extent) = extents.last() else {
-            return UnsentPages(ranges);
-        };
-        ranges[0].1.start = last_extent.first_block.0 + last_extent.block_count;
-        let dirty_blocks = self.source.get_page_table(Fork::MAIN).list_dirty_blocks();
-        let count_dirty_before = |end| dirty_blocks.partition_point(|block| *block < end);
-        for extent in extents {
-            let blocks = extent.first_block.0..extent.first_block.0 + extent.block_count;
-            let dirty_count = count_dirty_before(blocks.end) - count_dirty_before(blocks.start);
-            if dirty_count * LOGGED_PAGE_COST > blocks.len() {
-                ranges.push((Fork::MAIN, blocks));
-            }
-        }
-        UnsentPages(ranges)
-    }
-
     /// The first pass, as extents. It returns when the store has verified and logged their manifest.
     pub fn upload_and_prepare(&mut self) -> Result<()> {
-        let build = self.build;
-        let mut uploader = self.take_uploader()?;
-        let mut unsent = self.list_upload_ranges(&uploader);
+        let (config, build) = (&self.core.node.config, self.build);
+        let mut uploader = Uploader::new(
+            self.core.create_client(),
+            &config.upload,
+            build.id,
+            Arc::clone(&build.control),
+        );
+        let mut unsent = self.list_unsent();
         let mut retry_count = 0;
         loop {
             build.set_phase(BuildPhase::Uploading);
-            self.upload_pages(&mut uploader, &unsent)?;
+            uploader
+                .upload_pass(&unsent.0, &self.source)
+                .map_err(|error| self.convert_error(error))?;
+            self.uploaded_bytes += convert_to_bytes(unsent.count() as u64);
             hit("manager.finish.uploaded");
 
             build.set_phase(BuildPhase::Preparing);

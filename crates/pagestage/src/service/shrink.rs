@@ -9,9 +9,9 @@ use pagestage_shmem::ExclusiveFenceGuard;
 use super::Core;
 use super::cleanup::shrink_segment;
 use super::requests::Caller;
+use crate::Result;
 use crate::catalog::CatalogEntry;
 use crate::node::WAIT_SLICE;
-use crate::{Error, Result};
 
 /// One truncation of a staged relation. Grants and other truncations of the relation wait until
 /// it is dropped, so nothing can allocate the blocks that it frees outside the fence.
@@ -35,20 +35,13 @@ impl<'a> ForkShrink<'a> {
             core.registry_changed.wait_for(&mut registry, WAIT_SLICE);
             caller.check_wait()?;
         }
-        let record = registry.builds.get(&relation.generation);
-        let is_uploading = record.is_some_and(|record| record.has_early_upload);
-        drop(registry);
-        let shrink = Self {
+        Ok(Self {
             core,
             relation,
             fork,
             revoked_blocks: 0..0,
             tree_nodes: Vec::new(),
-        };
-        if is_uploading {
-            return Err(Error::BuildSealed(core.node.get_build_id(relation)));
-        }
-        Ok(shrink)
+        })
     }
 
     /// Makes the blocks from `block_count` unreachable. The relation in `entry` is staged.

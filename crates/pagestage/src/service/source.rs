@@ -1,4 +1,4 @@
-//! The publisher's view of a staged relation: verified reads, dirty marks, and the digest (R3).
+//! The publisher's view of a sealed relation: verified reads, dirty marks, and the digest (R3).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::staging::page_table::PageTable;
 use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::statistics::Statistic;
 
-pub(crate) struct RelationSource<'a> {
+pub(crate) struct SealedRelation<'a> {
     access: SegmentAccess<'a>,
     handles: Mutex<HandleCache>,
     pub fork_sizes: ForkSizes,
@@ -31,28 +31,29 @@ pub(crate) struct RelationSource<'a> {
     digest: AtomicU64,
 }
 
-impl<'a> RelationSource<'a> {
-    /// Returns a source that covers no block yet.
+impl<'a> SealedRelation<'a> {
     pub fn new(node: &'a Node, build: &BuildContext) -> Self {
+        let fork_sizes = node.catalog.get_entry(build.index).get_fork_sizes();
+        let block_counts = fork_sizes.map(|size| size.unwrap_or(0) as usize);
+        let compute_zero_digest = |(fork, block_count)| {
+            Digest::from_range(
+                fork,
+                BlockNumber(0),
+                std::iter::repeat_n(PageHash::ZERO_PAGE, block_count),
+            )
+        };
+        let digest: Digest = Fork::ALL
+            .into_iter()
+            .zip(block_counts)
+            .map(compute_zero_digest)
+            .sum();
         Self {
             access: SegmentAccess::for_publisher(node, build.relation, build.index),
             handles: Mutex::new(HandleCache::new(node)),
-            fork_sizes: ForkSizes::default(),
-            sent_hashes: Default::default(),
-            digest: AtomicU64::default(),
-        }
-    }
-
-    /// Covers the blocks up to `fork_sizes`, which must not shrink. New blocks count as zero pages.
-    pub fn grow_forks(&mut self, fork_sizes: ForkSizes) {
-        self.fork_sizes = fork_sizes;
-        for (fork, size) in Fork::ALL.into_iter().zip(fork_sizes) {
-            let hashes = &mut self.sent_hashes[usize::from(fork.0)];
-            let new_blocks = hashes.len() as u32..size.unwrap_or(0);
-            let new_hashes = std::iter::repeat_n(PageHash::ZERO_PAGE, new_blocks.len());
-            hashes.extend(new_hashes.clone().map(|hash| AtomicU64::new(hash.0)));
-            let digest = Digest::from_range(fork, BlockNumber(new_blocks.start), new_hashes);
-            self.digest.fetch_add(digest.0, Relaxed);
+            fork_sizes,
+            sent_hashes: block_counts
+                .map(|count| (0..count).map(|_| PageHash::ZERO_PAGE.0.into()).collect()),
+            digest: digest.0.into(),
         }
     }
 
@@ -155,13 +156,13 @@ impl<'a> RelationSource<'a> {
         Ok(statuses)
     }
 
-    pub fn get_page_table(&self, fork: Fork) -> PageTable<'a> {
+    fn get_page_table(&self, fork: Fork) -> PageTable<'a> {
         let node = self.access.node;
         node.get_page_table(node.catalog.get_entry(self.access.index), fork)
     }
 }
 
-impl PageSource for RelationSource<'_> {
+impl PageSource for SealedRelation<'_> {
     /// An extent has no gaps, so a page that is being written goes as zeros. It stays dirty, and a
     /// logged image overrides it before the commit.
     fn read_pages(

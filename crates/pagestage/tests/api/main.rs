@@ -2,7 +2,6 @@
 
 mod builds;
 mod concurrency;
-mod early_upload;
 mod fork;
 mod node;
 mod relations;
