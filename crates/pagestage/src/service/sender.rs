@@ -26,6 +26,9 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Uploads of lost extents after which a refused prepare aborts the build.
 const MAX_UPLOAD_RETRIES: u32 = 8;
 
+/// Each extent costs a file and a sync on three nodes, so a build is not split further than this.
+const MIN_SPLIT_EXTENT_PAGES: usize = 128;
+
 pub(crate) struct PageSender<'a> {
     core: &'a Core,
     build: &'a BuildContext,
@@ -107,10 +110,15 @@ impl<'a> PageSender<'a> {
 
     /// The first pass, as extents. It returns when the store has verified and logged their manifest.
     pub fn upload_and_prepare(&mut self) -> Result<()> {
-        let (config, build) = (&self.core.node.config, self.build);
+        let (mut config, build) = (self.core.node.config.upload.clone(), self.build);
+        // One worker takes an extent through all stages, so a small build needs smaller extents.
+        let pages_per_worker = self.count_pages().div_ceil(config.worker_count);
+        config.extent_page_count = (config.extent_page_count as usize)
+            .min(pages_per_worker.next_multiple_of(MIN_SPLIT_EXTENT_PAGES))
+            as u32;
         let mut uploader = Uploader::new(
             self.core.create_client(),
-            &config.upload,
+            &config,
             build.id,
             Arc::clone(&build.control),
         );
