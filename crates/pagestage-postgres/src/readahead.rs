@@ -16,7 +16,8 @@ use crate::{relation, settings};
 const MAX_SEQUENCE_COUNT: usize = 8;
 
 /// Blocks per prefetch, whatever the size of the server's reads.
-const REQUEST_BLOCK_COUNT: u32 = 32;
+const MAX_REQUEST_BLOCKS: u32 = 32;
+const MIN_REQUEST_BLOCKS: u32 = 4;
 
 /// Ascending reads in one fork. They skip the blocks that are in shared buffers.
 struct Sequence {
@@ -47,23 +48,24 @@ impl Sequence {
     }
 
     fn record_read(&mut self, first_block: u32, block_count: u32) {
-        let max_distance = settings::READAHEAD_DEPTH.get().unsigned_abs() * REQUEST_BLOCK_COUNT;
+        let max_distance = settings::READAHEAD_DEPTH.get().unsigned_abs() * MAX_REQUEST_BLOCKS;
         let skipped_count = first_block - self.next_block;
         self.score = (self.score + block_count)
             .saturating_sub(skipped_count)
             .min(max_distance);
         self.next_block = first_block + block_count;
-        self.prefetch_block = self.prefetch_block.max(self.next_block);
     }
 
     /// Returns the first block and the block count of the next prefetch that is due.
-    fn take_prefetch(&mut self, fork_size: u32) -> Option<(BlockNumber, u32)> {
+    fn take_prefetch(&mut self, distance: u32, fork_size: u32) -> Option<(BlockNumber, u32)> {
         let first_block = self.prefetch_block;
         let end_block = self.chunk_end.unwrap_or(fork_size).min(fork_size);
-        let block_count = end_block
-            .saturating_sub(first_block)
-            .min(REQUEST_BLOCK_COUNT);
-        if block_count == 0 || first_block - self.next_block + REQUEST_BLOCK_COUNT > self.score {
+        let request_count = distance.min(MAX_REQUEST_BLOCKS);
+        let block_count = end_block.saturating_sub(first_block).min(request_count);
+        if block_count == 0
+            || distance < MIN_REQUEST_BLOCKS
+            || first_block + block_count > self.next_block.saturating_add(distance)
+        {
             return None;
         }
         self.prefetch_block += block_count;
@@ -80,7 +82,7 @@ fn insert_sequence(sequences: &mut Vec<Sequence>, sequence: Sequence) -> &mut Se
     if sequences.len() == MAX_SEQUENCE_COUNT {
         // Random reads replace each other rather than a scan.
         let index = (sequences[..MAX_SEQUENCE_COUNT / 2].iter())
-            .position(|sequence| sequence.score < REQUEST_BLOCK_COUNT);
+            .position(|sequence| sequence.score < MIN_REQUEST_BLOCKS);
         sequences.remove(index.unwrap_or(0));
     }
     sequences.push_mut(sequence)
@@ -110,8 +112,8 @@ pub unsafe extern "C-unwind" fn begin_chunk(
     });
 }
 
-/// Records a read, and prefetches the blocks that would continue its sequence.
-pub fn prefetch_following_blocks(
+/// Precedes a read. If the read continues a sequence, prefetches it and the following blocks.
+pub fn prefetch_sequence(
     manager: &StorageManager,
     descriptor: &RelationDescriptor,
     fork: Fork,
@@ -129,10 +131,15 @@ pub fn prefetch_following_blocks(
                 |index| sequences.remove(index),
             );
         let sequence = insert_sequence(sequences, sequence);
+        let previous_score = sequence.score;
         sequence.record_read(first_block, block_count);
-        while let Some((first_block, block_count)) = sequence.take_prefetch(fork_size) {
+        // One long read is not yet a sequence.
+        let distance = sequence.score.min(previous_score);
+        sequence.prefetch_block = sequence.prefetch_block.max(first_block);
+        while let Some((first_block, block_count)) = sequence.take_prefetch(distance, fork_size) {
             manager.prefetch(descriptor.relation, fork, first_block, block_count)?;
         }
+        sequence.prefetch_block = sequence.prefetch_block.max(sequence.next_block);
         Ok(())
     })
 }

@@ -297,13 +297,13 @@ unsafe extern "C-unwind" fn read_blocks(
     let pages =
         unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
     let fork = Fork(fork as u8);
+    if descriptor.persistence == Persistence::Permanent {
+        readahead::prefetch_sequence(&manager, &descriptor, fork, first_block, block_count)
+            .or_raise();
+    }
     manager
         .read(descriptor.relation, fork, BlockNumber(first_block), pages)
         .or_raise();
-    if descriptor.persistence == Persistence::Permanent {
-        readahead::prefetch_following_blocks(&manager, &descriptor, fork, first_block, block_count)
-            .or_raise();
-    }
 }
 
 #[pg_guard]

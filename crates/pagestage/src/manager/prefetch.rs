@@ -35,6 +35,9 @@ impl PrefetchBuffer {
                 block_count: MAX_READ_BLOCKS.min(range.block_count - offset),
                 ..range
             };
+            if self.is_part_of_longer_range(part) {
+                continue;
+            }
             client.prefetch_pages(part, at);
             self.requested_ranges
                 .retain(|(requested, _)| *requested != part);
@@ -67,6 +70,17 @@ impl PrefetchBuffer {
             }
         }
         Ok(self.get_received_pages(range, min_lsn))
+    }
+
+    /// A host may prefetch single blocks that its readahead has already requested.
+    fn is_part_of_longer_range(&self, range: PageRange) -> bool {
+        let requested = self.requested_ranges.iter().map(|(range, _)| *range);
+        let mut containers = requested.chain(self.received_range.map(|(range, _)| range));
+        containers.any(|container| {
+            container != range
+                && find_first_block(container, range)
+                    .is_some_and(|index| index as u32 + range.block_count <= container.block_count)
+        })
     }
 
     fn take_request(&mut self, range: PageRange) -> Option<(PageRange, ReadPoint)> {
