@@ -1,7 +1,7 @@
 //! The background worker that is the node's service process.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage::{ErrorKind, Service, StorageManager};
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
@@ -9,11 +9,14 @@ use pgrx::prelude::*;
 
 use crate::error::Result;
 use crate::node::{self, Flag, Node};
-use crate::{pairing, wal_position};
+use crate::{admission, pairing, wal_position};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Without evictions, a copy of the data directory would match the store but lack later commits.
+const WAL_POSITION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes the postmaster reset the server as after a crash (F6).
 const RESET_EXIT_CODE: i32 = 2;
@@ -106,7 +109,14 @@ fn start_service(node: &Node, system_id: u64) -> Result<Service> {
 
 fn supervise_service(node: &Node, service: Service) {
     node.set_flag(Flag::ServiceReady);
+    let mut record_time = Instant::now();
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
+        if record_time.elapsed() >= WAL_POSITION_INTERVAL {
+            record_time = Instant::now();
+            if let Err(error) = try_record_wal_position() {
+                log!("pagestage: could not record the WAL position: {error}");
+            }
+        }
         if let Err(error) = service.check_health() {
             FATAL!("pagestage: {error}");
         }
@@ -115,6 +125,15 @@ fn supervise_service(node: &Node, service: Service) {
         // The shutdown checkpoint has already made every write durable.
         log!("pagestage: could not stop the service cleanly: {error}");
     }
+}
+
+/// Does not wait for an unavailable store.
+fn try_record_wal_position() -> Result<()> {
+    let manager = node::get_manager()?;
+    if manager.has_log_space(admission::HEADROOM_PAGE_COUNT)? {
+        wal_position::record_flush_position(&manager)?;
+    }
+    Ok(())
 }
 
 /// Waits up to `timeout`, and returns whether the service must stop. Exits if the postmaster died.

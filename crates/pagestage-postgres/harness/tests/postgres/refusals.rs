@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use pagestage_postgres_harness::{Server, create_command, run_command};
+use pagestage_postgres_harness::{DATABASE, Server, create_command, run_command};
+use pagestage_proto::ReadPoint;
 
 use super::*;
 
@@ -193,6 +194,32 @@ fn copy_from_after_the_last_checkpoint_is_refused_and_changes_nothing() -> Resul
         testbed.server.start()?;
         assert_eq!(testbed.connect()?.count_rows("items")?, row_count, "{name}");
     }
+    testbed.check_consistency()
+}
+
+#[test]
+fn copy_that_lacks_only_commits_does_not_replace_the_running_server() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session.run_statement("CHECKPOINT")?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    fs::remove_file(copy.get_data_directory().join("postmaster.pid"))?;
+    let mut client = testbed.cluster.create_client()?;
+    let mut get_store_lsn = || anyhow::Ok(client.list_relations(DATABASE, ReadPoint::Latest)?.0);
+    // No page is evicted, so only the WAL position reaches the store. The first one may be older
+    // than the copy.
+    for id in [1, 2] {
+        let previous_lsn = get_store_lsn()?;
+        session.run_statement(&format!("DELETE FROM items WHERE id = {id}"))?;
+        retry_until_ok(|| {
+            (get_store_lsn()? > previous_lsn)
+                .then_some(())
+                .context("no record")
+        })?;
+    }
+    assert_fails_with(copy.start(), "is an outdated copy");
+    // The copy has ended the writer's epoch.
+    testbed.server.wait_for_reset(1)?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT - 2);
     testbed.check_consistency()
 }
 
