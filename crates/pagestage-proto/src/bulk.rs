@@ -1,6 +1,6 @@
 //! Requests and responses of the bulk channel (R2, R5, R6).
 //!
-//! A connection carries one request at a time, each answered by one [`BulkResult`]. The bytes of an
+//! A connection carries one request at a time, answered by [`BulkResult`]s. The bytes of an
 //! extent follow their message unframed, so that they arrive in a buffer fit for direct I/O; the
 //! [extent format](crate::extent_format) has its own checksums.
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::extent_format::ExtentHeader;
-use crate::{BuildId, ExtentDescriptor, ExtentId, Manifest, StoreError};
+use crate::{BuildId, ExtentDescriptor, ExtentId, Manifest, StoreError, StoreNodeId};
 
 /// Number of copies that an extent has when enough nodes are reachable (R2).
 pub const EXTENT_COPY_COUNT: usize = 3;
@@ -28,6 +28,19 @@ pub struct CreditRequest {
     pub byte_count: u32,
     /// Weight of the build in the fair share; 0 counts as 1.
     pub priority: u8,
+}
+
+/// The position of one copy in the chain of an extent's holders (R2).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLink {
+    /// The extent's sequence number in the build of the credit.
+    pub sequence: u32,
+    /// The node from which to take the extent. With `None`, the extent follows the request.
+    pub predecessor: Option<StoreNodeId>,
+    /// The node keeps the extent in memory until this many nodes have taken it.
+    pub successor_count: u8,
+    /// As in [`BulkRequest::PutExtent`].
+    pub verify_pages: bool,
 }
 
 /// What a database's log says about the extents of a build (R5).
@@ -52,8 +65,8 @@ pub enum BulkRequest {
     /// [`BulkResponse::CreditGranted`] or [`BulkResponse::Throttled`].
     AcquireLogCredit(CreditRequest),
     /// Asks for credit for one extent, with the same answers. After a grant, the next request on
-    /// the connection must be [`Self::PutExtent`]. If the extent does not arrive in time, the
-    /// credit expires and the node closes the connection.
+    /// the connection must be [`Self::PutExtent`] or [`Self::PutChainedExtent`]. If the extent does
+    /// not arrive in time, the credit expires and the node closes the connection.
     AcquireExtentCredit(CreditRequest),
     /// Precedes an extent of exactly the granted size. Answers [`BulkResponse::Done`] when the copy
     /// is durable. With `verify_pages`, the node also decompresses and hashes every page.
@@ -71,6 +84,11 @@ pub enum BulkRequest {
     GetDispositions(Vec<BuildId>),
     /// A replica that has applied the build's commit answers [`BulkResponse::Manifest`].
     GetManifest(BuildId),
+    /// Like [`Self::PutExtent`], but answers twice: [`BulkResponse::Received`], and then
+    /// [`BulkResponse::Done`]. Or answers [`BulkResponse::PredecessorFailed`].
+    PutChainedExtent(ChainLink),
+    /// Answers [`BulkResponse::ExtentFollows`] with an extent that the node keeps for a successor.
+    TakeRetainedExtent(ExtentId),
 }
 
 /// A successful response on the bulk channel.
@@ -88,6 +106,13 @@ pub enum BulkResponse {
     },
     Dispositions(Vec<Disposition>),
     Manifest(Arc<Manifest>),
+    /// The extent has arrived intact, and is not yet durable.
+    Received {
+        /// Whether a successor can take it from this node.
+        is_retained: bool,
+    },
+    /// The credit remains. The next request must put the extent without a predecessor.
+    PredecessorFailed,
 }
 
 /// What a database's leader needs to know about a node to plan repairs.

@@ -5,6 +5,20 @@ use std::time::Duration;
 use pagestage_proto::extent_format::{Codec, MAX_EXTENT_PAGES};
 use serde::{Deserialize, Serialize};
 
+/// How the copies of an extent reach their holders. journal/replication-scheme.md has the
+/// measurements.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Replication {
+    /// The compute node sends one copy, and each holder passes it to the next.
+    #[default]
+    Chain,
+    /// The compute node sends one copy, and its holder passes it to both others.
+    Relay,
+    /// The compute node sends every copy.
+    FanOut,
+}
+
 /// Settings of a compute node's publishes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,6 +31,8 @@ pub struct UploadConfig {
     pub worker_nice: i32,
     /// How pages are compressed.
     pub codec: Codec,
+    /// How the copies of an extent reach their holders.
+    pub replication: Replication,
     /// How long a publish waits for a full store to free space before it fails.
     #[serde(with = "humantime_serde")]
     pub store_full_timeout: Duration,
@@ -29,6 +45,7 @@ impl Default for UploadConfig {
             worker_count: 16,
             worker_nice: 5,
             codec: Codec::default(),
+            replication: Replication::default(),
             store_full_timeout: Duration::from_secs(60),
         }
     }

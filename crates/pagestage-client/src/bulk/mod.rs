@@ -3,6 +3,7 @@
 //! A publish has one [`PublishControl`]. Its [`Uploader`] sends pages as extents, and its
 //! [`CreditPacer`] paces the pages that go through the log.
 
+mod chunks;
 mod config;
 mod control;
 mod error;
@@ -14,7 +15,8 @@ mod priority;
 mod transfer;
 mod uploader;
 
-pub use config::UploadConfig;
+pub use chunks::{receive_chunks, send_chunks};
+pub use config::{Replication, UploadConfig};
 pub use control::PublishControl;
 pub use error::{BulkError, SourceError, UploadError};
 pub use inventory::Inventory;

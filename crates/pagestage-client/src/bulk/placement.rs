@@ -23,10 +23,12 @@ struct Node {
 }
 
 impl Node {
-    fn is_eligible(&self) -> bool {
+    fn is_eligible(&self, excluded: &[StoreNodeId]) -> bool {
         let is_retry_due =
             |failure: Failure| self.in_flight_count == 0 && failure.time.elapsed() >= RETRY_DELAY;
-        !self.member.is_draining && self.failure.is_none_or(is_retry_due)
+        !self.member.is_draining
+            && !excluded.contains(&self.member.id)
+            && self.failure.is_none_or(is_retry_due)
     }
 }
 
@@ -86,12 +88,17 @@ impl NodeSelector {
         failures.any(|failure| failure.is_full)
     }
 
+    /// Returns how many nodes [`Self::select_node`] could select.
+    pub(super) fn count_eligible_nodes(&self, excluded: &[StoreNodeId]) -> usize {
+        let state = self.0.lock();
+        (state.nodes.iter().filter(|node| node.is_eligible(excluded))).count()
+    }
+
     pub(super) fn select_node(&self, excluded: &[StoreNodeId]) -> Option<NodeLease<'_>> {
         let State { nodes, cursor } = &mut *self.0.lock();
         let index = (0..nodes.len())
             .map(|offset| (*cursor + offset) % nodes.len())
-            .filter(|index| nodes[*index].is_eligible())
-            .filter(|index| !excluded.contains(&nodes[*index].member.id))
+            .filter(|index| nodes[*index].is_eligible(excluded))
             .min_by_key(|index| nodes[*index].in_flight_count)?;
         *cursor = index + 1;
         nodes[index].in_flight_count += 1;

@@ -5,18 +5,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult};
-use pagestage_proto::{ExtentId, StoreMember, StoreNodeId};
+use pagestage_proto::{StoreMember, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 use parking_lot::Mutex;
 
-use super::{BulkError, CANCELLATION_CHECK_INTERVAL};
+use super::{BulkError, CANCELLATION_CHECK_INTERVAL, receive_chunks};
+
+/// Age at which [`BulkPool::close_idle_connections`] closes a connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Sends bulk requests to store nodes from any number of threads. It keeps at most as many
 /// connections to a node as were in use at one time.
 #[derive(Debug)]
 pub struct BulkPool {
     connector: Connector,
-    idle_connections: Mutex<HashMap<StoreNodeId, Vec<Connection>>>,
+    /// With the time of their last use.
+    idle_connections: Mutex<HashMap<StoreNodeId, Vec<(Connection, Instant)>>>,
     is_closed: AtomicBool,
 }
 
@@ -39,6 +43,13 @@ impl BulkPool {
     /// Makes current and later calls time out promptly.
     pub fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    /// Releases the descriptors that a past peak of concurrent requests left open.
+    pub fn close_idle_connections(&self) {
+        for connections in self.idle_connections.lock().values_mut() {
+            connections.retain(|(_, last_use)| last_use.elapsed() < IDLE_TIMEOUT);
+        }
     }
 
     /// Sends `request` to `member` and waits for the response.
@@ -82,16 +93,16 @@ impl BulkPool {
         }))
     }
 
-    /// Fills `buffer`, which has the extent's size, with `member`'s copy. It is not validated.
+    /// Fills `buffer` with the extent that `request` names, which has its size. It is not validated.
     pub fn fetch_extent(
         &self,
         member: &StoreMember,
-        extent: ExtentId,
+        request: &BulkRequest,
         buffer: &mut [u8],
         timeout: Duration,
     ) -> Result<(), BulkError> {
         let deadline = Instant::now() + timeout;
-        let mut connection = self.start_request(member, &BulkRequest::GetExtent(extent))?;
+        let mut connection = self.start_request(member, request)?;
         let response = loop {
             self.wait_for_input([&connection], deadline)?;
             if let Some(result) = connection.try_receive::<BulkResult>()? {
@@ -102,7 +113,7 @@ impl BulkPool {
         if response != (BulkResponse::ExtentFollows { stored_bytes }) {
             return Err(BulkError::UnexpectedResponse);
         }
-        connection.receive_raw(buffer, deadline)?;
+        receive_chunks(&mut connection, buffer, deadline)?;
         self.release_connection(member.id, connection);
         Ok(())
     }
@@ -125,13 +136,16 @@ impl BulkPool {
     /// Keeps `connection`, which has no request in flight, for reuse.
     pub(super) fn release_connection(&self, node: StoreNodeId, connection: Connection) {
         let mut idle_connections = self.idle_connections.lock();
-        idle_connections.entry(node).or_default().push(connection);
+        idle_connections
+            .entry(node)
+            .or_default()
+            .push((connection, Instant::now()));
     }
 
     /// Skips the connections that the node has closed, so that its restart fails no later request.
     fn take_idle_connection(&self, node: StoreNodeId) -> Option<Connection> {
         loop {
-            let mut connection = self.idle_connections.lock().get_mut(&node)?.pop()?;
+            let (mut connection, _) = self.idle_connections.lock().get_mut(&node)?.pop()?;
             if let Ok(None) = connection.try_receive::<BulkResult>() {
                 return Some(connection);
             }

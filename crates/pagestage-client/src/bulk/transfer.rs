@@ -1,38 +1,45 @@
 //! Delivery of one encoded extent to its holders (R2, R6).
 //!
-//! Credit is requested from all holders at once, and each copy is sent as soon as its credit
-//! arrives. A transfer never waits for one node's credit while it holds another's, so concurrent
-//! publishes cannot deadlock.
+//! Each copy has its own connection, credit and acknowledgement, whichever node sends its bytes. In
+//! a chain, the next copy's credit is requested when the previous one has arrived. A granted credit
+//! is used at once, and never waits for another node's, so concurrent publishes cannot deadlock.
 
 use std::time::{Duration, Instant};
 
 use pagestage_proto::bulk::{
-    BulkRequest, BulkResponse, BulkResult, CreditRequest, EXTENT_COPY_COUNT,
+    BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest, EXTENT_COPY_COUNT,
 };
 use pagestage_proto::extent_format::ExtentIndex;
-use pagestage_proto::{BuildId, StoreError, StoreNodeId, WaitReason};
+use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
 use pagestage_transport::{Connection, TransportError, wait_readable};
 
 use super::placement::{NodeLease, NodeSelector};
 use super::{
     BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
-    UploadError, yield_cpu_if_due,
+    Replication, UploadError, send_chunks,
 };
 
 /// Time that a node has to make an extent durable while its other transfers succeed.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A node must accept this many bytes per [`RESPONSE_TIMEOUT`].
-const SEND_CHUNK_BYTES: usize = 256 << 10;
-
 /// A wait for credit that is longer than this is reported as the publish's wait reason.
 const REPORTED_CREDIT_WAIT: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum CopyStage {
+    AwaitingCredit,
+    /// The node is taking the extent from its predecessor.
+    Fetching,
+    /// The extent has been sent, and a successor waits for its arrival.
+    Receiving,
+    AwaitingDurability,
+}
 
 /// One copy in flight.
 struct PendingCopy<'a> {
     lease: NodeLease<'a>,
     connection: Connection,
-    is_sent: bool,
+    stage: CopyStage,
     /// Time spent polling for the next response. Time spent sending other copies does not count.
     wait_time: Duration,
 }
@@ -48,7 +55,8 @@ pub(super) struct Transfer<'a> {
     pool: &'a BulkPool,
     selector: &'a NodeSelector,
     control: &'a PublishControl,
-    build: BuildId,
+    replication: Replication,
+    id: ExtentId,
     extent: &'a [u8],
     pending_copies: Vec<PendingCopy<'a>>,
     /// Nodes that hold a copy, are receiving one, or have failed in the current attempt.
@@ -56,6 +64,8 @@ pub(super) struct Transfer<'a> {
     holders: Vec<StoreNodeId>,
     /// The node that was asked to verify every page. Copies are identical, so one suffices.
     verifier: Option<StoreNodeId>,
+    /// The node that retains the extent for the next copy.
+    predecessor: Option<StoreNodeId>,
 }
 
 impl<'a> Transfer<'a> {
@@ -63,51 +73,80 @@ impl<'a> Transfer<'a> {
         pool: &'a BulkPool,
         selector: &'a NodeSelector,
         control: &'a PublishControl,
-        build: BuildId,
+        replication: Replication,
+        id: ExtentId,
         extent: &'a [u8],
     ) -> Self {
         Self {
             pool,
             selector,
             control,
-            build,
+            replication,
+            id,
             extent,
             pending_copies: Vec::new(),
             excluded_nodes: Vec::new(),
             holders: Vec::new(),
             verifier: None,
+            predecessor: None,
         }
     }
 
     /// Sends copies until the extent has all of them or no node is left to try, and returns the
-    /// nodes that hold a durable copy. Another call tries the failed nodes again.
-    pub(super) fn send_copies(&mut self) -> Result<&[StoreNodeId], UploadError> {
+    /// number of durable copies. Another call tries the failed nodes again.
+    pub(super) fn send_copies(&mut self) -> Result<usize, UploadError> {
         self.excluded_nodes.clone_from(&self.holders);
         loop {
             self.control.check_not_cancelled()?;
             self.request_credits()?;
             if self.pending_copies.is_empty() {
-                return Ok(&self.holders);
+                return Ok(self.holders.len());
             }
             let start = Instant::now();
             let connections = self.pending_copies.iter().map(|copy| &copy.connection);
             wait_readable(connections, None, start + CANCELLATION_CHECK_INTERVAL)?;
             // The limit keeps a pause of this process from counting against the nodes.
             let wait_time = start.elapsed().min(CANCELLATION_CHECK_INTERVAL);
-            for mut copy in std::mem::take(&mut self.pending_copies) {
+            for _ in 0..self.pending_copies.len() {
+                let mut copy = self.pending_copies.remove(0);
                 copy.wait_time += wait_time;
                 self.advance_copy(copy)?;
             }
         }
     }
 
+    /// Returns the nodes that hold a durable copy.
+    pub(super) fn finish(self) -> Result<Vec<StoreNodeId>, UploadError> {
+        // The verifier failed, and no later copy took its role.
+        if self.verifier.is_none() {
+            ExtentIndex::validate(self.extent, true)?;
+        }
+        Ok(self.holders)
+    }
+
+    fn count_unassigned_copies(&self) -> usize {
+        EXTENT_COPY_COUNT - self.holders.len() - self.pending_copies.len()
+    }
+
+    fn can_start_copy(&self) -> bool {
+        let copies = self.pending_copies.iter();
+        let in_transit_count = copies
+            .filter(|copy| copy.stage != CopyStage::AwaitingDurability)
+            .count();
+        let max_in_transit_count = match (self.replication, self.predecessor) {
+            (Replication::FanOut, _) | (Replication::Relay, Some(_)) => EXTENT_COPY_COUNT,
+            _ => 1,
+        };
+        self.count_unassigned_copies() > 0 && in_transit_count < max_in_transit_count
+    }
+
     fn request_credits(&mut self) -> Result<(), UploadError> {
-        while self.holders.len() + self.pending_copies.len() < EXTENT_COPY_COUNT
+        while self.can_start_copy()
             && let Some(lease) = self.selector.select_node(&self.excluded_nodes)
         {
             self.excluded_nodes.push(lease.member.id);
             let request = BulkRequest::AcquireExtentCredit(CreditRequest {
-                build: self.build,
+                build: self.id.build,
                 byte_count: self.extent.len() as u32,
                 priority: self.control.get_priority(),
             });
@@ -115,7 +154,7 @@ impl<'a> Transfer<'a> {
                 Ok(connection) => self.pending_copies.push(PendingCopy {
                     lease,
                     connection,
-                    is_sent: false,
+                    stage: CopyStage::AwaitingCredit,
                     wait_time: Duration::ZERO,
                 }),
                 Err(error) => self.handle_failure(&lease, error.into())?,
@@ -144,33 +183,68 @@ impl<'a> Transfer<'a> {
     }
 
     fn poll_copy(&mut self, copy: &mut PendingCopy<'_>) -> Result<CopyProgress, BulkError> {
-        if !copy.is_sent && copy.wait_time > REPORTED_CREDIT_WAIT {
+        use CopyStage::*;
+        if copy.stage == AwaitingCredit && copy.wait_time > REPORTED_CREDIT_WAIT {
             self.control.record_wait(WaitReason::Credits);
         }
-        match copy.connection.try_receive::<BulkResult>()?.transpose()? {
-            None if copy.has_timed_out() => Err(TransportError::Timeout.into()),
-            None => Ok(CopyProgress::Pending),
-            Some(BulkResponse::Throttled) if !copy.is_sent => Ok(CopyProgress::Throttled),
-            Some(BulkResponse::CreditGranted) if !copy.is_sent => {
-                self.send_copy(copy)?;
-                Ok(CopyProgress::Pending)
+        let response = copy.connection.try_receive::<BulkResult>()?.transpose()?;
+        match (copy.stage, response) {
+            (_, None) if copy.has_timed_out() => return Err(TransportError::Timeout.into()),
+            (_, None) => {}
+            (AwaitingCredit, Some(BulkResponse::Throttled)) => return Ok(CopyProgress::Throttled),
+            (AwaitingCredit, Some(BulkResponse::CreditGranted)) => {
+                pagestage_fault::hit("upload.extent.granted");
+                self.put_copy(copy)?;
             }
-            Some(BulkResponse::Done) if copy.is_sent => Ok(CopyProgress::Durable),
-            Some(_) => Err(BulkError::UnexpectedResponse),
+            (Fetching, Some(BulkResponse::PredecessorFailed)) => {
+                self.predecessor = None;
+                self.put_copy(copy)?;
+            }
+            (Fetching | Receiving, Some(BulkResponse::Received { is_retained })) => {
+                (copy.stage, copy.wait_time) = (AwaitingDurability, Duration::ZERO);
+                if is_retained {
+                    self.predecessor = Some(copy.lease.member.id);
+                }
+            }
+            (AwaitingDurability, Some(BulkResponse::Done)) => return Ok(CopyProgress::Durable),
+            _ => return Err(BulkError::UnexpectedResponse),
         }
+        Ok(CopyProgress::Pending)
     }
 
-    fn send_copy(&mut self, copy: &mut PendingCopy<'_>) -> Result<(), TransportError> {
-        pagestage_fault::hit("upload.extent.granted");
+    /// Uses the credit of `copy`, which is not in `pending_copies` during the call.
+    fn put_copy(&mut self, copy: &mut PendingCopy<'_>) -> Result<(), TransportError> {
         let node = copy.lease.member.id;
-        let verify_pages = *self.verifier.get_or_insert(node) == node;
-        (copy.connection).enqueue(&BulkRequest::PutExtent { verify_pages })?;
-        for chunk in self.extent.chunks(SEND_CHUNK_BYTES) {
-            yield_cpu_if_due();
-            (copy.connection).send_raw(chunk, Instant::now() + RESPONSE_TIMEOUT)?;
+        let max_successor_count = match self.replication {
+            Replication::FanOut => 0,
+            Replication::Chain => 1,
+            Replication::Relay => 2,
+        };
+        let successor_count = (self.count_unassigned_copies() - 1)
+            .min(self.selector.count_eligible_nodes(&self.excluded_nodes))
+            .min(max_successor_count) as u8;
+        // The end of the chain verifies, so that no successor waits for the decompression.
+        let verify_pages = successor_count == 0 && *self.verifier.get_or_insert(node) == node;
+        let chained_request = BulkRequest::PutChainedExtent(ChainLink {
+            sequence: self.id.sequence,
+            predecessor: self.predecessor,
+            successor_count,
+            verify_pages,
+        });
+        let (request, stage) = match (self.predecessor, successor_count) {
+            (Some(_), _) => (chained_request, CopyStage::Fetching),
+            (None, 1..) => (chained_request, CopyStage::Receiving),
+            (None, 0) => (
+                BulkRequest::PutExtent { verify_pages },
+                CopyStage::AwaitingDurability,
+            ),
+        };
+        (copy.stage, copy.wait_time) = (stage, Duration::ZERO);
+        copy.connection
+            .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
+        if stage != CopyStage::Fetching {
+            send_chunks(&mut copy.connection, self.extent)?;
         }
-        copy.is_sent = true;
-        copy.wait_time = Duration::ZERO;
         Ok(())
     }
 
@@ -186,10 +260,11 @@ impl<'a> Transfer<'a> {
             ExtentIndex::validate(self.extent, true)?;
         }
         if !lease.has_node_failed() {
-            tracing::warn!(build = %self.build, %node, %error, "cannot store an extent");
+            tracing::warn!(build = %self.id.build, %node, %error, "cannot store an extent");
         }
         lease.record_failure(error.is_store_full());
         self.verifier.take_if(|verifier| *verifier == node);
+        self.predecessor.take_if(|predecessor| *predecessor == node);
         Ok(())
     }
 }
@@ -197,6 +272,7 @@ impl<'a> Transfer<'a> {
 impl PendingCopy<'_> {
     fn has_timed_out(&self) -> bool {
         self.wait_time >= ACKNOWLEDGEMENT_TIMEOUT
-            || self.wait_time >= RESPONSE_TIMEOUT && (!self.is_sent || self.lease.has_node_failed())
+            || self.wait_time >= RESPONSE_TIMEOUT
+                && (self.stage == CopyStage::AwaitingCredit || self.lease.has_node_failed())
     }
 }

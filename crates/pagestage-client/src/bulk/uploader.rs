@@ -158,7 +158,7 @@ impl Uploader {
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 
-            let descriptor = header.to_descriptor(self.store_extent(extent)?);
+            let descriptor = header.to_descriptor(self.store_extent(header.id, extent)?);
             pagestage_fault::hit("upload.extent.stored");
             let replaced = (self.extents.lock()).insert((fork, header.first_block), descriptor);
             if replaced.is_none() {
@@ -169,7 +169,7 @@ impl Uploader {
     }
 
     /// Sends `extent` until it has enough durable copies, and returns their holders.
-    fn store_extent(&self, extent: &[u8]) -> Result<Vec<StoreNodeId>, UploadError> {
+    fn store_extent(&self, id: ExtentId, extent: &[u8]) -> Result<Vec<StoreNodeId>, UploadError> {
         if pagestage_fault::is_triggered("upload.extent.withhold") {
             let members = self.selector.get_members();
             return Ok(members.iter().map(|member| member.id).collect());
@@ -178,15 +178,15 @@ impl Uploader {
             &self.pool,
             &self.selector,
             &self.control,
-            self.build,
+            self.config.replication,
+            id,
             extent,
         );
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {
             self.refresh_membership();
-            let holders = transfer.send_copies()?;
-            if holders.len() >= self.selector.get_min_copy_count() {
-                return Ok(holders.to_vec());
+            if transfer.send_copies()? >= self.selector.get_min_copy_count() {
+                return transfer.finish();
             }
             backoff.wait(&self.control, self.selector.has_full_node())?;
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use memmap2::{Advice, MmapMut};
@@ -45,22 +46,49 @@ impl DerefMut for ExtentBuffer {
     }
 }
 
-/// Idle buffers with the time of their last use. Credits bound how many buffers exist.
-#[derive(Default)]
-pub(super) struct BufferPool(Mutex<Vec<(ExtentBuffer, Instant)>>);
+/// Aligned bytes that return to their pool when dropped.
+pub(super) struct PooledBuffer {
+    /// `None` only during the drop.
+    buffer: Option<ExtentBuffer>,
+    byte_count: usize,
+    pool: BufferPool,
+}
+
+impl Deref for PooledBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer.as_deref().unwrap_or_default()[..self.byte_count]
+    }
+}
+
+impl DerefMut for PooledBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer.as_deref_mut().unwrap_or_default()[..self.byte_count]
+    }
+}
+
+impl Drop for PooledBuffer {
+    fn drop(&mut self) {
+        let idle_buffer = self.buffer.take().map(|buffer| (buffer, Instant::now()));
+        self.pool.0.lock().extend(idle_buffer);
+    }
+}
+
+/// Idle buffers with the time of their last use. Credits and the limit on retained extents bound
+/// how many buffers exist.
+#[derive(Default, Clone)]
+pub(super) struct BufferPool(Arc<Mutex<Vec<(ExtentBuffer, Instant)>>>);
 
 impl BufferPool {
-    /// Runs `operation` on `byte_count` aligned bytes of unspecified content.
-    pub fn with_buffer<T, E: From<io::Error>>(
-        &self,
-        byte_count: u32,
-        operation: impl FnOnce(&mut [u8]) -> Result<T, E>,
-    ) -> Result<T, E> {
+    /// Returns `byte_count` bytes of unspecified content.
+    pub fn take_buffer(&self, byte_count: u32) -> io::Result<PooledBuffer> {
         let idle_buffer = self.0.lock().pop();
-        let mut buffer = idle_buffer.map_or_else(ExtentBuffer::allocate, |idle| Ok(idle.0))?;
-        let result = operation(&mut buffer[..byte_count as usize]);
-        self.0.lock().push((buffer, Instant::now()));
-        result
+        Ok(PooledBuffer {
+            buffer: Some(idle_buffer.map_or_else(ExtentBuffer::allocate, |idle| Ok(idle.0))?),
+            byte_count: byte_count as usize,
+            pool: self.clone(),
+        })
     }
 
     pub fn free_idle_buffers(&self) {

@@ -3,6 +3,7 @@
 
 mod admission;
 mod buffer;
+mod chain;
 mod config;
 mod metrics;
 mod prepare;
@@ -36,6 +37,7 @@ use crate::database::{BuildExtents, ExtentRelocation};
 use admission::Admission;
 pub use admission::ForegroundKind;
 use buffer::BufferPool;
+use chain::ChainState;
 pub use config::BulkConfig;
 use metrics::BulkMetrics;
 use storage::ExtentStorage;
@@ -44,6 +46,7 @@ use storage::ExtentStorage;
 pub const FAULT_POINTS: &[&str] = &[
     "bulk.credit.granted",
     "bulk.credit.drop_reply",
+    "bulk.chain.forward",
     "bulk.extent.create_file",
     "bulk.extent.write",
     "bulk.extent.fsync",
@@ -90,6 +93,7 @@ struct BulkNode {
     storage: ExtentStorage,
     admission: Admission,
     buffers: BufferPool,
+    chain: ChainState,
     metrics: BulkMetrics,
     /// [`ClusterView::get_topology_version`] at the start of the last complete round of repair.
     audited_topology: Mutex<Option<u64>>,
@@ -126,6 +130,8 @@ fn run_admission(node: &BulkNode) -> Result<(), Stopped> {
         node.admission
             .update_rate(tick, node.cluster.take_log_write_latencies());
         node.buffers.free_idle_buffers();
+        node.chain.remove_expired_entries();
+        node.peers.close_idle_connections();
     }
 }
 
@@ -162,6 +168,7 @@ impl BulkStore {
                 storage: ExtentStorage::open(directory, &config, metrics.clone())?,
                 admission: Admission::new(&config, metrics.clone()),
                 buffers: BufferPool::default(),
+                chain: ChainState::new(config.max_extents_in_flight),
                 audited_topology: Mutex::default(),
                 config,
                 metrics,

@@ -12,11 +12,11 @@ pub(super) fn run_scrubber(node: &BulkNode) -> Result<(), Stopped> {
                 if node.storage.find_extent(extent.header().id).is_none() {
                     continue;
                 }
-                let verify_copy = |copy: &mut [u8]| {
-                    (node.storage.verify_copy(&extent, copy)).map_err(io::Error::other)
-                };
                 let stored_bytes = extent.header().stored_bytes;
-                if let Err(error) = node.buffers.with_buffer(stored_bytes, verify_copy) {
+                let result = node.buffers.take_buffer(stored_bytes).and_then(|mut copy| {
+                    (node.storage.verify_copy(&extent, &mut copy)).map_err(io::Error::other)
+                });
+                if let Err(error) = result {
                     tracing::debug!(%build, %error, "an extent failed its scrub");
                 }
                 node.sleep_for_bytes(stored_bytes.into(), node.config.scrub_rate)?;

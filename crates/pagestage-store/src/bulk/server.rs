@@ -1,10 +1,15 @@
 //! The server side of the bulk channel.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{RESPONSE_TIMEOUT, lower_thread_priority, yield_cpu_if_due};
-use pagestage_proto::bulk::{BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest};
+use pagestage_client::bulk::{
+    RESPONSE_TIMEOUT, lower_thread_priority, receive_chunks, send_chunks, yield_cpu_if_due,
+};
+use pagestage_proto::bulk::{
+    BulkNodeState, BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest,
+};
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES, merge_copies};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
 use pagestage_transport::{Connection, Role, TransportError};
@@ -12,14 +17,12 @@ use rand::seq::SliceRandom;
 
 use super::BulkNode;
 use super::admission::{Claim, Claimant, Credit};
+use super::chain::try_fetch_extent;
 use super::reclaim::get_local_disposition;
 use crate::database::BuildExtents;
 
 /// Nice value of the threads that serve bulk connections.
 const CONNECTION_NICE: i32 = 5;
-
-/// Bytes received between two chances to yield the CPU.
-const RECEIVE_CHUNK_BYTES: usize = 256 << 10;
 
 /// A connection without a request for this long is closed, which ends its thread.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -119,7 +122,10 @@ impl Session<'_> {
                 BulkResponse::Done
             }
             // Unframed bytes of unknown length follow, so the connection cannot continue.
-            BulkRequest::PutExtent { .. } => return Err(self.reject_sequence()),
+            BulkRequest::PutExtent { .. } | BulkRequest::PutChainedExtent(_) => {
+                return Err(self.reject_sequence());
+            }
+            BulkRequest::TakeRetainedExtent(id) => return self.forward_extent(id).map(|()| None),
             BulkRequest::GetNodeState => BulkResponse::NodeState(BulkNodeState {
                 inventory_version: node.storage.get_inventory_version(),
                 is_full: node.storage.is_full(),
@@ -171,30 +177,77 @@ impl Session<'_> {
             return Err(StoreError::BuildEnded(request.build).into());
         }
         let _credit = acquire_build_credit(node, request, true)?;
-        node.buffers.with_buffer(request.byte_count, |extent| {
-            self.send_grant()?;
-            let verify_pages = self.receive_put(extent).inspect_err(|_| {
-                node.metrics.expired_credits.inc();
+        let mut extent = node.buffers.take_buffer(request.byte_count)?;
+        self.send_grant()?;
+        let (index, link) =
+            (self.receive_put(request.build, &mut extent)).inspect_err(|error| {
+                if let RequestError::Transport(_) = error {
+                    node.metrics.expired_credits.inc();
+                }
             })?;
-            let index = validate_upload(request.build, extent, verify_pages)?;
-            if !has_intact_copy(node, &index.header)? {
-                node.storage.append_extent(index, extent, &node.admission)?;
-            }
-            Ok(())
-        })
+        let is_duplicate = has_intact_copy(node, &index.header)?;
+        let extent = Arc::new(extent);
+        if let Some(link) = link {
+            let is_retained = link.successor_count > 0
+                && node
+                    .chain
+                    .try_retain_extent(index.header.id, &extent, link.successor_count);
+            self.send_result(Ok(BulkResponse::Received { is_retained }))?;
+        }
+        if !is_duplicate {
+            node.storage
+                .append_extent(index, &extent, &node.admission)?;
+        }
+        Ok(())
     }
 
-    /// Fills `extent`, and returns the `verify_pages` of its `PutExtent`.
-    fn receive_put(&mut self, extent: &mut [u8]) -> Result<bool, RequestError> {
+    /// Fills `extent` from the client or the predecessor that it names, and validates it.
+    fn receive_put(
+        &mut self,
+        build: BuildId,
+        extent: &mut [u8],
+    ) -> Result<(ExtentIndex, Option<ChainLink>), RequestError> {
         let deadline = Instant::now() + self.node.config.credit_timeout;
-        let BulkRequest::PutExtent { verify_pages } = self.connection.receive(deadline)? else {
-            return Err(self.reject_sequence());
-        };
-        for chunk in extent.chunks_mut(RECEIVE_CHUNK_BYTES) {
-            self.connection.receive_raw(chunk, deadline)?;
-            yield_cpu_if_due();
+        let mut request = self.connection.receive(deadline)?;
+        if let BulkRequest::PutChainedExtent(link @ ChainLink { sequence, .. }) = request
+            && let Some(predecessor) = link.predecessor
+        {
+            if try_fetch_extent(self.node, predecessor, ExtentId { build, sequence }, extent)
+                && let Ok(index) = validate_upload(build, extent, link.verify_pages)
+                && index.header.id.sequence == sequence
+            {
+                return Ok((index, Some(link)));
+            }
+            self.node.metrics.failed_chain_links.inc();
+            self.send_result(Ok(BulkResponse::PredecessorFailed))?;
+            request = self.connection.receive(deadline)?;
         }
-        Ok(verify_pages)
+        let (verify_pages, link) = match request {
+            BulkRequest::PutExtent { verify_pages } => (verify_pages, None),
+            BulkRequest::PutChainedExtent(link) if link.predecessor.is_none() => {
+                (link.verify_pages, Some(link))
+            }
+            _ => return Err(self.reject_sequence()),
+        };
+        receive_chunks(&mut self.connection, extent, deadline)?;
+        Ok((validate_upload(build, extent, verify_pages)?, link))
+    }
+
+    /// Takes no credit: this node has granted one for the extent, and so has the successor.
+    fn forward_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {
+        let extent = self.node.chain.take_extent(id)?;
+        pagestage_fault::check_io("bulk.chain.forward")?;
+        self.node
+            .metrics
+            .forwarded_bytes
+            .inc_by(extent.len() as u64);
+        self.send_copy(&extent)
+    }
+
+    fn send_copy(&mut self, copy: &[u8]) -> Result<(), RequestError> {
+        let stored_bytes = copy.len() as u32;
+        self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
+        Ok(send_chunks(&mut self.connection, copy)?)
     }
 
     fn send_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {
@@ -206,11 +259,9 @@ impl Session<'_> {
         // also advances at the floor rate.
         let claim = create_repair_claim(stored_bytes, false);
         node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
-        node.buffers.with_buffer(stored_bytes, |copy| {
-            node.storage.read_copy(&extent, copy)?;
-            self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
-            Ok((self.connection).send_raw(copy, Instant::now() + FETCH_TIMEOUT)?)
-        })
+        let mut copy = node.buffers.take_buffer(stored_bytes)?;
+        node.storage.read_copy(&extent, &mut copy)?;
+        self.send_copy(&copy)
     }
 }
 
@@ -220,7 +271,7 @@ fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError>
             role.can_write(credit.build.database)
         }
         // It is accepted only after a granted credit.
-        BulkRequest::PutExtent { .. } => true,
+        BulkRequest::PutExtent { .. } | BulkRequest::PutChainedExtent(_) => true,
         BulkRequest::ListExtents(build) => role.can_write(build.database) || role.can_replicate(),
         _ => role.can_replicate(),
     };
@@ -318,16 +369,14 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
         return Ok(());
     }
     let _credit = acquire_write_credit(node, create_repair_claim(descriptor.stored_bytes, true))?;
-    node.buffers.with_buffer(descriptor.stored_bytes, |extent| {
-        let index = node
-            .buffers
-            .with_buffer(descriptor.stored_bytes, |peer_copy| {
-                assemble_copy(node, descriptor, extent, peer_copy).map_err(RequestError::from)
-            })?;
-        node.storage.append_extent(index, extent, &node.admission)?;
-        node.metrics.repaired_extents.inc();
-        Ok(())
-    })
+    let mut extent = node.buffers.take_buffer(descriptor.stored_bytes)?;
+    let mut peer_copy = node.buffers.take_buffer(descriptor.stored_bytes)?;
+    let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy)?;
+    drop(peer_copy);
+    node.storage
+        .append_extent(index, &extent, &node.admission)?;
+    node.metrics.repaired_extents.inc();
+    Ok(())
 }
 
 /// Merges the local copy and the holders' copies into `extent` until it is intact.
@@ -349,10 +398,12 @@ fn assemble_copy(
     sources.retain(|member| member.id != node.id && descriptor.holders.contains(&member.id));
     sources.shuffle(&mut rand::rng());
     for source in sources {
-        match node
-            .peers
-            .fetch_extent(&source, id, peer_copy, FETCH_TIMEOUT)
-        {
+        match node.peers.fetch_extent(
+            &source,
+            &BulkRequest::GetExtent(id),
+            peer_copy,
+            FETCH_TIMEOUT,
+        ) {
             Ok(()) => {
                 merge_copies(extent, peer_copy);
                 has_found_copy = true;
