@@ -8,6 +8,7 @@ pub mod bulk;
 mod call;
 mod client;
 mod config;
+mod degraded_read;
 mod error;
 mod extent_cache;
 mod pool;

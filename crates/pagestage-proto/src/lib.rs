@@ -15,6 +15,7 @@ mod ids;
 mod page;
 mod record;
 mod request;
+pub mod stripe;
 
 pub use build::*;
 pub use codec::*;
