@@ -26,7 +26,7 @@ pub(crate) struct ExtentLocation {
 impl ExtentLocation {
     /// Returns `None` if `extent` has no holder.
     fn from_descriptor(extent: &ExtentDescriptor) -> Option<Self> {
-        let holders = extent.get_page_holders();
+        let holders = &extent.holders;
         (!holders.is_empty()).then(|| Self {
             sequence: extent.id.sequence,
             first_block: extent.first_block.0,

@@ -8,7 +8,6 @@ pub mod bulk;
 mod call;
 mod client;
 mod config;
-mod degraded_read;
 mod error;
 mod extent_cache;
 mod pool;

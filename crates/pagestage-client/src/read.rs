@@ -17,9 +17,6 @@ const READ_AHEAD_REQUEST_COUNT: usize = 2;
 /// Time after which an extent's holders are looked up again, because repair may have moved it.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Silence after which a shard is decoded from the others.
-const SHARD_TIMEOUT: Duration = Duration::from_millis(40);
-
 /// Checks that a response has as many pages as its request names, and that each matches its hash.
 pub(crate) fn verify_response(request: &Request, response: &Response) -> Result<(), StoreError> {
     let count_image = |image: &PageImage| image.is_intact().then_some(1);
@@ -199,7 +196,7 @@ impl StoreClient {
     }
 
     /// Times out after at most [`HOLDER_TIMEOUT`], so that the caller can select `nodes` again.
-    pub(crate) fn send_to_nodes(
+    fn send_to_nodes(
         &mut self,
         nodes: &[StoreNodeId],
         request: &Request,
@@ -233,7 +230,7 @@ impl StoreClient {
         for run in runs {
             if let PageRun::InExtent { extent, .. } = run {
                 let request = create_read_request(extent.id, intersect_extent(range, extent));
-                self.pool.start_prefetch(extent.get_page_holders(), request);
+                self.pool.start_prefetch(&extent.holders, request);
                 if !self.extent_cache.update_extent(extent) {
                     uncached_block = Some(extent.first_block);
                 }
@@ -298,16 +295,6 @@ impl StoreClient {
             self.get_cluster_map()?;
         }
         let request = create_read_request(extent.id, range);
-        if let Some(shard_index) = extent.id.get_shard_index() {
-            let holders = extent.get_page_holders();
-            if !holders.iter().all(|holder| self.pool.is_suspect(*holder))
-                && let Ok(Response::ExtentPages(images)) =
-                    self.send_with_timeout(Route::Nodes(holders), &request, Some(SHARD_TIMEOUT))
-            {
-                return Ok(images);
-            }
-            return self.reconstruct_pages(extent, shard_index, range);
-        }
         match self.send_to_nodes(&extent.holders, &request)? {
             Response::ExtentPages(images) => Ok(images),
             _ => Err(ClientError::UnexpectedResponse),

@@ -89,8 +89,6 @@ pub enum BulkRequest {
     PutChainedExtent(ChainLink),
     /// Answers [`BulkResponse::ExtentFollows`] with an extent that the node keeps for a successor.
     TakeRetainedExtent(ExtentId),
-    /// Like [`Self::CopyExtent`], for a shard that is decoded from the listed ones.
-    RebuildShard(ExtentId, Vec<(crate::StoreMember, ExtentHeader)>),
 }
 
 /// A successful response on the bulk channel.

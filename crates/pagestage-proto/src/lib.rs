@@ -15,7 +15,6 @@ mod ids;
 mod page;
 mod record;
 mod request;
-pub mod stripe;
 
 pub use build::*;
 pub use codec::*;

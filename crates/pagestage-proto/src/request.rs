@@ -187,12 +187,6 @@ pub enum Request {
         fork: Fork,
         block: BlockNumber,
     },
-    /// A holder of the shard answers [`Response::ShardBytes`].
-    ReadShard {
-        extent: ExtentId,
-        offset: u32,
-        byte_count: u32,
-    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -224,7 +218,6 @@ pub enum Response {
     Builds(Vec<BuildStatus>),
     Admin(AdminResponse),
     Extents(Vec<ExtentDescriptor>),
-    ShardBytes(bytes::Bytes),
 }
 
 /// What a server sends for each [`Request`].

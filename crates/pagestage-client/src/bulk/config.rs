@@ -17,8 +17,6 @@ pub enum Replication {
     Relay,
     /// The compute node sends every copy.
     FanOut,
-    /// The compute node sends four data and two parity shards. With fewer than six nodes, fan-out.
-    ErasureCode,
 }
 
 /// Settings of a compute node's publishes.

@@ -48,28 +48,6 @@ impl Inventory {
         self.copies.contains_key(&node)
     }
 
-    /// Returns what the holders have of the stripe of `extent`, in shard order.
-    pub fn list_shards(&self, extent: &ExtentDescriptor) -> Vec<Option<ExtentHeader>> {
-        let find_shard = |(index, holder)| {
-            let header = self
-                .copies
-                .get(holder)?
-                .get(&extent.id.with_shard_index(index).sequence)?;
-            let is_distinct = !extent.holders[..index].contains(holder);
-            (is_distinct && (header.id != extent.id || *header == extent.into())).then_some(*header)
-        };
-        extent.holders.iter().enumerate().map(find_shard).collect()
-    }
-
-    /// Returns the number of copies that would tolerate as many lost disks as `extent` does.
-    pub fn count_equivalent_copies(&self, extent: &ExtentDescriptor) -> usize {
-        if extent.id.get_shard_index().is_none() {
-            return self.get_confirmed_holders(extent).len();
-        }
-        let shard_count = self.list_shards(extent).iter().flatten().count();
-        (shard_count + 1).saturating_sub(pagestage_proto::stripe::DATA_SHARD_COUNT)
-    }
-
     /// Returns the distinct holders of `extent` whose copy has its block range, digest and size.
     pub fn get_confirmed_holders(&self, extent: &ExtentDescriptor) -> Vec<StoreNodeId> {
         let expected = ExtentHeader::from(extent);

@@ -6,7 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest};
+use pagestage_proto::bulk::{
+    BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest, EXTENT_COPY_COUNT,
+};
 use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
 use pagestage_transport::{Connection, TransportError, wait_readable};
@@ -38,7 +40,6 @@ struct PendingCopy<'a> {
     lease: NodeLease<'a>,
     connection: Connection,
     stage: CopyStage,
-    part_index: usize,
     /// Time spent polling for the next response. Time spent sending other copies does not count.
     wait_time: Duration,
 }
@@ -56,11 +57,7 @@ pub(super) struct Transfer<'a> {
     control: &'a PublishControl,
     replication: Replication,
     id: ExtentId,
-    /// What each holder receives: copies, or the shards of a stripe.
-    parts: &'a [&'a [u8]],
-    unassigned_parts: Vec<usize>,
-    /// The index in `parts` of each of `holders`.
-    held_parts: Vec<usize>,
+    extent: &'a [u8],
     pending_copies: Vec<PendingCopy<'a>>,
     /// Nodes that hold a copy, are receiving one, or have failed in the current attempt.
     excluded_nodes: Vec<StoreNodeId>,
@@ -78,7 +75,7 @@ impl<'a> Transfer<'a> {
         control: &'a PublishControl,
         replication: Replication,
         id: ExtentId,
-        parts: &'a [&'a [u8]],
+        extent: &'a [u8],
     ) -> Self {
         Self {
             pool,
@@ -86,9 +83,7 @@ impl<'a> Transfer<'a> {
             control,
             replication,
             id,
-            parts,
-            unassigned_parts: (0..parts.len()).collect(),
-            held_parts: Vec::new(),
+            extent,
             pending_copies: Vec::new(),
             excluded_nodes: Vec::new(),
             holders: Vec::new(),
@@ -123,16 +118,14 @@ impl<'a> Transfer<'a> {
     /// Returns the nodes that hold a durable copy.
     pub(super) fn finish(self) -> Result<Vec<StoreNodeId>, UploadError> {
         // The verifier failed, and no later copy took its role.
-        if self.verifier.is_none() && self.id.get_shard_index().is_none() {
-            ExtentIndex::validate(self.parts[0], true)?;
+        if self.verifier.is_none() {
+            ExtentIndex::validate(self.extent, true)?;
         }
-        let holders =
-            std::collections::BTreeMap::from_iter(self.held_parts.iter().zip(self.holders));
-        Ok(holders.into_values().collect())
+        Ok(self.holders)
     }
 
     fn count_unassigned_copies(&self) -> usize {
-        self.parts.len() - self.holders.len() - self.pending_copies.len()
+        EXTENT_COPY_COUNT - self.holders.len() - self.pending_copies.len()
     }
 
     fn can_start_copy(&self) -> bool {
@@ -141,9 +134,7 @@ impl<'a> Transfer<'a> {
             .filter(|copy| copy.stage != CopyStage::AwaitingDurability)
             .count();
         let max_in_transit_count = match (self.replication, self.predecessor) {
-            (Replication::FanOut | Replication::ErasureCode, _) | (Replication::Relay, Some(_)) => {
-                self.parts.len()
-            }
+            (Replication::FanOut, _) | (Replication::Relay, Some(_)) => EXTENT_COPY_COUNT,
             _ => 1,
         };
         self.count_unassigned_copies() > 0 && in_transit_count < max_in_transit_count
@@ -156,8 +147,7 @@ impl<'a> Transfer<'a> {
             self.excluded_nodes.push(lease.member.id);
             let request = BulkRequest::AcquireExtentCredit(CreditRequest {
                 build: self.id.build,
-                byte_count: self.parts[self.unassigned_parts[self.unassigned_parts.len() - 1]].len()
-                    as u32,
+                byte_count: self.extent.len() as u32,
                 priority: self.control.get_priority(),
             });
             match self.pool.start_request(&lease.member, &request) {
@@ -165,7 +155,6 @@ impl<'a> Transfer<'a> {
                     lease,
                     connection,
                     stage: CopyStage::AwaitingCredit,
-                    part_index: self.unassigned_parts.pop().expect("a copy is unassigned"),
                     wait_time: Duration::ZERO,
                 }),
                 Err(error) => self.handle_failure(&lease, error.into())?,
@@ -176,11 +165,7 @@ impl<'a> Transfer<'a> {
 
     fn advance_copy(&mut self, mut copy: PendingCopy<'a>) -> Result<(), UploadError> {
         let node = copy.lease.member.id;
-        let progress = self.poll_copy(&mut copy);
-        if matches!(progress, Ok(CopyProgress::Throttled) | Err(_)) {
-            self.unassigned_parts.push(copy.part_index);
-        }
-        match progress {
+        match self.poll_copy(&mut copy) {
             Ok(CopyProgress::Pending) => self.pending_copies.push(copy),
             Ok(CopyProgress::Throttled) => {
                 // The next selection may prefer a node that is less busy.
@@ -190,7 +175,6 @@ impl<'a> Transfer<'a> {
             Ok(CopyProgress::Durable) => {
                 copy.lease.record_success();
                 self.holders.push(node);
-                self.held_parts.push(copy.part_index);
                 self.pool.release_connection(node, copy.connection);
             }
             Err(error) => self.handle_failure(&copy.lease, error)?,
@@ -232,7 +216,7 @@ impl<'a> Transfer<'a> {
     fn put_copy(&mut self, copy: &mut PendingCopy<'_>) -> Result<(), TransportError> {
         let node = copy.lease.member.id;
         let max_successor_count = match self.replication {
-            Replication::FanOut | Replication::ErasureCode => 0,
+            Replication::FanOut => 0,
             Replication::Chain => 1,
             Replication::Relay => 2,
         };
@@ -240,10 +224,7 @@ impl<'a> Transfer<'a> {
             .min(self.selector.count_eligible_nodes(&self.excluded_nodes))
             .min(max_successor_count) as u8;
         // The end of the chain verifies, so that no successor waits for the decompression.
-        let verify_pages = match self.id.get_shard_index() {
-            Some(_) => !self.id.with_shard_index(copy.part_index).is_parity(),
-            None => successor_count == 0 && *self.verifier.get_or_insert(node) == node,
-        };
+        let verify_pages = successor_count == 0 && *self.verifier.get_or_insert(node) == node;
         let chained_request = BulkRequest::PutChainedExtent(ChainLink {
             sequence: self.id.sequence,
             predecessor: self.predecessor,
@@ -262,7 +243,7 @@ impl<'a> Transfer<'a> {
         copy.connection
             .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
         if stage != CopyStage::Fetching {
-            send_chunks(&mut copy.connection, self.parts[copy.part_index])?;
+            send_chunks(&mut copy.connection, self.extent)?;
         }
         Ok(())
     }
@@ -276,9 +257,7 @@ impl<'a> Transfer<'a> {
         let node = lease.member.id;
         error.check_not_refused()?;
         if let BulkError::Store(StoreError::Corrupt { .. }) = error {
-            for part in self.parts {
-                ExtentIndex::validate(part, true)?;
-            }
+            ExtentIndex::validate(self.extent, true)?;
         }
         if !lease.has_node_failed() {
             tracing::warn!(build = %self.id.build, %node, %error, "cannot store an extent");

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::bulk::EXTENT_COPY_COUNT;
 use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
-use pagestage_proto::stripe::{DATA_SHARD_COUNT, ParityEncoder, SHARD_COUNT};
 use pagestage_proto::{
     BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, StoreNodeId,
 };
@@ -21,8 +19,8 @@ use super::control::StoreBackoff;
 use super::placement::NodeSelector;
 use super::transfer::Transfer;
 use super::{
-    BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, Replication, SourceError, UploadConfig,
-    UploadError, lower_thread_priority, yield_cpu_if_due,
+    BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, SourceError, UploadConfig, UploadError,
+    lower_thread_priority, yield_cpu_if_due,
 };
 use crate::StoreClient;
 
@@ -134,27 +132,18 @@ impl Uploader {
         let members = self.selector.get_members();
         let inventory = Inventory::fetch(&self.pool, &members, self.build, &extents);
         let min_copy_count = self.selector.get_min_copy_count();
-        let is_same_range = |first: &ExtentDescriptor, second: &ExtentDescriptor| {
-            first.fork == second.fork && second.id.get_shard_index() > Some(0)
-        };
-        (extents.chunk_by(is_same_range))
-            .filter(|parts| {
-                parts
-                    .iter()
-                    .any(|extent| inventory.count_equivalent_copies(extent) < min_copy_count)
-            })
-            .map(|parts| {
-                let first_block = parts[0].first_block.0;
-                let block_count: u32 = parts.iter().map(|extent| extent.block_count).sum();
-                (parts[0].fork, first_block..first_block + block_count)
+        (extents.iter())
+            .filter(|extent| inventory.get_confirmed_holders(extent).len() < min_copy_count)
+            .map(|extent| {
+                let first_block = extent.first_block.0;
+                (extent.fork, first_block..first_block + extent.block_count)
             })
             .collect()
     }
 
     fn run_worker(&self, queue: &WorkQueue, source: &dyn PageSource) -> Result<(), UploadError> {
         lower_thread_priority(self.config.worker_nice);
-        let mut encoders = [(); DATA_SHARD_COUNT].map(|()| ExtentEncoder::new(self.config.codec));
-        let mut parity_encoder = None::<ParityEncoder>;
+        let mut encoder = ExtentEncoder::new(self.config.codec);
         let mut page_buffer = vec![0; READ_BATCH_PAGES * PAGE_SIZE];
         let take_work = || queue.lock().as_mut().ok()?.next();
         while let Some((sequence, (fork, blocks))) = take_work() {
@@ -162,46 +151,16 @@ impl Uploader {
             self.control.wait_for_admission(page_bytes)?;
 
             let build = self.build;
-            let is_coded = self.config.replication == Replication::ErasureCode
-                && blocks.len() % DATA_SHARD_COUNT == 0
-                && self.selector.count_eligible_nodes(&[]) >= SHARD_COUNT;
-            let (id, part_count) = match is_coded {
-                true => (ExtentId { build, sequence }.to_stripe(), DATA_SHARD_COUNT),
-                false => (ExtentId { build, sequence }, 1),
-            };
-            let part_pages = (blocks.len() / part_count) as u32;
-            let (mut headers, mut parts) = (Vec::new(), Vec::new());
-            for (index, encoder) in (0..).zip(&mut encoders[..part_count]) {
-                let first_block = blocks.start + index * part_pages;
-                let blocks = first_block..first_block + part_pages;
-                let sequence = id.sequence + index;
-                let mut writer =
-                    encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
-                encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
-                    .map_err(UploadError::Source)?;
-                let (header, extent) = writer.finish();
-                headers.push(header);
-                parts.push(extent);
-            }
-            match is_coded {
-                true => parts.extend(parity_encoder.get_or_insert_default().encode_parity(
-                    id,
-                    &parts,
-                    yield_cpu_if_due,
-                )),
-                false => parts.resize(EXTENT_COPY_COUNT, parts[0]),
-            }
+            let mut writer =
+                encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
+            encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
+                .map_err(UploadError::Source)?;
+            let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 
-            let holders = self.store_extent(id, &parts)?;
+            let descriptor = header.to_descriptor(self.store_extent(header.id, extent)?);
             pagestage_fault::hit("upload.extent.stored");
-            let mut replaced = None;
-            for header in headers {
-                replaced = self.extents.lock().insert(
-                    (fork, header.first_block),
-                    header.to_descriptor(holders.clone()),
-                );
-            }
+            let replaced = (self.extents.lock()).insert((fork, header.first_block), descriptor);
             if replaced.is_none() {
                 self.control.add_published_bytes(page_bytes);
             }
@@ -210,7 +169,7 @@ impl Uploader {
     }
 
     /// Sends `extent` until it has enough durable copies, and returns their holders.
-    fn store_extent(&self, id: ExtentId, parts: &[&[u8]]) -> Result<Vec<StoreNodeId>, UploadError> {
+    fn store_extent(&self, id: ExtentId, extent: &[u8]) -> Result<Vec<StoreNodeId>, UploadError> {
         if pagestage_fault::is_triggered("upload.extent.withhold") {
             let members = self.selector.get_members();
             return Ok(members.iter().map(|member| member.id).collect());
@@ -221,7 +180,7 @@ impl Uploader {
             &self.control,
             self.config.replication,
             id,
-            parts,
+            extent,
         );
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {

@@ -6,9 +6,8 @@ use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CHECKSUM_BYTES, ENCODING_GROUP_MEMBER, ENCODING_LZ4, ENCODING_LZ4_GROUP, ENCODING_RAW,
-    ENCODING_ZERO, ENCODING_ZSTD, ENCODING_ZSTD_GROUP, EXTENT_ALIGNMENT, ExtentHeader,
-    FRAME_HEADER_BYTES, GROUP_PAGES, HEADER_BYTES, MAX_EXTENT_BYTES, MAX_EXTENT_PAGES,
+    CHECKSUM_BYTES, ENCODING_LZ4, ENCODING_RAW, ENCODING_ZERO, ENCODING_ZSTD, EXTENT_ALIGNMENT,
+    ExtentHeader, FRAME_HEADER_BYTES, HEADER_BYTES, MAX_EXTENT_BYTES, MAX_EXTENT_PAGES,
     compute_frame_checksum, get_frames_offset, write_trailing_checksum,
 };
 use crate::{BlockNumber, Digest, ExtentId, Fork, PAGE_SIZE, PageHash};
@@ -31,12 +30,6 @@ pub enum Codec {
     /// zstd at level 1.
     #[default]
     Zstd,
-    /// zstd at level -1, which has no entropy coding of literals.
-    ZstdFast,
-    /// lz4 over groups of eight pages.
-    Lz4Group,
-    /// zstd at level 1 over groups of eight pages.
-    ZstdGroup,
 }
 
 /// The compression state and output buffer that one thread reuses for each extent it encodes.
@@ -46,8 +39,6 @@ pub struct ExtentEncoder {
     /// Number of pages in a row that were stored raw.
     raw_run_length: u32,
     output: Vec<u8>,
-    group_pages: Vec<u8>,
-    group_hashes: Vec<PageHash>,
 }
 
 impl ExtentEncoder {
@@ -55,15 +46,8 @@ impl ExtentEncoder {
     pub fn new(codec: Codec) -> Self {
         Self {
             codec,
-            compressor: zstd::bulk::Compressor::new(if codec == Codec::ZstdFast {
-                -1
-            } else {
-                ZSTD_LEVEL
-            })
-            .expect("ZSTD_LEVEL is valid"),
+            compressor: zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"),
             raw_run_length: 0,
-            group_pages: Vec::new(),
-            group_hashes: Vec::new(),
             // The slack holds a codec's worst-case expansion of the last page.
             output: vec![0; MAX_EXTENT_BYTES + PAGE_SIZE],
         }
@@ -106,12 +90,12 @@ impl ExtentEncoder {
         let should_skip = self.raw_run_length > INCOMPRESSIBLE_PROBE_INTERVAL
             && !(self.raw_run_length).is_multiple_of(INCOMPRESSIBLE_PROBE_INTERVAL);
         let (encoding, length) = match if should_skip { Codec::None } else { self.codec } {
-            Codec::None | Codec::Lz4Group | Codec::ZstdGroup => (ENCODING_RAW, None),
+            Codec::None => (ENCODING_RAW, None),
             Codec::Lz4 => (
                 ENCODING_LZ4,
                 lz4_flex::block::compress_into(page, output).ok(),
             ),
-            Codec::Zstd | Codec::ZstdFast => (
+            Codec::Zstd => (
                 ENCODING_ZSTD,
                 self.compressor.compress_to_buffer(page, output).ok(),
             ),
@@ -141,59 +125,10 @@ impl<'a> ExtentWriter<'a> {
     /// If `page` is not one page, or the extent already has all its pages.
     pub fn push_page(&mut self, page: &[u8], hash: PageHash) {
         assert!(page.len() == PAGE_SIZE && self.page_count < self.header.block_count);
-        let encoder = &mut *self.encoder;
-        if !matches!(encoder.codec, Codec::Lz4Group | Codec::ZstdGroup) {
-            return self.push_single_page(page, hash);
-        }
-        encoder.group_pages.extend_from_slice(page);
-        encoder.group_hashes.push(hash);
-        if encoder.group_hashes.len()
-            == GROUP_PAGES.min((self.header.block_count - self.page_count) as usize)
-        {
-            self.flush_group();
-        }
-    }
-
-    fn flush_group(&mut self) {
-        let encoder = &mut *self.encoder;
-        let (mut pages, hashes) = (
-            std::mem::take(&mut encoder.group_pages),
-            std::mem::take(&mut encoder.group_hashes),
-        );
-        let output = &mut encoder.output[self.length + FRAME_HEADER_BYTES..];
-        let (encoding, length) = match encoder.codec {
-            Codec::Lz4Group => (
-                ENCODING_LZ4_GROUP,
-                lz4_flex::block::compress_into(&pages, output).ok(),
-            ),
-            _ => (
-                ENCODING_ZSTD_GROUP,
-                encoder.compressor.compress_to_buffer(&pages, output).ok(),
-            ),
-        };
-        let length = length.filter(|length| *length <= hashes.len() * MAX_COMPRESSED_BYTES);
-        for ((index, hash), page) in (0..).zip(hashes).zip(pages.chunks(PAGE_SIZE)) {
-            match length {
-                None => self.push_single_page(page, hash),
-                Some(length) if index == 0 => self.push_frame(hash, encoding, length),
-                Some(_) => {
-                    self.encoder.output[self.length + FRAME_HEADER_BYTES] = index;
-                    self.push_frame(hash, ENCODING_GROUP_MEMBER, 1);
-                }
-            }
-        }
-        pages.clear();
-        self.encoder.group_pages = pages;
-    }
-
-    fn push_single_page(&mut self, page: &[u8], hash: PageHash) {
+        let block = BlockNumber(self.header.first_block.0 + self.page_count);
         let payload_offset = self.length + FRAME_HEADER_BYTES;
         let (encoding, payload_bytes) = self.encoder.encode_payload(page, hash, payload_offset);
-        self.push_frame(hash, encoding, payload_bytes);
-    }
 
-    fn push_frame(&mut self, hash: PageHash, encoding: u8, payload_bytes: usize) {
-        let block = BlockNumber(self.header.first_block.0 + self.page_count);
         let frame_bytes = FRAME_HEADER_BYTES + payload_bytes;
         let frame = &mut self.encoder.output[self.length..][..frame_bytes];
         let (mut checksum, body) = frame.split_at_mut(CHECKSUM_BYTES);

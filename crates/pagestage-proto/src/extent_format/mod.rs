@@ -51,12 +51,6 @@ const ENCODING_ZERO: u8 = 0;
 const ENCODING_RAW: u8 = 1;
 const ENCODING_LZ4: u8 = 2;
 const ENCODING_ZSTD: u8 = 3;
-/// The first frame of a group has all its pages. The payload of the others is their index in it.
-const ENCODING_LZ4_GROUP: u8 = 4;
-const ENCODING_ZSTD_GROUP: u8 = 5;
-const ENCODING_GROUP_MEMBER: u8 = 6;
-const GROUP_PAGES: usize = 8;
-const MEMBER_FRAME_BYTES: u16 = FRAME_HEADER_BYTES as u16 + 1;
 
 const fn get_frames_offset(block_count: u32) -> usize {
     HEADER_BYTES + 2 * block_count as usize + CHECKSUM_BYTES
@@ -202,8 +196,6 @@ pub struct FrameRange<'a> {
     id: ExtentId,
     first_block: BlockNumber,
     frame_lengths: &'a [u16],
-    /// Leading frames that are included only because the first page's group starts there.
-    lead_count: usize,
 }
 
 impl ExtentIndex {
@@ -267,28 +259,14 @@ impl ExtentIndex {
     ) -> Option<FrameRange<'_>> {
         let sum_lengths = |lengths: &[u16]| lengths.iter().copied().map(usize::from).sum::<usize>();
         let first_index = first_block.0.checked_sub(self.header.first_block.0)?;
-        let preceding = self
-            .frame_lengths
-            .iter()
-            .take(first_index as usize + 1)
-            .skip(1)
-            .rev();
-        let lead_count = preceding
-            .take_while(|length| **length == MEMBER_FRAME_BYTES)
-            .count();
-        let (first_index, first_block) = (
-            first_index - lead_count as u32,
-            BlockNumber(first_block.0 - lead_count as u32),
-        );
         let (skipped, remaining) = self.frame_lengths.split_at_checked(first_index as usize)?;
-        let frame_lengths = remaining.get(..block_count as usize + lead_count)?;
+        let frame_lengths = remaining.get(..block_count as usize)?;
         let start = get_frames_offset(self.header.block_count) + sum_lengths(skipped);
         Some(FrameRange {
             bytes: start..start + sum_lengths(frame_lengths),
             id: self.header.id,
             first_block,
             frame_lengths,
-            lead_count,
         })
     }
 
@@ -310,22 +288,15 @@ impl FrameRange<'_> {
         pages: &mut [u8],
     ) -> Result<Vec<PageHash>, ExtentFormatError> {
         assert_eq!(frames.len(), self.bytes.len());
-        assert_eq!(
-            pages.len(),
-            (self.frame_lengths.len() - self.lead_count) * PAGE_SIZE
-        );
-        let mut hashes = Vec::new();
-        for (index, (block, bytes)) in self.iter().enumerate() {
-            if index == 0 || index >= self.lead_count {
+        assert_eq!(pages.len(), self.frame_lengths.len() * PAGE_SIZE);
+        self.iter()
+            .zip(pages.chunks_exact_mut(PAGE_SIZE))
+            .map(|((block, bytes), page)| {
                 let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
                 let frame = Frame::parse(self.id, block, input)?;
-                frame.decode(
-                    &mut pages[index.saturating_sub(self.lead_count) * PAGE_SIZE..][..PAGE_SIZE],
-                )?;
-                hashes.extend((index >= self.lead_count).then_some(frame.hash));
-            }
-        }
-        Ok(hashes)
+                frame.decode(page).map(|()| frame.hash)
+            })
+            .collect()
     }
 
     /// Yields each block with the position of its frame in the extent.
@@ -396,9 +367,8 @@ impl<'a> Frame<'a> {
 
     fn decode(&self, page: &mut [u8]) -> Result<(), ExtentFormatError> {
         thread_local! {
-                    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
-        static GROUP: RefCell<Vec<u8>> = RefCell::new(vec![0; GROUP_PAGES * PAGE_SIZE]);
-                }
+            static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+        }
         let decoded_bytes = match self.encoding {
             ENCODING_ZERO => {
                 page.fill(0);
@@ -411,22 +381,6 @@ impl<'a> Frame<'a> {
             ENCODING_LZ4 => lz4_flex::block::decompress_into(self.payload, page).ok(),
             ENCODING_ZSTD => DECOMPRESSOR.with_borrow_mut(|decompressor| {
                 decompressor.decompress_to_buffer(self.payload, page).ok()
-            }),
-            ENCODING_LZ4_GROUP..=ENCODING_GROUP_MEMBER => GROUP.with_borrow_mut(|group| {
-                let index = match self.encoding {
-                    ENCODING_LZ4_GROUP => lz4_flex::block::decompress_into(self.payload, group)
-                        .ok()
-                        .map(|_| 0),
-                    ENCODING_ZSTD_GROUP => DECOMPRESSOR.with_borrow_mut(|decompressor| {
-                        decompressor
-                            .decompress_to_buffer(self.payload, &mut group[..])
-                            .ok()
-                            .map(|_| 0)
-                    }),
-                    _ => self.payload.first().copied(),
-                };
-                page.copy_from_slice(group.chunks(PAGE_SIZE).nth(index?.into())?);
-                Some(PAGE_SIZE)
             }),
             _ => None,
         };

@@ -34,6 +34,5 @@ define_metrics! {
     reclaim_backlog_bytes: Gauge = "Size of the extents that wait for deletion",
     damaged_extents: Counter = "Copies that failed a read or a checksum",
     repaired_extents: Counter = "Copies that this node rebuilt from other nodes",
-    repair_sent_bytes: Counter = "Extent bytes sent to nodes that rebuild a copy",
     under_replicated_extents: Gauge = "Extents of led databases with too few good copies",
 }

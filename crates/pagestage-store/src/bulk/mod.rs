@@ -13,7 +13,6 @@ mod repair_plan;
 mod scrub;
 mod server;
 mod storage;
-mod stripes;
 #[cfg(test)]
 mod tests;
 
@@ -201,16 +200,6 @@ impl BulkStore {
         block_count: u32,
     ) -> Result<Vec<PageImage>, StoreError> {
         (self.node.storage).read_pages(extent, first_block, block_count)
-    }
-
-    /// Reads part of a local shard for a degraded read. The reader verifies what it decodes.
-    pub fn read_shard(
-        &self,
-        extent: ExtentId,
-        offset: u32,
-        byte_count: u32,
-    ) -> Result<bytes::Bytes, StoreError> {
-        stripes::read_shard(&self.node, extent, offset as usize, byte_count as usize)
     }
 
     /// Proves that each extent of `manifest` has enough durable copies (R3), and removes the

@@ -20,11 +20,9 @@ pub(super) fn verify_manifest(
     let inventory = Inventory::fetch(&node.peers, &members, build, &manifest.extents);
     for extent in &mut manifest.extents {
         let confirmed_holders = inventory.get_confirmed_holders(extent);
-        let copy_count = inventory.count_equivalent_copies(extent);
+        let copy_count = confirmed_holders.len();
         if copy_count >= min_copy_count {
-            if extent.id.get_shard_index().is_none() {
-                extent.holders = confirmed_holders;
-            }
+            extent.holders = confirmed_holders;
             continue;
         }
         let unreachable_count = (members.iter())

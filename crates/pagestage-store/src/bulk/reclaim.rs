@@ -136,13 +136,7 @@ fn remove_unneeded_extents(
         .map(|descriptor| (descriptor.id, descriptor))
         .collect();
     for extent in node.storage.list_extents(build) {
-        let id = extent.header().id;
-        let listed_id = if id.is_parity() {
-            id.with_shard_index(0)
-        } else {
-            id
-        };
-        let is_needed = match (descriptors.get(&listed_id), &successors) {
+        let is_needed = match (descriptors.get(&extent.header().id), &successors) {
             (None, _) => false,
             (Some(_), None) => true,
             (Some(descriptor), Some(inventory)) => {

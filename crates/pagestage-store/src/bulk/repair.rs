@@ -129,15 +129,7 @@ impl<'a> Round<'a> {
         let expected_copy_count = EXTENT_COPY_COUNT.min(self.members.len());
         let mut under_replicated_count = 0;
         let mut plans = Vec::new();
-        let mut degraded_shards = Vec::new();
         for extent in &manifest.extents {
-            if extent.id.get_shard_index().is_some() {
-                if inventory.count_equivalent_copies(extent) < EXTENT_COPY_COUNT {
-                    under_replicated_count += 1;
-                    degraded_shards.push(extent);
-                }
-                continue;
-            }
             let confirmed_holders = inventory.get_confirmed_holders(extent);
             under_replicated_count += usize::from(confirmed_holders.len() < expected_copy_count);
             let plan = RepairPlan::new(extent, &confirmed_holders, &health);
@@ -153,61 +145,11 @@ impl<'a> Round<'a> {
         let mut plans = Vec::from_iter(plans.into_iter().map(|(_, plan)| plan));
         self.execute_plans(&mut plans);
         self.log_new_holders(build, &plans);
-        self.repair_stripes(build, &degraded_shards, &health, &inventory);
         Audit {
-            needs_repeat: !degraded_shards.is_empty()
-                || !plans.is_empty()
-                || health != *self.health,
+            needs_repeat: !plans.is_empty() || health != *self.health,
             health: self.health.clone(),
             under_replicated_count,
             manifest,
-        }
-    }
-
-    fn repair_stripes(
-        &self,
-        build: BuildId,
-        shards: &[&pagestage_proto::ExtentDescriptor],
-        health: &StoreHealth,
-        inventory: &Inventory,
-    ) {
-        let deadline = Instant::now() + REPAIR_TIME_SLICE;
-        let queue = Mutex::new(shards.chunk_by(|first, second| {
-            first.id.with_shard_index(0) == second.id.with_shard_index(0)
-        }));
-        let take_stripe = || queue.lock().next().filter(|_| Instant::now() < deadline);
-        let relocations = Mutex::new(Vec::new());
-        let run_worker = || {
-            while let Some(stripe) = take_stripe() {
-                let holders = super::stripes::repair_stripe(
-                    self.node,
-                    &self.members,
-                    health,
-                    inventory,
-                    stripe[0],
-                );
-                let moved_shards = stripe.iter().filter(|shard| shard.holders != holders);
-                relocations
-                    .lock()
-                    .extend(moved_shards.map(|shard| ExtentRelocation {
-                        expected: (*shard).clone(),
-                        holders: holders.clone(),
-                    }));
-            }
-        };
-        thread::scope(|scope| {
-            for _ in 0..COPY_THREAD_COUNT.min(shards.len()) {
-                scope.spawn(run_worker);
-            }
-        });
-        for batch in relocations.into_inner().chunks(MAX_RELOCATIONS_PER_ENTRY) {
-            if let Err(error) = self
-                .node
-                .cluster
-                .relocate_extents(build.database, batch.to_vec())
-            {
-                tracing::warn!(%build, %error, "cannot log the new holders of shards");
-            }
         }
     }
 

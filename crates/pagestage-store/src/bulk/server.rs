@@ -140,18 +140,6 @@ impl Session<'_> {
                 copy_extent(node, &descriptor)?;
                 BulkResponse::Done
             }
-            BulkRequest::RebuildShard(id, sources) => {
-                let byte_count = sources.first().map_or(0, |(_, header)| header.stored_bytes);
-                let _credit = acquire_write_credit(node, create_repair_claim(byte_count, true))?;
-                let shard = super::stripes::fetch_and_rebuild(node, id, &sources)?;
-                let index = validate_upload(id.build, &shard, false)?;
-                let mut extent = node.buffers.take_buffer(index.header.stored_bytes)?;
-                extent.copy_from_slice(&shard);
-                node.storage
-                    .append_extent(index, &extent, &node.admission)?;
-                node.metrics.repaired_extents.inc();
-                BulkResponse::Done
-            }
             BulkRequest::GetDispositions(builds) => {
                 let get_disposition = |build| get_local_disposition(node, build);
                 BulkResponse::Dispositions(builds.into_iter().map(get_disposition).collect())
@@ -273,7 +261,6 @@ impl Session<'_> {
         node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
         let mut copy = node.buffers.take_buffer(stored_bytes)?;
         node.storage.read_copy(&extent, &mut copy)?;
-        node.metrics.repair_sent_bytes.inc_by(stored_bytes.into());
         self.send_copy(&copy)
     }
 }

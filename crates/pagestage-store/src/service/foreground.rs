@@ -85,14 +85,6 @@ impl Service {
                         .read_extent_pages(extent, first_block, block_count)
                 })
                 .map(Response::ExtentPages),
-            Request::ReadShard {
-                extent,
-                offset,
-                byte_count,
-            } => self
-                .bulk
-                .read_shard(extent, offset, byte_count)
-                .map(Response::ShardBytes),
             Request::ListExtents { build, fork, block } => {
                 let database = &find_replica(build.database)?.database;
                 Ok(Response::Extents(database.list_extents(build, fork, block)))

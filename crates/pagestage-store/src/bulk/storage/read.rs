@@ -33,7 +33,10 @@ impl ExtentStorage {
             );
             return Err(StoreError::InvalidRequest { detail });
         };
-        let file = self.open_cached(&extent)?;
+        let open_file = || open_for_random_reads(&extent.file.to_path(&self.directory));
+        let file = (self.open_files)
+            .get_or_insert_with(&extent.file, || open_file().map(Arc::new))
+            .map_err(|error| self.report_open_error(&extent, error))?;
 
         let mut frames = vec![0; range.bytes.len()];
         pagestage_fault::check_io("bulk.extent.read")
@@ -52,31 +55,6 @@ impl ExtentStorage {
             data: pages.split_to(PAGE_SIZE),
         };
         Ok(hashes.into_iter().map(to_image).collect())
-    }
-
-    fn open_cached(&self, extent: &StoredExtent) -> Result<Arc<File>, StoreError> {
-        let open_file = || open_for_random_reads(&extent.file.to_path(&self.directory));
-        (self.open_files)
-            .get_or_insert_with(&extent.file, || open_file().map(Arc::new))
-            .map_err(|error| self.report_open_error(extent, error))
-    }
-
-    /// Reads unverified bytes of an extent. Those past its end are zeros.
-    pub fn read_bytes(
-        &self,
-        id: ExtentId,
-        offset: usize,
-        byte_count: usize,
-    ) -> Result<Vec<u8>, StoreError> {
-        let extent = self.find_extent(id).ok_or(StoreError::ExtentNotFound(id))?;
-        let mut bytes = vec![0; byte_count];
-        let stored_count =
-            byte_count.min((extent.get_stored_bytes() as usize).saturating_sub(offset));
-        (self
-            .open_cached(&extent)?
-            .read_exact_at(&mut bytes[..stored_count], extent.offset + offset as u64))
-        .map_err(|error| self.report_damage(&extent, error))?;
-        Ok(bytes)
     }
 
     /// Reads the whole copy from the disk into the aligned `buffer`, which has its size. Unreadable
