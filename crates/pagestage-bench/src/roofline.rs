@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use pagestage_client::bulk::{Replication, UploadConfig};
 use pagestage_proto::extent_format::{Codec, ExtentEncoder};
 use pagestage_proto::{
     BlockNumber, BuildId, DatabaseId, ExtentId, Fork, Generation, PAGE_SIZE, Page, hash_page,
@@ -63,7 +64,7 @@ pub struct Roofline {
 pub fn probe_roofline(
     spec: &RooflineSpec,
     directory: &Path,
-    codec: Codec,
+    upload: &UploadConfig,
     indexes: &[(Content, u64)],
 ) -> Result<Roofline> {
     let probe = Probe {
@@ -77,7 +78,7 @@ pub fn probe_roofline(
         .probe_disk(directory, fits_in_memory)
         .with_context(|| format!("cannot probe the disk of {}", directory.display()))?;
     let (cpu_rate, compression_ratio) =
-        probe.probe_cpu(codec, &generate_sample(indexes, index_bytes))?;
+        probe.probe_cpu(upload.codec, &generate_sample(indexes, index_bytes))?;
     let store_disk_rate = spec
         .store_disk_rate
         .map_or(disk.write_rate, |rate| rate.0 as f64);
@@ -88,12 +89,17 @@ pub fn probe_roofline(
             .context("cannot probe the loopback interface")?,
     };
 
+    // Loopback carries every copy, and the link to a remote store only those that are not relayed.
+    let sent_copy_count = match (spec.network_rate, upload.replication) {
+        (Some(_), Replication::Relay) => 1.0,
+        _ => COPY_COUNT,
+    };
     let (limiting_resource, publish_rate) = [
         (Resource::LocalRead, disk.read_rate),
         (Resource::Cpu, cpu_rate),
         (
             Resource::Network,
-            network_rate * compression_ratio / COPY_COUNT,
+            network_rate * compression_ratio / sent_copy_count,
         ),
         (
             Resource::StoreDisk,
@@ -281,7 +287,8 @@ mod tests {
         // Equal sizes at ratios 2 and 1 give 4/3.
         let indexes = [ContentPreset::Spatial, ContentPreset::Incompressible]
             .map(|preset| (Content::Preset(preset), 1 << 20));
-        let roofline = probe_roofline(&spec, directory.path(), Codec::Zstd, &indexes).unwrap();
+        let roofline =
+            probe_roofline(&spec, directory.path(), &UploadConfig::default(), &indexes).unwrap();
         assert_eq!(roofline.limiting_resource, Resource::StoreDisk);
         assert!(
             (390.0..410.0).contains(&roofline.publish_rate),

@@ -256,6 +256,7 @@ fn publish_survives_the_death_of_a_store_node_at_each_step() {
         ("bulk.extent.write", 20),
         ("bulk.extent.fsync", 20),
         ("bulk.extent.reply", 20),
+        ("bulk.relay.forward", 0),
     ];
     for ((point, skip_count), node) in points
         .into_iter()

@@ -30,15 +30,15 @@ pub struct CreditRequest {
     pub priority: u8,
 }
 
-/// The position of one copy in the chain of an extent's holders (R2).
+/// Where one copy of an extent comes from, and how many copies it feeds (R2).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChainLink {
+pub struct RelayedPut {
     /// The extent's sequence number in the build of the credit.
     pub sequence: u32,
     /// The node from which to take the extent. With `None`, the extent follows the request.
-    pub predecessor: Option<StoreNodeId>,
+    pub source: Option<StoreNodeId>,
     /// The node keeps the extent in memory until this many nodes have taken it.
-    pub successor_count: u8,
+    pub recipient_count: u8,
     /// As in [`BulkRequest::PutExtent`].
     pub verify_pages: bool,
 }
@@ -65,7 +65,7 @@ pub enum BulkRequest {
     /// [`BulkResponse::CreditGranted`] or [`BulkResponse::Throttled`].
     AcquireLogCredit(CreditRequest),
     /// Asks for credit for one extent, with the same answers. After a grant, the next request on
-    /// the connection must be [`Self::PutExtent`] or [`Self::PutChainedExtent`]. If the extent does
+    /// the connection must be [`Self::PutExtent`] or [`Self::PutRelayedExtent`]. If the extent does
     /// not arrive in time, the credit expires and the node closes the connection.
     AcquireExtentCredit(CreditRequest),
     /// Precedes an extent of exactly the granted size. Answers [`BulkResponse::Done`] when the copy
@@ -85,9 +85,9 @@ pub enum BulkRequest {
     /// A replica that has applied the build's commit answers [`BulkResponse::Manifest`].
     GetManifest(BuildId),
     /// Like [`Self::PutExtent`], but answers twice: [`BulkResponse::Received`], and then
-    /// [`BulkResponse::Done`]. Or answers [`BulkResponse::PredecessorFailed`].
-    PutChainedExtent(ChainLink),
-    /// Answers [`BulkResponse::ExtentFollows`] with an extent that the node keeps for a successor.
+    /// [`BulkResponse::Done`]. Or answers [`BulkResponse::RelayFailed`].
+    PutRelayedExtent(RelayedPut),
+    /// Answers [`BulkResponse::ExtentFollows`] with an extent that the node keeps for a relay.
     TakeRetainedExtent(ExtentId),
 }
 
@@ -108,11 +108,11 @@ pub enum BulkResponse {
     Manifest(Arc<Manifest>),
     /// The extent has arrived intact, and is not yet durable.
     Received {
-        /// Whether a successor can take it from this node.
+        /// Whether other nodes can take it from this node.
         is_retained: bool,
     },
-    /// The credit remains. The next request must put the extent without a predecessor.
-    PredecessorFailed,
+    /// The credit remains. The next request must put the extent without a source.
+    RelayFailed,
 }
 
 /// What a database's leader needs to know about a node to plan repairs.

@@ -247,11 +247,10 @@ impl<'a> Run<'a> {
             .iter()
             .map(|index| (index.spec.content, index.spec.size.0))
             .collect();
-        let codec = monitor.get_config().upload.codec;
         let roofline = probe_roofline(
             &plan.workload.roofline,
             &plan.nodes[0].directory,
-            codec,
+            &monitor.get_config().upload,
             &indexes,
         )?;
         eprintln!(

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Replication {
-    /// The compute node sends one copy, and each holder passes it to the next.
+    /// The compute node sends one copy, and its holder passes it to the others.
     #[default]
-    Chain,
-    /// The compute node sends one copy, and its holder passes it to both others.
     Relay,
-    /// The compute node sends every copy.
+    /// The compute node sends every copy, which saves a network hop and all upload traffic between
+    /// store nodes. It is off because the compute node's link then carries three times the bytes.
+    /// Use it when the links between store nodes are much slower than those to the compute node.
     FanOut,
 }
 

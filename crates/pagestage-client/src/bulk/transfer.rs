@@ -1,13 +1,13 @@
 //! Delivery of one encoded extent to its holders (R2, R6).
 //!
-//! Each copy has its own connection, credit and acknowledgement, whichever node sends its bytes. In
-//! a chain, the next copy's credit is requested when the previous one has arrived. A granted credit
-//! is used at once, and never waits for another node's, so concurrent publishes cannot deadlock.
+//! Each copy has its own connection, credit and acknowledgement, whichever node sends its bytes. For
+//! a relay, the other copies' credits are requested when the first has arrived. A granted credit is
+//! used at once and never waits for another node's, so concurrent publishes cannot deadlock.
 
 use std::time::{Duration, Instant};
 
 use pagestage_proto::bulk::{
-    BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest, EXTENT_COPY_COUNT,
+    BulkRequest, BulkResponse, BulkResult, CreditRequest, EXTENT_COPY_COUNT, RelayedPut,
 };
 use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
@@ -28,9 +28,9 @@ const REPORTED_CREDIT_WAIT: Duration = Duration::from_millis(20);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum CopyStage {
     AwaitingCredit,
-    /// The node is taking the extent from its predecessor.
+    /// The node is taking the extent from its source.
     Fetching,
-    /// The extent has been sent, and a successor waits for its arrival.
+    /// The extent has been sent, and the other copies wait for its arrival.
     Receiving,
     AwaitingDurability,
 }
@@ -64,8 +64,8 @@ pub(super) struct Transfer<'a> {
     holders: Vec<StoreNodeId>,
     /// The node that was asked to verify every page. Copies are identical, so one suffices.
     verifier: Option<StoreNodeId>,
-    /// The node that retains the extent for the next copy.
-    predecessor: Option<StoreNodeId>,
+    /// The node that retains the extent for the other copies.
+    source: Option<StoreNodeId>,
 }
 
 impl<'a> Transfer<'a> {
@@ -88,7 +88,7 @@ impl<'a> Transfer<'a> {
             excluded_nodes: Vec::new(),
             holders: Vec::new(),
             verifier: None,
-            predecessor: None,
+            source: None,
         }
     }
 
@@ -129,15 +129,10 @@ impl<'a> Transfer<'a> {
     }
 
     fn can_start_copy(&self) -> bool {
-        let copies = self.pending_copies.iter();
-        let in_transit_count = copies
-            .filter(|copy| copy.stage != CopyStage::AwaitingDurability)
-            .count();
-        let max_in_transit_count = match (self.replication, self.predecessor) {
-            (Replication::FanOut, _) | (Replication::Relay, Some(_)) => EXTENT_COPY_COUNT,
-            _ => 1,
-        };
-        self.count_unassigned_copies() > 0 && in_transit_count < max_in_transit_count
+        let awaits_source = self.replication == Replication::Relay
+            && self.source.is_none()
+            && (self.pending_copies.iter()).any(|copy| copy.stage != CopyStage::AwaitingDurability);
+        self.count_unassigned_copies() > 0 && !awaits_source
     }
 
     fn request_credits(&mut self) -> Result<(), UploadError> {
@@ -196,14 +191,14 @@ impl<'a> Transfer<'a> {
                 pagestage_fault::hit("upload.extent.granted");
                 self.put_copy(copy)?;
             }
-            (Fetching, Some(BulkResponse::PredecessorFailed)) => {
-                self.predecessor = None;
+            (Fetching, Some(BulkResponse::RelayFailed)) => {
+                self.source = None;
                 self.put_copy(copy)?;
             }
             (Fetching | Receiving, Some(BulkResponse::Received { is_retained })) => {
                 (copy.stage, copy.wait_time) = (AwaitingDurability, Duration::ZERO);
                 if is_retained {
-                    self.predecessor = Some(copy.lease.member.id);
+                    self.source = Some(copy.lease.member.id);
                 }
             }
             (AwaitingDurability, Some(BulkResponse::Done)) => return Ok(CopyProgress::Durable),
@@ -215,25 +210,25 @@ impl<'a> Transfer<'a> {
     /// Uses the credit of `copy`, which is not in `pending_copies` during the call.
     fn put_copy(&mut self, copy: &mut PendingCopy<'_>) -> Result<(), TransportError> {
         let node = copy.lease.member.id;
-        let max_successor_count = match self.replication {
+        let recipient_count = match self.replication {
             Replication::FanOut => 0,
-            Replication::Chain => 1,
-            Replication::Relay => 2,
+            Replication::Relay => (self.count_unassigned_copies() - 1)
+                .min(self.selector.count_eligible_nodes(&self.excluded_nodes)),
         };
-        let successor_count = (self.count_unassigned_copies() - 1)
-            .min(self.selector.count_eligible_nodes(&self.excluded_nodes))
-            .min(max_successor_count) as u8;
-        // The end of the chain verifies, so that no successor waits for the decompression.
-        let verify_pages = successor_count == 0 && *self.verifier.get_or_insert(node) == node;
-        let chained_request = BulkRequest::PutChainedExtent(ChainLink {
+        // A source does not verify, so that no recipient waits for the decompression.
+        if recipient_count == 0 {
+            self.verifier.get_or_insert(node);
+        }
+        let verify_pages = self.verifier == Some(node);
+        let relayed_put = BulkRequest::PutRelayedExtent(RelayedPut {
             sequence: self.id.sequence,
-            predecessor: self.predecessor,
-            successor_count,
+            source: self.source,
+            recipient_count: recipient_count as u8,
             verify_pages,
         });
-        let (request, stage) = match (self.predecessor, successor_count) {
-            (Some(_), _) => (chained_request, CopyStage::Fetching),
-            (None, 1..) => (chained_request, CopyStage::Receiving),
+        let (request, stage) = match (self.source, recipient_count) {
+            (Some(_), _) => (relayed_put, CopyStage::Fetching),
+            (None, 1..) => (relayed_put, CopyStage::Receiving),
             (None, 0) => (
                 BulkRequest::PutExtent { verify_pages },
                 CopyStage::AwaitingDurability,
@@ -264,7 +259,7 @@ impl<'a> Transfer<'a> {
         }
         lease.record_failure(error.is_store_full());
         self.verifier.take_if(|verifier| *verifier == node);
-        self.predecessor.take_if(|predecessor| *predecessor == node);
+        self.source.take_if(|source| *source == node);
         Ok(())
     }
 }

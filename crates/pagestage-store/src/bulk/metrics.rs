@@ -23,8 +23,8 @@ macro_rules! define_metrics {
 define_metrics! {
     stored_bytes: Gauge = "Size of the extents on this node",
     written_bytes: Counter = "Extent bytes made durable",
-    forwarded_bytes: Counter = "Extent bytes passed to the next holder of their chain",
-    failed_chain_links: Counter = "Extents that the writer sent because the predecessor did not",
+    relayed_bytes: Counter = "Extent bytes relayed to other holders",
+    failed_relays: Counter = "Extents that the writer sent after their relay failed",
     read_pages: Counter = "Pages served from extents",
     is_full: Gauge = "1 while the node refuses new bulk data for lack of space",
     credit_rate_bytes: Gauge = "Credits granted per second; 0 while unlimited",

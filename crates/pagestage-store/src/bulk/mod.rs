@@ -3,11 +3,11 @@
 
 mod admission;
 mod buffer;
-mod chain;
 mod config;
 mod metrics;
 mod prepare;
 mod reclaim;
+mod relay;
 mod repair;
 mod repair_plan;
 mod scrub;
@@ -37,16 +37,16 @@ use crate::database::{BuildExtents, ExtentRelocation};
 use admission::Admission;
 pub use admission::ForegroundKind;
 use buffer::BufferPool;
-use chain::ChainState;
 pub use config::BulkConfig;
 use metrics::BulkMetrics;
+use relay::RelayState;
 use storage::ExtentStorage;
 
 /// The fault points of this module.
 pub const FAULT_POINTS: &[&str] = &[
     "bulk.credit.granted",
     "bulk.credit.drop_reply",
-    "bulk.chain.forward",
+    "bulk.relay.forward",
     "bulk.extent.create_file",
     "bulk.extent.write",
     "bulk.extent.fsync",
@@ -93,7 +93,7 @@ struct BulkNode {
     storage: ExtentStorage,
     admission: Admission,
     buffers: BufferPool,
-    chain: ChainState,
+    relay: RelayState,
     metrics: BulkMetrics,
     /// [`ClusterView::get_topology_version`] at the start of the last complete round of repair.
     audited_topology: Mutex<Option<u64>>,
@@ -130,7 +130,7 @@ fn run_admission(node: &BulkNode) -> Result<(), Stopped> {
         node.admission
             .update_rate(tick, node.cluster.take_log_write_latencies());
         node.buffers.free_idle_buffers();
-        node.chain.remove_expired_entries();
+        node.relay.remove_expired_entries();
         node.peers.close_idle_connections();
     }
 }
@@ -168,7 +168,7 @@ impl BulkStore {
                 storage: ExtentStorage::open(directory, &config, metrics.clone())?,
                 admission: Admission::new(&config, metrics.clone()),
                 buffers: BufferPool::default(),
-                chain: ChainState::new(config.max_extents_in_flight),
+                relay: RelayState::new(config.max_extents_in_flight),
                 audited_topology: Mutex::default(),
                 config,
                 metrics,

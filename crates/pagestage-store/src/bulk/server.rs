@@ -8,7 +8,7 @@ use pagestage_client::bulk::{
     RESPONSE_TIMEOUT, lower_thread_priority, receive_chunks, send_chunks, yield_cpu_if_due,
 };
 use pagestage_proto::bulk::{
-    BulkNodeState, BulkRequest, BulkResponse, BulkResult, ChainLink, CreditRequest,
+    BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES, merge_copies};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
@@ -17,8 +17,8 @@ use rand::seq::SliceRandom;
 
 use super::BulkNode;
 use super::admission::{Claim, Claimant, Credit};
-use super::chain::try_fetch_extent;
 use super::reclaim::get_local_disposition;
+use super::relay::try_fetch_extent;
 use crate::database::BuildExtents;
 
 /// Nice value of the threads that serve bulk connections.
@@ -122,7 +122,7 @@ impl Session<'_> {
                 BulkResponse::Done
             }
             // Unframed bytes of unknown length follow, so the connection cannot continue.
-            BulkRequest::PutExtent { .. } | BulkRequest::PutChainedExtent(_) => {
+            BulkRequest::PutExtent { .. } | BulkRequest::PutRelayedExtent(_) => {
                 return Err(self.reject_sequence());
             }
             BulkRequest::TakeRetainedExtent(id) => return self.forward_extent(id).map(|()| None),
@@ -179,7 +179,7 @@ impl Session<'_> {
         let _credit = acquire_build_credit(node, request, true)?;
         let mut extent = node.buffers.take_buffer(request.byte_count)?;
         self.send_grant()?;
-        let (index, link) =
+        let (index, relayed_put) =
             (self.receive_put(request.build, &mut extent)).inspect_err(|error| {
                 if let RequestError::Transport(_) = error {
                     node.metrics.expired_credits.inc();
@@ -187,11 +187,9 @@ impl Session<'_> {
             })?;
         let is_duplicate = has_intact_copy(node, &index.header)?;
         let extent = Arc::new(extent);
-        if let Some(link) = link {
-            let is_retained = link.successor_count > 0
-                && node
-                    .chain
-                    .try_retain_extent(index.header.id, &extent, link.successor_count);
+        if let Some(put) = relayed_put {
+            let id = index.header.id;
+            let is_retained = (node.relay).try_retain_extent(id, &extent, put.recipient_count);
             self.send_result(Ok(BulkResponse::Received { is_retained }))?;
         }
         if !is_duplicate {
@@ -201,46 +199,43 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Fills `extent` from the client or the predecessor that it names, and validates it.
+    /// Fills `extent` from the client or the source that it names, and validates it.
     fn receive_put(
         &mut self,
         build: BuildId,
         extent: &mut [u8],
-    ) -> Result<(ExtentIndex, Option<ChainLink>), RequestError> {
+    ) -> Result<(ExtentIndex, Option<RelayedPut>), RequestError> {
         let deadline = Instant::now() + self.node.config.credit_timeout;
         let mut request = self.connection.receive(deadline)?;
-        if let BulkRequest::PutChainedExtent(link @ ChainLink { sequence, .. }) = request
-            && let Some(predecessor) = link.predecessor
+        if let BulkRequest::PutRelayedExtent(put @ RelayedPut { sequence, .. }) = request
+            && let Some(source) = put.source
         {
-            if try_fetch_extent(self.node, predecessor, ExtentId { build, sequence }, extent)
-                && let Ok(index) = validate_upload(build, extent, link.verify_pages)
+            if try_fetch_extent(self.node, source, ExtentId { build, sequence }, extent)
+                && let Ok(index) = validate_upload(build, extent, put.verify_pages)
                 && index.header.id.sequence == sequence
             {
-                return Ok((index, Some(link)));
+                return Ok((index, Some(put)));
             }
-            self.node.metrics.failed_chain_links.inc();
-            self.send_result(Ok(BulkResponse::PredecessorFailed))?;
+            self.node.metrics.failed_relays.inc();
+            self.send_result(Ok(BulkResponse::RelayFailed))?;
             request = self.connection.receive(deadline)?;
         }
-        let (verify_pages, link) = match request {
+        let (verify_pages, put) = match request {
             BulkRequest::PutExtent { verify_pages } => (verify_pages, None),
-            BulkRequest::PutChainedExtent(link) if link.predecessor.is_none() => {
-                (link.verify_pages, Some(link))
+            BulkRequest::PutRelayedExtent(put) if put.source.is_none() => {
+                (put.verify_pages, Some(put))
             }
             _ => return Err(self.reject_sequence()),
         };
         receive_chunks(&mut self.connection, extent, deadline)?;
-        Ok((validate_upload(build, extent, verify_pages)?, link))
+        Ok((validate_upload(build, extent, verify_pages)?, put))
     }
 
-    /// Takes no credit: this node has granted one for the extent, and so has the successor.
+    /// Takes no credit: this node has granted one for the extent, and so has the recipient.
     fn forward_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {
-        let extent = self.node.chain.take_extent(id)?;
-        pagestage_fault::check_io("bulk.chain.forward")?;
-        self.node
-            .metrics
-            .forwarded_bytes
-            .inc_by(extent.len() as u64);
+        let extent = self.node.relay.take_extent(id)?;
+        pagestage_fault::check_io("bulk.relay.forward")?;
+        self.node.metrics.relayed_bytes.inc_by(extent.len() as u64);
         self.send_copy(&extent)
     }
 
@@ -271,7 +266,7 @@ fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError>
             role.can_write(credit.build.database)
         }
         // It is accepted only after a granted credit.
-        BulkRequest::PutExtent { .. } | BulkRequest::PutChainedExtent(_) => true,
+        BulkRequest::PutExtent { .. } | BulkRequest::PutRelayedExtent(_) => true,
         BulkRequest::ListExtents(build) => role.can_write(build.database) || role.can_replicate(),
         _ => role.can_replicate(),
     };

@@ -49,6 +49,31 @@ fn commit_is_rejected_if_a_late_page_contradicts_the_writer() {
 }
 
 #[test]
+fn extents_of_a_committed_build_are_listed_in_fixed_parts() {
+    let mut replica = Replica::new();
+    let relation = replica.begin_build(1);
+    let fills = [10, 10, 11, 11].repeat(MAX_LISTED_EXTENTS / 2 + 1);
+    let mut manifest = make_manifest(relation, &fills);
+    for (sequence, extent) in (0..).zip(&mut manifest.extents) {
+        extent.id.sequence = sequence;
+    }
+    let build = manifest.extents[0].id.build;
+    let list_extents = |replica: &Replica, block: usize| {
+        (replica.database).list_extents(build, Fork::MAIN, BlockNumber(block as u32))
+    };
+    replica.prepare_build(relation, manifest.clone()).unwrap();
+    assert_eq!(list_extents(&replica, 0), []);
+    replica.append_records([make_commit(relation, &fills, None)]);
+    let (first_part, last_part) = manifest.extents.split_at(MAX_LISTED_EXTENTS);
+    assert_eq!(
+        list_extents(&replica, 2 * MAX_LISTED_EXTENTS - 1),
+        first_part
+    );
+    assert_eq!(list_extents(&replica, fills.len() - 1), last_part);
+    assert_eq!(list_extents(&replica, fills.len()), []);
+}
+
+#[test]
 fn incomplete_manifest_is_refused_without_ending_the_epoch() {
     let mut replica = Replica::new();
     let build = replica.begin_build(1);

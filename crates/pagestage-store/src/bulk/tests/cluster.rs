@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagestage_client::bulk::{PageSource, PublishControl, SourceError, UploadConfig, Uploader};
+use pagestage_client::bulk::{
+    PageSource, PublishControl, Replication, SourceError, UploadConfig, Uploader,
+};
 use pagestage_client::rate_control::LatencySamples;
 use pagestage_client::{ClientConfig, StoreClient};
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentIndex};
@@ -135,6 +137,7 @@ struct TestNode {
 pub struct TestCluster {
     pub log: Arc<Mutex<ScriptedLog>>,
     pub config: BulkConfig,
+    pub replication: Replication,
     /// The role of the connections that are accepted from now on.
     pub role: Arc<Mutex<Role>>,
     nodes: Vec<TestNode>,
@@ -156,6 +159,7 @@ impl TestCluster {
         let mut cluster = Self {
             log: Arc::default(),
             config,
+            replication: Replication::default(),
             role: Arc::new(Mutex::new(Role::Local)),
             nodes: Vec::new(),
             directory: tempfile::tempdir().unwrap(),
@@ -270,6 +274,7 @@ impl TestCluster {
 
     pub fn create_uploader(&self) -> (Uploader, Arc<PublishControl>) {
         let config = UploadConfig {
+            replication: self.replication,
             extent_page_count: EXTENT_PAGES,
             worker_count: 4,
             store_full_timeout: Duration::from_millis(200),

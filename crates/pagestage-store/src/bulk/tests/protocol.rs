@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, CreditRequest};
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut};
 use pagestage_proto::extent_format::{Codec, ExtentEncoder};
 use pagestage_proto::*;
 use pagestage_transport::{Connection, Role};
@@ -77,6 +77,47 @@ fn duplicate_is_stored_once_and_invalid_extents_are_refused() {
     }
     let written_bytes = cluster.get_store(0).node.metrics.written_bytes.get();
     assert_eq!(written_bytes, extent.len() as u64);
+}
+
+#[test]
+fn relay_from_a_dead_unknown_or_exhausted_source_fails_and_keeps_the_credit() {
+    let mut cluster = TestCluster::start(4);
+    cluster.stop_node(3);
+    let extent = encode_extent(BUILD, 0);
+    let put_copy = |index, source: Option<u32>, recipient_count| {
+        let create_request = |source| {
+            BulkRequest::PutRelayedExtent(RelayedPut {
+                sequence: 0,
+                source,
+                recipient_count,
+                verify_pages: true,
+            })
+        };
+        let connection = &mut cluster.connect(index);
+        request_credit(connection, extent.len() as u32).unwrap();
+        let mut result = Ok(BulkResponse::RelayFailed);
+        if source.is_some() {
+            result = send_request(connection, &create_request(source.map(StoreNodeId)), &[]);
+        }
+        let is_relayed = result != Ok(BulkResponse::RelayFailed);
+        if !is_relayed {
+            result = send_request(connection, &create_request(None), &extent);
+        }
+        let is_retained = recipient_count > 0;
+        assert_eq!(result, Ok(BulkResponse::Received { is_retained }));
+        let result: BulkResult = connection.receive(Instant::now() + TEST_TIMEOUT).unwrap();
+        assert_eq!(result, Ok(BulkResponse::Done));
+        assert_eq!(
+            cluster.get_store(index).get_stored_bytes(),
+            extent.len() as u64
+        );
+        is_relayed
+    };
+    put_copy(0, None, 1);
+    assert!(put_copy(1, Some(0), 0));
+    for source in [0, 1, 3, 9] {
+        assert!(!put_copy(2, Some(source), 0), "source {source}");
+    }
 }
 
 #[test]

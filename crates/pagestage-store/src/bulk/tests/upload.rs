@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_client::bulk::{
-    CreditPacer, PageSource, PublishControl, SourceError, UploadConfig, UploadError,
+    CreditPacer, PageSource, PublishControl, Replication, SourceError, UploadConfig, UploadError,
 };
 use pagestage_proto::*;
+use pagestage_transport::Role;
 
 use super::cluster::*;
 
@@ -30,6 +31,32 @@ fn extents_are_spread_over_all_nodes_and_survive_restarts() {
     let extent_bytes: u32 = extents.iter().map(|extent| extent.stored_bytes).sum();
     assert_eq!(node_bytes.iter().sum::<u64>(), 3 * u64::from(extent_bytes));
     assert!(!node_bytes.contains(&0));
+}
+
+#[test]
+fn two_of_three_copies_are_relayed_and_the_writer_sends_those_that_cannot_be() {
+    // With the writer's role, a store node may not take an extent from another.
+    let cases = [
+        (Replication::Relay, Role::Local, 2),
+        (Replication::Relay, Role::Writer(BUILD.database), 0),
+        (Replication::FanOut, Role::Local, 0),
+    ];
+    for (replication, role, relayed_copy_count) in cases {
+        let mut cluster = TestCluster::start(4);
+        (cluster.replication, *cluster.role.lock()) = (replication, role);
+        let extents = cluster.upload_pages(200).get_extents();
+        assert!(cluster.has_copies(&extents, 3));
+        let extent_bytes: u32 = extents.iter().map(|extent| extent.stored_bytes).sum();
+        let get_relayed_bytes = |index| cluster.get_store(index).node.metrics.relayed_bytes.get();
+        let relayed_bytes: u64 = (0..4).map(get_relayed_bytes).sum();
+        assert_eq!(relayed_bytes, relayed_copy_count * u64::from(extent_bytes));
+    }
+}
+
+#[test]
+fn crossing_relays_advance_with_one_credit_per_node() {
+    let cluster = TestCluster::start_with_config(3, |config| config.max_extents_in_flight = 1);
+    assert!(cluster.has_copies(&cluster.upload_pages(800).get_extents(), 3));
 }
 
 #[test]
