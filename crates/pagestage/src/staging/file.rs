@@ -26,6 +26,15 @@ const MIN_SEQUENTIAL_BYTES: u64 = 8 * PAGE_SIZE as u64;
 /// The kernel cuts a longer `POSIX_FADV_WILLNEED` at a limit of the device, which may be this low.
 const MAX_PREFETCH_BYTES: u64 = 128 << 10;
 
+/// On tmpfs an allocation takes memory page by page, under the inode lock that evictors need.
+const TMPFS_ALLOCATION_STEP_BYTES: u64 = 128 << 10;
+
+/// Returns whether `file` exists only in memory.
+pub(crate) fn is_on_tmpfs(file: &File) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::fstatfs(file).is_ok_and(|file_system| file_system.f_type == TMPFS_MAGIC)
+}
+
 /// Whether an open may create the file. Only an extend may (S1).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OpenMode {
@@ -65,8 +74,17 @@ impl SegmentFile {
     /// Allocates the blocks of `run`, so that no later write of them needs disk space (S3).
     pub fn allocate_run(&self, run: &Run) -> io::Result<()> {
         check_io("manager.segment.allocate")?;
-        let (offset, length) = (run.file_offset, run.count_bytes());
-        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), offset, length)) {
+        let run_bytes = run.count_bytes();
+        let step_bytes = match is_on_tmpfs(&self.file) {
+            true => TMPFS_ALLOCATION_STEP_BYTES,
+            false => run_bytes,
+        };
+        let allocate_step = |start: u64| {
+            let (offset, length) = (run.file_offset + start, step_bytes.min(run_bytes - start));
+            retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), offset, length))
+        };
+        let mut starts = (0..run_bytes).step_by(step_bytes as usize);
+        match starts.try_for_each(allocate_step) {
             // Always the full size: with a smaller one, a slow worker could shrink the file.
             Err(Errno::OPNOTSUPP) => self.file.set_len(self.segment_bytes),
             result => Ok(result?),
