@@ -1,10 +1,11 @@
 //! Attachment to the pool, and page reads and writes.
 
-use pagestage::{Error, PAGE_SIZE, Page, Result, StorageManager};
+use pagestage::{BlockNumber, Error, PAGE_SIZE, Page, ReadAhead, Result, StorageManager};
 use pagestage_shmem::{
     Format, FormatHeader, Layout, Placement, ProcessHandle, ProcessTable, Region, RegisterError,
     Shared,
 };
+use parking_lot::Mutex;
 
 use crate::frame::{FrameLayout, FrameTable, LockedFrame};
 use crate::statistics::{Counter, Counters};
@@ -18,6 +19,9 @@ const FORMAT: Format = Format {
 
 /// The most frames that one process locks for one vectored read or write.
 pub(crate) const MAX_BATCH_PAGES: usize = 32;
+
+/// Prefetches that a sequential scan keeps in flight.
+const READ_AHEAD_DEPTH: u32 = 8;
 
 struct PoolLayout {
     header: Placement<Shared<FormatHeader>>,
@@ -80,6 +84,7 @@ pub struct BufferPool<S = StorageManager> {
     pub(crate) process: ProcessHandle,
     pub(crate) frames: FrameTable,
     pub(crate) counters: Shared<[Counters]>,
+    read_ahead: Mutex<ReadAhead>,
 }
 
 impl<S: PageStorage> BufferPool<S> {
@@ -112,6 +117,7 @@ impl<S: PageStorage> BufferPool<S> {
             process,
             frames: FrameTable::attach(region, &layout.frames),
             counters: region.view(layout.counters),
+            read_ahead: Mutex::default(),
         })
     }
 
@@ -125,7 +131,8 @@ impl<S: PageStorage> BufferPool<S> {
         self.read_pages(page_id, std::slice::from_mut(page))
     }
 
-    /// Copies consecutive pages from `first`. Adjacent misses are fetched with one vectored read.
+    /// Copies consecutive pages from `first`. Adjacent misses are fetched with one vectored read,
+    /// and sequential misses start a read-ahead.
     pub fn read_pages(&self, first: PageId, pages: &mut [Page]) -> Result<()> {
         self.storage.check_readable(first.relation)?;
         self.read_range(first.into(), pages)
@@ -247,6 +254,9 @@ impl<S: PageStorage> BufferPool<S> {
             return Ok(());
         }
         self.add_to_counter(Counter::Misses, frames.len());
+        if first.snapshot.is_none() {
+            self.prefetch_sequence(first.page, pages.len() as u32);
+        }
         self.storage.read_pages(
             first.snapshot,
             first.page,
@@ -257,6 +267,21 @@ impl<S: PageStorage> BufferPool<S> {
             frame.store_clean_image(page);
         }
         Ok(())
+    }
+
+    /// Precedes a miss. If the miss continues a sequence, prefetches it and the following blocks.
+    fn prefetch_sequence(&self, first: PageId, page_count: u32) {
+        let PageId { relation, fork, .. } = first;
+        let ranges = self.read_ahead.lock().plan_prefetches(
+            (relation.number, fork),
+            first.block.0..first.block.0.saturating_add(page_count),
+            READ_AHEAD_DEPTH,
+            || self.storage.get_block_count(relation, fork).unwrap_or(0),
+        );
+        for range in ranges {
+            let block = BlockNumber(range.start);
+            (self.storage).prefetch_pages(PageId { block, ..first }, range.len() as u32);
+        }
     }
 
     /// Frees the process slots and locks of dead processes. Only one thread of a node may call it;

@@ -13,6 +13,8 @@ pub trait PageStorage {
         first: PageId,
         pages: &mut [&mut Page],
     ) -> Result<()>;
+    /// Starts to fetch consecutive pages of the node's own database. Errors are left for the read.
+    fn prefetch_pages(&self, _first: PageId, _page_count: u32) {}
     /// Overwrites consecutive pages.
     fn write_pages(&self, first: PageId, pages: &[&Page]) -> Result<()>;
     /// Returns the size of a fork.
@@ -46,6 +48,13 @@ impl PageStorage for StorageManager {
             Some(Snapshot { database, lsn }) => {
                 self.read_remote(database, relation, fork, block, ReadPoint::At(lsn), pages)
             }
+        }
+    }
+
+    fn prefetch_pages(&self, first: PageId, page_count: u32) {
+        // A segment file has its own read-ahead.
+        if let Ok(Persistence::Permanent) = self.get_persistence(first.relation) {
+            let _ = self.prefetch(first.relation, first.fork, first.block, page_count);
         }
     }
 

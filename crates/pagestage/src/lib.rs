@@ -48,6 +48,7 @@ mod manager;
 mod node;
 mod pacing;
 mod page_lsn;
+mod read_ahead;
 mod service;
 mod staging;
 mod state;
@@ -69,6 +70,7 @@ pub use pagestage_proto::{
     ReadPoint, RelationId, RelationNumber, Visibility,
 };
 pub use pagestage_shmem::Region;
+pub use read_ahead::ReadAhead;
 pub use service::Service;
 pub use statistics::Statistics;
 pub use types::{BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind};
