@@ -107,6 +107,26 @@ fn shutdown_makes_dirty_pages_durable() {
 }
 
 #[test]
+fn sequential_scan_sees_writes_to_blocks_that_it_has_prefetched() {
+    let fixture = Fixture::start();
+    let config = fixture.create_config(0);
+    let (_node, scanner) = start_node(&config);
+    let writer = attach(&config.node_directory).unwrap();
+    let relation = create_relation(&writer);
+    let get_page_id = |index| PageId::new(relation, Fork::MAIN, BlockNumber(index as u32));
+    let (mut expected, mut page) = (create_pages(), [0; PAGE_SIZE]);
+    for index in 0..expected.len() {
+        writer.pool().evict_pages(|_| true).unwrap();
+        (scanner.pool().read_page(get_page_id(index), &mut page)).unwrap();
+        assert!(page == expected[index], "block {index}");
+        if let Some(next_page) = expected.get_mut(index + 1).filter(|_| index % 3 == 0) {
+            next_page[0] = u8::MAX;
+            (writer.pool().write_page(get_page_id(index + 1), next_page)).unwrap();
+        }
+    }
+}
+
+#[test]
 fn build_through_the_pool_is_readable_from_another_node() {
     let fixture = Fixture::start();
     let [(_writer_node, writer), (_reader_node, reader)] = [0, 1].map(|database| {
