@@ -2,15 +2,17 @@
 
 use anyhow::Result;
 use pagestage_client::StoreClient;
-use pagestage_proto::{
-    BlockNumber, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageRange, RelationInfo,
-};
+use pagestage_proto::{BlockNumber, DatabaseId, Fork, Lsn, PAGE_SIZE, PageRange, RelationInfo};
 
 use crate::output::{convert_pages_to_bytes, create_progress_bar};
 use crate::parallel::run_tasks;
 
 /// Concurrent range reads, each on its own connection.
 const READER_COUNT: usize = 12;
+
+/// Each connection allocates several buffers of this size on both ends. With 2 MiB, their page
+/// faults took most of the time of a 64 MiB scan (`journal/import-and-export.md`).
+const RANGE_BLOCK_COUNT: u32 = 64;
 
 /// A relation at one LSN.
 pub struct RelationSnapshot {
@@ -24,13 +26,13 @@ impl RelationSnapshot {
     pub fn list_ranges(&self, fork: Fork) -> Vec<PageRange> {
         let fork_block_count = self.info.fork_sizes[usize::from(fork.0)].unwrap_or(0);
         (0..fork_block_count)
-            .step_by(MAX_READ_BLOCKS as usize)
+            .step_by(RANGE_BLOCK_COUNT as usize)
             .map(|first_block| PageRange {
                 database: self.database,
                 relation: self.info.relation,
                 fork,
                 first_block: BlockNumber(first_block),
-                block_count: MAX_READ_BLOCKS.min(fork_block_count - first_block),
+                block_count: RANGE_BLOCK_COUNT.min(fork_block_count - first_block),
             })
             .collect()
     }
@@ -58,7 +60,7 @@ pub fn scan_ranges(
         .map(|_| {
             (
                 client.clone(),
-                vec![0u8; (MAX_READ_BLOCKS as usize + 1) * PAGE_SIZE],
+                vec![0u8; (RANGE_BLOCK_COUNT as usize + 1) * PAGE_SIZE],
             )
         })
         .collect();
