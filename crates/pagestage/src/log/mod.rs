@@ -41,7 +41,7 @@ pub const FAULT_POINTS: &[&str] = &[
 ];
 
 /// Pages in a record that [`NodeLog::get_max_record_pages`] recommends for a log of default size.
-const MAX_RECORD_PAGES: usize = 32;
+const MAX_RECORD_PAGES: usize = 16;
 
 /// Waiters are spread over this many events by LSN, so an acknowledgement wakes few in vain.
 const DURABILITY_EVENT_COUNT: usize = 256;

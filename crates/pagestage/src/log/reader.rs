@@ -3,12 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use pagestage_proto::{DecodeError, Lsn, Record};
+use pagestage_proto::{DecodeError, Lsn, PAGE_SIZE, Record};
 
 use super::{DURABILITY_EVENT_COUNT, NodeLog};
 
-/// A batch ends with the record that reaches this size, so that sending overlaps with copying.
-const TARGET_BATCH_BYTES: usize = 1 << 20;
+/// A batch passes through about ten threads, each of which copies it. A burst is therefore sent as
+/// small batches, whose stages overlap. See `journal/small-builds.md`.
+const MIN_BATCH_BYTES: usize = 128 << 10;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// Batches grow to this fraction of the unacknowledged bytes, so that the limit on batches in
+/// flight, which is larger, does not limit sustained throughput.
+const BATCHES_PER_BACKLOG: usize = 8;
 
 /// Reads records in LSN order and frees them once they are durable. A log has one reader.
 pub(super) struct LogReader {
@@ -43,7 +49,9 @@ impl LogReader {
     pub(super) fn read_batch(&mut self) -> Result<Vec<Record>, DecodeError> {
         let mut batch = Vec::new();
         let mut batch_size = 0;
-        while batch_size < TARGET_BATCH_BYTES
+        let target_size = (self.owned_chunks.len() * PAGE_SIZE / BATCHES_PER_BACKLOG)
+            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        while batch_size < target_size
             && let Some(record) = self.read_record()?
         {
             batch_size += record.estimate_size();
