@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::RelationId;
-use pagestage_shmem::{get_cache_state, start_writeback};
+use pagestage_shmem::{get_cache_state, start_writeback, wait_for_writeback};
 
 use super::Core;
 use crate::Result;
@@ -16,27 +16,50 @@ use crate::node::Node;
 use crate::staging::segment::Run;
 use crate::statistics::Statistic;
 
-const STEP_BLOCKS: usize = 32;
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STEP_BLOCKS: usize = 64;
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_DIRTY_EXPIRE_CENTISECONDS: u64 = 3000;
+
+/// Fraction of the kernel's background threshold at which sweeps start before they are due.
+const START_DIRTY_FRACTION: f64 = 0.75;
+
+/// Multiples of `staging.writeback_rate` at that fraction and at the threshold. In between, the rate
+/// settles at that of the builders, which the node's query latency limits (R6).
+const MIN_RATE_FACTOR: f64 = 0.125;
+const MAX_RATE_FACTOR: f64 = 8.0;
+
+/// Age at which the number of dirty pages is read again.
+const SAMPLE_LIFETIME: Duration = Duration::from_millis(50);
 
 pub(super) fn write_back_segments(core: &Core) -> Result<()> {
     let node = &core.node;
     let interval =
         (node.config.staging.writeback_interval).unwrap_or_else(compute_default_interval);
+    let mut pressure = DirtyPressure::measure();
     while !node.wait_for_stop(interval.min(MAX_CHECK_INTERVAL)) {
         let candidates = core.registry.lock().space.schedule_writebacks(interval);
         for (files, is_due) in candidates {
-            let segments = files.list_runs(node, usize::MAX);
-            for segment in segments.take_while(|_| is_due || is_kernel_flush_near()) {
-                write_back_segment(node, files.relation, segment);
+            let mut get_rate = || {
+                let factor = pressure.get_rate_factor().max(is_due.into());
+                (factor > 0.0).then_some(factor * node.config.staging.writeback_rate.0 as f64)
+            };
+            for segment in files.list_runs(node, usize::MAX) {
+                if get_rate().is_some() {
+                    write_back_segment(node, files.relation, segment, &mut get_rate);
+                }
             }
         }
     }
     Ok(())
 }
 
-fn write_back_segment(node: &Node, relation: RelationId, segment: Run) {
+/// Sweeps `segment` for as long as `get_rate` returns a rate in bytes per second.
+fn write_back_segment(
+    node: &Node,
+    relation: RelationId,
+    segment: Run,
+    mut get_rate: impl FnMut() -> Option<f64>,
+) {
     // No fence is needed, as nothing is read or written. A missing file was deleted.
     let Ok(file) = File::open(node.segments.get_path(relation, &segment)) else {
         return;
@@ -44,21 +67,24 @@ fn write_back_segment(node: &Node, relation: RelationId, segment: Run) {
     let steps = node
         .segments
         .split_blocks(segment.fork, segment.blocks, STEP_BLOCKS);
-    for step in steps.take_while(|_| !node.is_stopped()) {
+    for step in steps {
+        let Some(rate) = get_rate().filter(|_| !node.is_stopped()) else {
+            return;
+        };
         let (offset, length) = (step.file_offset, step.count_bytes());
         // A kernel that cannot count them is paced as if every page were dirty.
         let dirty_bytes =
             get_cache_state(&file, offset, length).map_or(length, |state| state.dirty_bytes);
         if dirty_bytes > 0 {
             let start_time = Instant::now();
-            // A failed write-back surfaces as a hash mismatch when the page is read (S5).
-            let _ = start_writeback(&file, offset, length);
+            // Without the wait, steps would queue ahead of other I/O on a disk that is slower than
+            // the rate. A failed write-back surfaces as a hash mismatch when the page is read (S5).
+            let _ = start_writeback(&file, offset, length)
+                .and_then(|()| wait_for_writeback(&file, offset, length));
             node.statistics
                 .add_for_service(Statistic::WritebackBytes, dirty_bytes);
-            let step_seconds = dirty_bytes as f64 / node.config.staging.writeback_rate.0 as f64;
-            node.wait_for_stop(
-                Duration::from_secs_f64(step_seconds).saturating_sub(start_time.elapsed()),
-            );
+            let step_time = Duration::from_secs_f64(dirty_bytes as f64 / rate);
+            node.wait_for_stop(step_time.saturating_sub(start_time.elapsed()));
         }
     }
 }
@@ -73,19 +99,43 @@ fn compute_default_interval() -> Duration {
     MAX_CHECK_INTERVAL.max(Duration::from_millis(centiseconds * 10) * 2 / 3)
 }
 
-/// A kernel that does not tell is assumed to be about to flush.
-fn is_kernel_flush_near() -> bool {
-    let vmstat = fs::read_to_string("/proc/vmstat").unwrap_or_default();
-    is_near_dirty_threshold(&vmstat).unwrap_or(true)
+/// How near the machine's dirty pages are to the kernel's background threshold.
+struct DirtyPressure {
+    rate_factor: f64,
+    sample_time: Instant,
 }
 
-/// Returns whether dirty pages exceed three quarters of the kernel's background threshold.
-fn is_near_dirty_threshold(vmstat: &str) -> Option<bool> {
+impl DirtyPressure {
+    /// A kernel that does not tell is assumed to be about to flush.
+    fn measure() -> Self {
+        let vmstat = fs::read_to_string("/proc/vmstat").unwrap_or_default();
+        Self {
+            rate_factor: compute_rate_factor(&vmstat).unwrap_or(1.0),
+            sample_time: Instant::now(),
+        }
+    }
+
+    /// Returns the multiple of `staging.writeback_rate` that is needed, which may be zero.
+    fn get_rate_factor(&mut self) -> f64 {
+        if self.sample_time.elapsed() > SAMPLE_LIFETIME {
+            *self = Self::measure();
+        }
+        self.rate_factor
+    }
+}
+
+fn compute_rate_factor(vmstat: &str) -> Option<f64> {
     let get_counter = |prefix| {
         let value = vmstat.lines().find_map(|line| line.strip_prefix(prefix));
-        value?.parse::<u64>().ok()
+        value?.parse::<f64>().ok()
     };
-    Some(get_counter("nr_dirty ")? > get_counter("nr_dirty_background_threshold ")? / 4 * 3)
+    let dirty_fraction = get_counter("nr_dirty ")? / get_counter("nr_dirty_background_threshold ")?;
+    let excess = (dirty_fraction - START_DIRTY_FRACTION) / (1.0 - START_DIRTY_FRACTION);
+    Some(if excess > 0.0 {
+        (excess * MAX_RATE_FACTOR).clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR)
+    } else {
+        0.0
+    })
 }
 
 #[cfg(test)]
@@ -93,13 +143,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn early_sweep_starts_above_three_quarters_of_the_background_threshold() {
-        for (dirty_count, expected) in [(300, false), (301, true)] {
+    fn rate_rises_from_three_quarters_of_the_background_threshold() {
+        for (dirty_count, expected) in [(300, 0.0), (301, 0.125), (350, 4.0), (700, 8.0)] {
             let vmstat = format!(
                 "nr_dirty_threshold 800\nnr_dirty_background_threshold 400\nnr_dirty {dirty_count}\n"
             );
-            assert_eq!(is_near_dirty_threshold(&vmstat), Some(expected));
+            assert_eq!(compute_rate_factor(&vmstat), Some(expected));
         }
-        assert_eq!(is_near_dirty_threshold(""), None);
+        assert_eq!(compute_rate_factor(""), None);
     }
 }
