@@ -11,7 +11,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::NodeError;
-use crate::data_directory::DataDirectory;
+use crate::data_directory::{DataDirectory, free_deleted_file};
 use crate::error::is_disk_full;
 use crate::lifecycle::Lifecycle;
 
@@ -84,6 +84,12 @@ impl LogFileSystem {
             .map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
     }
 
+    fn record_sync_failure(&self, error: &io::Error) {
+        let message =
+            (self.sync_failure).get_or_init(|| format!("cannot fsync the Raft log: {error}"));
+        self.lifecycle.report_failure(message);
+    }
+
     fn open_file(&self, path: &Path, is_writable: bool, is_new: bool) -> io::Result<LogFile> {
         self.check_syncs()?;
         let file = self.directory.retry_while_full(is_disk_full, || {
@@ -115,7 +121,17 @@ impl FileSystem for LogFileSystem {
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
         self.check_syncs()?;
-        fs::remove_file(path)
+        let path = path.as_ref();
+        let file = File::options().write(true).open(path);
+        fs::remove_file(path)?;
+        // Without descriptors for this, the blocks are freed at once.
+        if let (Ok(file), Ok(directory)) = (file, File::open(self.directory.get_log_path())) {
+            directory
+                .sync_all()
+                .inspect_err(|error| self.record_sync_failure(error))?;
+            free_deleted_file(file);
+        }
+        Ok(())
     }
 
     fn rename<P: AsRef<Path>>(&self, source: P, destination: P) -> io::Result<()> {
@@ -155,11 +171,7 @@ impl Handle for LogFile {
         if self.system.check_syncs().is_ok()
             && let Err(error) = check_io("store.log.fsync").and_then(|()| self.file.sync_data())
         {
-            let message = self
-                .system
-                .sync_failure
-                .get_or_init(|| format!("cannot fsync the Raft log: {error}"));
-            self.system.lifecycle.report_failure(message);
+            self.system.record_sync_failure(&error);
         }
         Ok(())
     }

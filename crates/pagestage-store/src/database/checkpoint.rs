@@ -21,6 +21,7 @@ use super::format;
 use super::images::{FileId, ImageFile};
 use super::state::State;
 use super::storage::{Storage, Version};
+use crate::data_directory::free_deleted_file;
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 const TEMPORARY_FILE_NAME: &str = "checkpoint.tmp";
@@ -194,8 +195,9 @@ impl Storage {
         }
 
         hit("database.checkpoint.rename");
-        fs::rename(&temporary_path, self.directory.join(CHECKPOINT_FILE_NAME))
-            .with_path("rename", &temporary_path)?;
+        let path = self.directory.join(CHECKPOINT_FILE_NAME);
+        let previous_file = File::options().write(true).open(&path);
+        fs::rename(&temporary_path, path).with_path("rename", &temporary_path)?;
         // Log entries and image files that this checkpoint replaces are deleted, so a power
         // loss must not bring back the previous one.
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
@@ -211,6 +213,9 @@ impl Storage {
             file_bytes,
             appended_bytes,
         };
+        if let Ok(file) = previous_file {
+            free_deleted_file(file);
+        }
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::staging::segment::Run;
 use crate::statistics::Statistic;
 
-const STEP_BLOCKS: usize = 64;
+const STEP_BLOCKS: usize = 32;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_DIRTY_EXPIRE_CENTISECONDS: u64 = 3000;
 

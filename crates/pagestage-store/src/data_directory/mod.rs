@@ -1,5 +1,7 @@
 //! The node's data directory: identity, layout, small versioned files and free space.
 
+mod truncation;
+
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -14,6 +16,7 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::truncation::free_deleted_file;
 use crate::lifecycle::Lifecycle;
 use crate::{NodeError, StoreConfig};
 
