@@ -14,17 +14,12 @@ use super::{LatencySamples, PacingConfig, Tick};
 const MIN_WINDOW_TICKS: u32 = 4;
 const MIN_WINDOW_SAMPLES: u32 = 8;
 
-/// Periods that the baseline spans. It ignores a disturbance of less than half of that time.
+/// Periods that the baseline spans.
 const BASELINE_PERIOD_COUNT: usize = 15;
 
-/// When all of this many latest periods were faster, the baseline falls at once.
-const RECENT_PERIOD_COUNT: usize = 4;
-
-/// How many periods one measurement counts for while the rate is at the floor. The cause of the
-/// latency is then likely to be another, and the baseline should follow it soon.
-const FLOOR_BASELINE_WEIGHT: usize = 3;
-/// The rate counts as at the floor within this distance, because each window adds an increment.
-const FLOOR_MARGIN: f64 = 8.0 * RATE_INCREMENT;
+/// When all of this many latest periods were slower, or faster, the baseline follows at once.
+const RISE_PERIOD_COUNT: usize = 2;
+const FALL_PERIOD_COUNT: usize = 4;
 
 /// Rate at the start of the first bulk work. Later work starts where the last one ended.
 pub(super) const INITIAL_RATE: f64 = (96 << 20) as f64;
@@ -85,7 +80,6 @@ impl Window {
 struct Period {
     index: u64,
     has_bulk_work: bool,
-    pause_latency: Option<f64>,
     work_latencies: Vec<f64>,
 }
 
@@ -147,11 +141,13 @@ impl RateController {
         }
         self.period.has_bulk_work |= usage.is_active;
         match tick.get_phase() {
-            Phase::Drain => {}
-            Phase::Baseline => {
-                let latency = self.pause_window.add_tick(samples);
-                self.period.pause_latency = latency.or(self.period.pause_latency);
+            // Without bulk work, the rest of the period gives a more precise baseline.
+            Phase::Baseline if self.period.has_bulk_work => {
+                if let Some(latency) = self.pause_window.add_tick(samples) {
+                    self.record_baseline(latency);
+                }
             }
+            Phase::Drain | Phase::Baseline => {}
             Phase::Work => {
                 let tick_rate = usage.byte_count as f64 * TICKS_PER_SECOND as f64;
                 self.used_rate += USAGE_SMOOTHING * (tick_rate - self.used_rate);
@@ -174,17 +170,25 @@ impl RateController {
     fn begin_period(&mut self, index: u64) {
         let ended = std::mem::take(&mut self.period);
         self.period.index = index;
-        let (latency, weight) = if !ended.has_bulk_work {
-            (compute_median(ended.work_latencies), 1)
-        } else if self.rate < self.get_min_rate() + FLOOR_MARGIN {
-            (ended.pause_latency, FLOOR_BASELINE_WEIGHT)
-        } else {
-            (ended.pause_latency, 1)
-        };
-        if let Some(latency) = latency {
-            (0..weight).for_each(|_| self.baselines.push_front(latency));
-            self.baselines.truncate(BASELINE_PERIOD_COUNT);
+        if !ended.has_bulk_work
+            && let Some(latency) = compute_median(ended.work_latencies)
+        {
+            self.record_baseline(latency);
         }
+    }
+
+    fn record_baseline(&mut self, latency: f64) {
+        self.baselines.push_front(latency);
+        self.baselines.truncate(BASELINE_PERIOD_COUNT);
+    }
+
+    fn compute_baseline(&self) -> Option<f64> {
+        let iter_latest = |count| self.baselines.iter().copied().take(count);
+        let median = compute_median(iter_latest(BASELINE_PERIOD_COUNT).collect())?;
+        Some(median.clamp(
+            iter_latest(RISE_PERIOD_COUNT).reduce(f64::min)?,
+            iter_latest(FALL_PERIOD_COUNT).reduce(f64::max)?,
+        ))
     }
 
     fn adjust_rate(&mut self, latency: f64) {
@@ -192,11 +196,9 @@ impl RateController {
         if self.used_rate < self.get_min_rate() / 2.0 {
             return;
         }
-        let Some(baseline) = compute_median(self.baselines.iter().copied().collect()) else {
+        let Some(baseline) = self.compute_baseline() else {
             return;
         };
-        let recent_baselines = self.baselines.iter().take(RECENT_PERIOD_COUNT);
-        let baseline = baseline.min(recent_baselines.copied().fold(0.0, f64::max));
         let threshold = (baseline * self.config.latency_ratio)
             .max(baseline + self.config.latency_slack.as_secs_f64());
         let factor = (threshold / latency)

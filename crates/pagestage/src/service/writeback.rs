@@ -13,6 +13,7 @@ use pagestage_shmem::{get_cache_state, start_writeback, wait_for_writeback};
 use super::Core;
 use crate::Result;
 use crate::node::Node;
+use crate::staging::file::is_on_tmpfs;
 use crate::staging::segment::Run;
 use crate::statistics::Statistic;
 
@@ -64,6 +65,9 @@ fn write_back_segment(
     let Ok(file) = File::open(node.segments.get_path(relation, &segment)) else {
         return;
     };
+    if is_on_tmpfs(&file) {
+        return;
+    }
     let steps = node
         .segments
         .split_blocks(segment.fork, segment.blocks, STEP_BLOCKS);
