@@ -14,7 +14,7 @@ use pgrx::prelude::*;
 use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::intent::IntentKind;
-use crate::{admission, node, relation, settings, tablespace, transaction};
+use crate::{admission, node, relation, service, settings, tablespace, transaction};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
 struct StagedBuild {
@@ -197,7 +197,14 @@ unsafe extern "C-unwind" fn abort_build(staged: Datum) {
             .or_warn("The next server start removes the staged files.");
     }
     // Once the table entry is gone, an eviction would write to the empty generation (F4).
-    relation::discard_buffers(staged.number);
+    // If the postmaster dies during the discard, a normal exit would abort the transaction again.
+    // SAFETY: the callback ignores its argument, and is the newest one when it is cancelled.
+    unsafe {
+        let callback: pg_sys::pg_on_exit_callback = Some(service::reset_server_on_failure);
+        pg_sys::before_shmem_exit(callback, 0.into());
+        relation::discard_buffers(staged.number);
+        pg_sys::cancel_before_shmem_exit(callback, 0.into());
+    }
 }
 
 /// Called for every block of every WAL record, in a critical section. It cannot panic.

@@ -45,6 +45,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     let node = node::get_node();
     // SAFETY: the control file is in shared memory, and the exit callback has no preconditions.
     let system_id = unsafe {
+        // After exit code 1 the postmaster would restart only this worker, on the old shared memory.
         pg_sys::before_shmem_exit(Some(reset_server_on_failure), 0.into());
         pg_sys::GetSystemIdentifier()
     };
@@ -80,8 +81,8 @@ unsafe extern "C-unwind" {
 
 extern "C-unwind" fn ignore_signal(_signal: i32) {}
 
-/// After exit code 1 the postmaster would restart only this worker, on the old shared memory.
-extern "C-unwind" fn reset_server_on_failure(exit_code: i32, _argument: pg_sys::Datum) {
+/// An exit callback that turns a failure into a crash.
+pub extern "C-unwind" fn reset_server_on_failure(exit_code: i32, _argument: pg_sys::Datum) {
     if exit_code != 0 {
         // SAFETY: ends the process without running any further code.
         unsafe { libc::_exit(RESET_EXIT_CODE) };

@@ -133,3 +133,33 @@ fn wal_that_ends_inside_a_record_or_a_switched_segment_is_accepted() -> Result<(
     }
     Ok(())
 }
+
+#[test]
+fn postmaster_death_during_the_abort_of_a_build_does_not_abort_twice() -> Result<()> {
+    let (mut testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\nbgwriter_lru_maxpages = 0")?;
+    let build_pause = testbed.arm_point("postgres.build.pages_written", Action::Pause)?;
+    let build = BackgroundScript::start(&testbed, "CREATE INDEX ON items USING spgist (name)")?;
+    build_pause.wait_for_hit(TIMEOUT)?;
+    let write_pause = testbed.arm_point("manager.write.file_written", Action::Pause)?;
+    let _checkpoint = BackgroundScript::start(&testbed, "CHECKPOINT")?;
+    write_pause.wait_for_hit(TIMEOUT)?;
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", build.pid))?;
+    drop(build_pause);
+    // The abort has ended the transaction, and waits for the checkpointer's write.
+    wait_until(
+        &mut session,
+        "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'BufferIo' AND backend_xid IS NULL)",
+    )?;
+    let resumer = thread::spawn(move || {
+        let result = build.join();
+        drop(write_pause);
+        result
+    });
+    testbed.server.kill_postmaster()?;
+    assert!(resumer.join().expect("the thread does not panic").is_err());
+    let log = testbed.server.read_log();
+    assert!(!log.contains("while in ABORT state"), "{log}");
+    testbed.server.start()?;
+    testbed.check_consistency()
+}
