@@ -12,6 +12,9 @@ use crate::{ClientError, Route};
 /// Silence after which the request also goes to the next node. It bounds the stall that a paused
 /// node causes.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
+/// Added to [`HEDGE_DELAY`] for each block of a read. A duplicate of a long read takes bandwidth
+/// from the original when the client's link is the bottleneck.
+const HEDGE_DELAY_PER_BLOCK: Duration = Duration::from_micros(400);
 /// Silence after which a connection is replaced. It doubles, so a slow answer still arrives.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Age of a call from which it also asks nodes outside the known placement for a newer map.
@@ -97,9 +100,18 @@ impl<'a> Call<'a> {
         }
     }
 
+    fn postpone_hedge(&mut self) {
+        let block_count = match self.request {
+            Request::ReadPages { range, .. } => range.block_count,
+            Request::ReadExtent { block_count, .. } => *block_count,
+            _ => 0,
+        };
+        self.next_hedge_time = Instant::now() + HEDGE_DELAY + HEDGE_DELAY_PER_BLOCK * block_count;
+    }
+
     fn track_attempt(&mut self, ticket: Ticket) {
         let now = Instant::now();
-        self.next_hedge_time = now + HEDGE_DELAY;
+        self.postpone_hedge();
         self.attempts.push(Attempt {
             ticket,
             deadline: now + self.attempt_timeout,
@@ -166,9 +178,16 @@ impl<'a> Call<'a> {
         }
         for index in (0..self.attempts.len()).rev() {
             let Attempt { ticket, deadline } = self.attempts[index];
+            let received_bytes = self.pool.count_received_bytes(ticket.node);
             let result = match self.pool.poll_response(ticket).transpose() {
                 Some(result) => result,
-                None if now < deadline => continue,
+                None if now < deadline => {
+                    // A node whose response is arriving is not silent.
+                    if self.pool.count_received_bytes(ticket.node) != received_bytes {
+                        self.postpone_hedge();
+                    }
+                    continue;
+                }
                 None => {
                     self.attempt_timeout =
                         (2 * self.attempt_timeout).min(8 * INITIAL_ATTEMPT_TIMEOUT);

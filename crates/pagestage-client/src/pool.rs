@@ -164,6 +164,12 @@ impl ConnectionPool {
         Ok(None)
     }
 
+    /// Returns how much of `node`'s next response has arrived.
+    pub(crate) fn count_received_bytes(&self, node: StoreNodeId) -> usize {
+        let entry = self.connections.get(&node);
+        entry.map_or(0, |entry| entry.connection.count_buffered_input_bytes())
+    }
+
     /// Waits until one of `nodes` may have a response, or until `deadline`.
     pub(crate) fn wait_for_nodes(
         &self,

@@ -94,6 +94,11 @@ impl Connection {
         self.output.len() - self.sent_bytes
     }
 
+    /// Returns the number of bytes that have arrived of messages that were not yet returned.
+    pub fn count_buffered_input_bytes(&self) -> usize {
+        self.input.as_slice().len()
+    }
+
     /// Sends queued output without blocking, and returns whether all of it is sent.
     pub fn try_flush(&mut self) -> Result<bool, TransportError> {
         if self.stream.is_handshaking() {
