@@ -53,6 +53,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.request.reply",
     "store.prepare.verified",
     "store.election.skip_tick",
+    "store.membership.skip_removal",
     "store.recovery.replay",
     "store.snapshot.send",
     "store.snapshot.sent",

@@ -46,7 +46,7 @@ pub fn list_points() -> Vec<&'static str> {
 fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
     let has_prefix = |prefix| point.starts_with(prefix);
     let (kind, phase) = match point {
-        "bulk.repair.relocate" | "store.replica.unlink" => {
+        "bulk.repair.relocate" | "store.membership.skip_removal" | "store.replica.unlink" => {
             return Some((
                 FaultKind::PauseFollower,
                 Phase::Unknown,
@@ -69,7 +69,10 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
 /// of all nodes. Reports a violation if the point is not reached.
 pub fn crash_at_point(point: &str, options: &RunOptions) -> Result<RunReport> {
     // A replica is removed only after it has moved to a spare node.
-    let store_node_count = if point == "store.replica.unlink" {
+    let store_node_count = if matches!(
+        point,
+        "store.membership.skip_removal" | "store.replica.unlink"
+    ) {
         5
     } else {
         3

@@ -3,8 +3,8 @@
 //! Members change one at a time. A new one starts as a learner and votes only once it has caught
 //! up, and an old one leaves only after that, so the number of complete copies never drops.
 
+use pagestage_fault::is_triggered;
 use pagestage_proto::StoreNodeId;
-
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::replica::Replica;
@@ -78,6 +78,8 @@ impl Replica {
             Some((ConfChangeType::RemoveNode, node)) if node == node_id => {
                 self.balance_leadership(true)
             }
+            Some((ConfChangeType::RemoveNode, _))
+                if is_triggered("store.membership.skip_removal") => {}
             Some((change_type, node)) => {
                 let change = ConfChange {
                     change_type,

@@ -18,6 +18,8 @@ mod recovery;
 mod replica;
 mod snapshot;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::io::{Read, Write};
 use std::sync::Arc;

@@ -140,8 +140,37 @@ impl Replica {
     }
 
     pub(super) fn handle_summary(&mut self, sender: StoreNodeId, summary: LogSummary) {
+        let configuration = self.get_configuration();
+        if !self.is_released()
+            && self.get_leader().is_none()
+            && summary.configuration.index < configuration.index
+            && configuration.voters.contains(&sender)
+        {
+            self.send_commit_position(sender, summary.term);
+        }
         self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
+    }
+
+    /// Tells `receiver` what is committed, without a leader. After a power loss, the only replica
+    /// that can leave quarantine may be one that has its own promotion but not the commit of it,
+    /// and so would never campaign.
+    ///
+    /// Raft takes the commit position from a vote request that it rejects, if its own log has that
+    /// entry. This request claims an empty log, and a pre-vote changes no term.
+    fn send_commit_position(&self, receiver: StoreNodeId, receiver_term: u64) {
+        let raft = &self.node.raft;
+        let (commit, commit_term) = raft.raft_log.commit_info();
+        let request = Message {
+            msg_type: MessageType::MsgRequestPreVote,
+            from: raft.id,
+            to: to_raft_id(receiver),
+            term: raft.term.max(receiver_term).saturating_add(1),
+            commit,
+            commit_term,
+            ..Message::default()
+        };
+        self.send_body(receiver, request.into());
     }
 
     /// Leaves isolation if every other voter has answered a probe.

@@ -1,10 +1,12 @@
 //! Faults of store processes: pauses, partitions, stalled and failed syncs, and power loss.
 
+mod elections;
+
 use std::fs;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{LogAppender, Route, StoreClient};
-use pagestage_cluster::{ClusterOptions, LocalCluster, Node, fetch_metrics};
+use pagestage_cluster::{ClusterOptions, LocalCluster, Node};
 use pagestage_fault::{
     Action, ArmedFault, FaultController, MUTATION_VARIABLE, Mutation, PowerLoss, Rule,
     discard_unsynced_writes,
@@ -109,8 +111,12 @@ impl Store {
     }
 
     fn verify_replicas(&mut self) {
+        self.verify_nodes([0, 1, 2]);
+    }
+
+    fn verify_nodes(&mut self, nodes: [u32; 3]) {
         let request = build_list_request(ReadPoint::At(Lsn(self.record_count.into())));
-        for node in (0..3).map(StoreNodeId) {
+        for node in nodes.map(StoreNodeId) {
             let response = self
                 .client
                 .send_request(Route::Nodes(&[node]), &request)
@@ -158,126 +164,17 @@ fn build_list_request(at: ReadPoint) -> Request {
 }
 
 #[test]
-fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
+fn a_follower_with_a_full_disk_stops_no_append_and_catches_up_once_it_has_space() {
     let mut store = Store::start(None);
-    let deadline = Instant::now() + 2 * TIMEOUT;
-    let address = store.cluster.get_store_address(0).to_string();
-    let mut connection = store
-        .client
-        .connector()
-        .connect(StoreNodeId(0), &address, Channel::Foreground, deadline)
-        .unwrap();
-    store.cluster.pause_node(LEADER).unwrap();
-    store.append_records();
-
-    // The old leader resumes without learning of its successor.
-    let partitions = [1, 2].map(|peer| {
-        store.arm_point(
-            LEADER,
-            &get_partition_point(Direction::Receive, Some(StoreNodeId(peer))),
-            Rule::always(Action::Trigger),
-        )
-    });
-    connection
-        .send(&build_list_request(ReadPoint::Latest), deadline)
-        .unwrap();
-    store.cluster.resume_node(LEADER).unwrap();
-    let response: ResponseResult = connection.receive(deadline).unwrap();
-    assert!(
-        response.as_ref().is_err_and(|error| error.is_retryable()),
-        "{response:?}"
+    let full_disk = store.arm_point(
+        FOLLOWER,
+        "store.log.write",
+        Rule::always(Action::Error(Errno::NOSPC.raw_os_error())),
     );
-    drop(partitions);
-    store.verify_replicas();
-}
-
-#[test]
-fn a_paused_or_killed_leader_is_replaced_without_the_election_timeout() {
-    let mut store = Store::start(None);
-    for is_killed in [false, true] {
-        // A follower suspects a leader only after its first echo, so an attempt can be too early.
-        wait_until(|| {
-            store.client.set_timeout(Some(TIMEOUT));
-            store.wait_for_preferred_leader();
-            let _stopped_timers = NODES.map(|node| {
-                store.arm_point(
-                    node,
-                    "store.election.skip_tick",
-                    Rule::always(Action::Trigger),
-                )
-            });
-            match is_killed {
-                true => store.cluster.kill_node(LEADER).unwrap(),
-                false => store.cluster.pause_node(LEADER).unwrap(),
-            }
-            store.client.set_timeout(Some(TIMEOUT / 10));
-            let request = build_list_request(ReadPoint::Latest);
-            let result = store
-                .client
-                .send_request(Route::Nodes(&[1, 2].map(StoreNodeId)), &request);
-            if !is_killed {
-                store.cluster.resume_node(LEADER).unwrap();
-            }
-            result
-        });
-        store.append_records();
-    }
-    store.client.set_timeout(Some(TIMEOUT));
-    store.wait_for_preferred_leader();
-    store.verify_replicas();
-}
-
-#[test]
-fn one_suspicious_follower_does_not_depose_the_leader() {
-    let mut store = Store::start_with_options(|options| {
-        options.store_overrides =
-            "replication = { election_timeout = '3s', failure_timeout = '3s' }"
-                .parse()
-                .unwrap();
-    });
-    store.cluster.stop_node(FOLLOWER).unwrap();
-    let overrides = "replication.failure_timeout = '10ms'".parse().unwrap();
-    store.cluster.override_config(FOLLOWER, &overrides).unwrap();
-    store.wait_for_preferred_leader();
-    let term = store.wait_for_leader_status(|_| true).term;
-    let address = store.cluster.get_monitoring_address(FOLLOWER);
-    let count_suspicions = || -> u64 {
-        let metrics = fetch_metrics(address).unwrap();
-        let value = metrics
-            .lines()
-            .find_map(|line| line.strip_prefix("pagestage_store_peer_suspicions_total "));
-        value.unwrap().parse().unwrap()
-    };
-    let initial_count = count_suspicions();
-    let point = get_partition_point(Direction::Send, Some(StoreNodeId(1)));
-    // Nothing is appended, so the follower's log would win an election.
-    wait_until(|| {
-        std::thread::sleep(Duration::from_millis(1500));
-        let _partition = store.arm_point(LEADER, &point, Rule::always(Action::Trigger));
-        std::thread::sleep(Duration::from_millis(500));
-        (count_suspicions() > initial_count)
-            .then_some(())
-            .ok_or("the follower has not suspected the leader")
-    });
     store.append_records();
-    assert_eq!(store.wait_for_leader_status(|_| true).term, term);
-    store.verify_replicas();
-}
-
-#[test]
-fn appends_continue_during_a_one_way_partition_of_the_leader() {
-    let mut store = Store::start(None);
-    for direction in [Direction::Send, Direction::Receive] {
-        store.wait_for_preferred_leader();
-        let _partitions = [1, 2].map(|peer| {
-            store.arm_point(
-                LEADER,
-                &get_partition_point(direction, Some(StoreNodeId(peer))),
-                Rule::always(Action::Trigger),
-            )
-        });
-        store.append_records();
-    }
+    full_disk.wait_for_hit(TIMEOUT).unwrap();
+    store.append_records();
+    drop(full_disk);
     store.verify_replicas();
 }
 
