@@ -145,7 +145,10 @@ impl ConnectionPool {
             .get_mut(&ticket.node)
             .ok_or(TransportError::Closed)?;
         while let Some(response) = entry.connection.try_receive::<ResponseResult>()? {
-            entry.silent_since = None;
+            if entry.silent_since.take().is_some() {
+                // A node that has just resumed would stall reads while it catches up.
+                self.failure_times.insert(ticket.node, Instant::now());
+            }
             let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);

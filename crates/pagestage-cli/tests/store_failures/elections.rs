@@ -171,3 +171,24 @@ fn a_group_recovers_from_a_second_failure_during_the_replacement_of_a_dead_voter
     store.wait_for_leader_status(|replica| replica.voters == [0, 1, 3].map(StoreNodeId));
     store.verify_nodes([0, 1, 3]);
 }
+
+#[test]
+fn leadership_returns_only_after_the_preferred_leader_has_applied_its_backlog() {
+    let mut store = Store::start(None);
+    store.verify_replicas();
+    store.cluster.pause_node(LEADER).unwrap();
+    for _ in 0..400 {
+        store.append_records();
+    }
+    let stalled_apply = store.arm_point(LEADER, "store.apply.before", Rule::always(Action::Pause));
+    store.cluster.resume_node(LEADER).unwrap();
+    stalled_apply.wait_for_hit(TIMEOUT).unwrap();
+    // Several rounds of placement. As the leader, the node would acknowledge nothing.
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(100));
+        store.append_records();
+    }
+    drop(stalled_apply);
+    store.wait_for_preferred_leader();
+    store.verify_replicas();
+}

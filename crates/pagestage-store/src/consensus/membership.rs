@@ -115,6 +115,7 @@ impl Replica {
                     && self.is_caught_up(*node)
             });
         if let Some(successor) = successor.filter(|_| self.is_leader()) {
+            tracing::info!(group = %self.id, %successor, "transferring leadership");
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.node.transfer_leader(to_raft_id(successor));
         }

@@ -50,7 +50,7 @@ pub(crate) struct GroupMessage {
     pub(super) sender_incarnation: u64,
     /// The last one that the sender had seen when it produced the message, or zero.
     pub(super) receiver_incarnation: u64,
-    /// The sender may be promoted or made leader: it is neither quarantined nor shutting down.
+    /// The sender may be promoted or made leader: it is not quarantined, lagging or shutting down.
     pub(super) is_sender_eligible: bool,
     pub(super) body: Body,
 }

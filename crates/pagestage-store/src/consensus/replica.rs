@@ -25,6 +25,9 @@ use crate::database::CommandResult;
 pub(super) const MAX_INFLIGHT_MESSAGES: usize = 32;
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
+/// Committed entries that a replica may have left to apply when it is promoted or made leader.
+const MAX_ELIGIBLE_APPLY_LAG: u64 = 128;
+
 /// Ticks after which a follower forgets a proposal that it forwarded without result.
 const FORWARDED_PROPOSAL_TICKS: u64 = 4 * ELECTION_TICKS as u64;
 
@@ -334,13 +337,22 @@ impl Replica {
             })
     }
 
+    /// A new leader acknowledges nothing until it has applied its log, so a replica that has
+    /// received a backlog and not yet applied it must not be made leader.
+    fn is_eligible(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.is_released()
+            && !self.is_resigning
+            && log.committed <= log.applied + MAX_ELIGIBLE_APPLY_LAG
+    }
+
     /// Addresses `body` to the incarnation of `receiver` that this replica currently knows.
     pub(super) fn build_message(&self, receiver: StoreNodeId, body: Body) -> GroupMessage {
         GroupMessage {
             group: self.id,
             sender_incarnation: self.incarnation,
             receiver_incarnation: self.peers.get(&receiver).map_or(0, |peer| peer.incarnation),
-            is_sender_eligible: self.is_released() && !self.is_resigning,
+            is_sender_eligible: self.is_eligible(),
             body,
         }
     }
