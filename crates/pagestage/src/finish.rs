@@ -101,6 +101,8 @@ struct RemainderReservation<'a> {
 enum HoldOutcome {
     Committed(Lsn),
     RemainderTooLarge,
+    /// An operator's pause released the fence, and the pass ended without it.
+    Paused,
     /// A process was killed while writing a page, and the host has not redone the write yet (F6).
     WriteIncomplete,
 }
@@ -137,6 +139,7 @@ impl<'a> Publisher<'a> {
             match self.hold_fence(page_limit)? {
                 HoldOutcome::Committed(commit_lsn) => return Ok(commit_lsn),
                 HoldOutcome::RemainderTooLarge => self.round_count += 1,
+                HoldOutcome::Paused => {}
                 HoldOutcome::WriteIncomplete => {
                     let timeout = self.node.config.publish.host_timeout;
                     self.request_redo(*redo_deadline.get_or_insert(Instant::now() + timeout))?;
@@ -169,7 +172,7 @@ impl<'a> Publisher<'a> {
                 return Ok(Some(target_count));
             }
             self.build.set_phase(BuildPhase::Uploading);
-            self.sender.log_paced(unsent)?;
+            self.sender.log_paced(unsent, || ())?;
             hit("manager.finish.pass_logged");
             previous_count = unsent_count;
             self.round_count += 1;
@@ -184,7 +187,7 @@ impl<'a> Publisher<'a> {
         loop {
             self.build.check_running(self.node)?;
             // An operator's pause takes effect here, where it blocks no evictor.
-            self.sender.wait_for_admission(0)?;
+            self.sender.wait_for_admission(0, || ())?;
             let reserved = page_limit
                 .map(|count| self.reserve_remainder(count))
                 .transpose()?;
@@ -192,8 +195,9 @@ impl<'a> Publisher<'a> {
             let attempt_time = Instant::now();
             let blocked = match attempts.try_acquire() {
                 Ok(fence) => {
-                    let outcome = self.commit_under_fence(fence, reserved);
-                    self.record_hold_time(attempt_time.elapsed());
+                    let mut release_time = None;
+                    let outcome = self.commit_under_fence(fence, reserved, &mut release_time);
+                    self.record_hold_time(release_time.unwrap_or_else(Instant::now) - attempt_time);
                     return outcome;
                 }
                 Err(blocked) => blocked,
@@ -217,7 +221,9 @@ impl<'a> Publisher<'a> {
         &mut self,
         fence: ExclusiveFenceGuard<'_>,
         reserved: Option<RemainderReservation<'a>>,
+        early_release_time: &mut Option<Instant>,
     ) -> Result<HoldOutcome> {
+        let mut fence = Some(fence);
         self.build.set_wait_reason(None);
         hit("manager.finish.fence_acquired");
         let unsent = self.sender.list_unsent();
@@ -231,9 +237,16 @@ impl<'a> Publisher<'a> {
                 reserved.reservation
             }
             None => {
-                self.sender.log_paced(unsent)?;
+                self.sender.log_paced(unsent, || {
+                    // The pause may last for hours. Writes during it mark their pages dirty.
+                    fence = None;
+                    early_release_time.get_or_insert_with(Instant::now);
+                })?;
                 self.sender.reserve_log(1)?
             }
+        };
+        let Some(fence) = fence else {
+            return Ok(HoldOutcome::Paused);
         };
         // No live writer is inside the fence, so only a dead one's page lock leaves a page unsent.
         if self.sender.list_unsent().count() > 0 {

@@ -95,13 +95,22 @@ impl PublishControl {
 
     /// Waits until the publish is not paused and its rate limits admit `byte_count` more bytes.
     pub fn wait_for_admission(&self, byte_count: u64) -> Result<(), UploadError> {
+        while !self.wait_unless_paused(byte_count)? {
+            let is_paused = |state: &mut State| state.is_paused && !state.is_cancelled;
+            self.changed.wait_while(&mut self.state.lock(), is_paused);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::wait_for_admission`], but returns false instead of waiting through a pause.
+    pub(super) fn wait_unless_paused(&self, byte_count: u64) -> Result<bool, UploadError> {
         let mut state = self.state.lock();
         loop {
             let now = Instant::now();
             if state.is_cancelled {
                 return Err(UploadError::Cancelled);
             } else if state.is_paused {
-                self.changed.wait(&mut state);
+                return Ok(false);
             } else if let Some(deadline) = state.next_admission.filter(|time| *time > now) {
                 self.changed.wait_until(&mut state, deadline);
             } else if let Some(try_admit) = &self.node_limiter
@@ -112,7 +121,7 @@ impl PublishControl {
                 state.next_admission = state.rate_cap.map(|rate| {
                     now + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64)
                 });
-                return Ok(());
+                return Ok(true);
             }
         }
     }

@@ -54,7 +54,19 @@ impl CreditPacer {
     /// Waits until the operator's controls and the replicas admit `byte_count` bytes of pages, and
     /// counts them as published.
     pub fn acquire(&mut self, byte_count: u64) -> Result<(), UploadError> {
-        self.control.wait_for_admission(byte_count)?;
+        self.acquire_with_pause_handler(byte_count, || ())
+    }
+
+    /// Like [`Self::acquire`], and calls `on_pause` before it waits for the end of a pause.
+    pub fn acquire_with_pause_handler(
+        &mut self,
+        byte_count: u64,
+        on_pause: impl FnOnce(),
+    ) -> Result<(), UploadError> {
+        if !self.control.wait_unless_paused(byte_count)? {
+            on_pause();
+            self.control.wait_for_admission(byte_count)?;
+        }
         while self.balance_bytes < byte_count {
             self.request_credit()?;
             self.balance_bytes += u64::from(CREDIT_BYTES);

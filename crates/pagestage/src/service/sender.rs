@@ -184,10 +184,11 @@ impl<'a> PageSender<'a> {
         client.prepare_build(self.build.id, manifest)
     }
 
-    /// One pass through the log, which waits for credits and log capacity.
-    pub fn log_paced(&mut self, unsent: UnsentPages) -> Result<()> {
+    /// One pass through the log, which waits for credits and log capacity. It calls `on_pause`
+    /// before it waits for the end of an operator's pause.
+    pub fn log_paced(&mut self, unsent: UnsentPages, mut on_pause: impl FnMut()) -> Result<()> {
         for batch in self.begin_log_pass(unsent) {
-            self.wait_for_admission(batch.count())?;
+            self.wait_for_admission(batch.count(), &mut on_pause)?;
             let mut reservation = self.reserve_log(batch.count())?;
             self.log_batch(batch, &mut reservation)?;
         }
@@ -205,9 +206,9 @@ impl<'a> PageSender<'a> {
     }
 
     /// Waits until the operator's controls and the store's credits admit `page_count` pages (R6).
-    pub fn wait_for_admission(&mut self, page_count: usize) -> Result<()> {
+    pub fn wait_for_admission(&mut self, page_count: usize, on_pause: impl FnOnce()) -> Result<()> {
         let byte_count = convert_to_bytes(page_count as u64);
-        let admitted = self.pacer.acquire(byte_count);
+        let admitted = self.pacer.acquire_with_pause_handler(byte_count, on_pause);
         admitted.map_err(|error| self.convert_error(error))
     }
 

@@ -148,3 +148,39 @@ fn store_is_readable_after_segment_handles_took_every_descriptor() {
     build.finish(|_| Ok(())).unwrap();
     assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![3; 200]));
 }
+
+#[test]
+fn pause_during_a_fenced_pass_admits_evictions_and_loses_none() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.publish.mode = PublishMode::Fenced);
+    let (build, evictor) = (node.stage_build(NUMBER, 100), node.attach());
+    let (relation, build_id) = (build.relation(), build.id());
+    node.manager.flush_log().unwrap();
+    let mut client = pagestage_client::StoreClient::new(&node.config.store).unwrap();
+    let mut set_paused = |is_paused| {
+        wait_until(|| {
+            let control = pagestage_proto::BuildControl::SetPaused(is_paused);
+            let builds = node.attach().list_builds().unwrap();
+            (builds.iter().all(|build| build.is_paused == is_paused))
+                .then_some(())
+                .ok_or_else(|| client.control_build(build_id, control))
+        })
+    };
+    let finisher = faults.run_until("manager.finish.batch_logged", || build.finish(|_| Ok(())));
+    set_paused(true);
+    drop(finisher.fault);
+
+    // Some of these pages are already logged, and the others are not.
+    let eviction = thread::spawn(move || write_pages(&evictor, relation, 0..100, 2));
+    wait_until(|| {
+        eviction
+            .is_finished()
+            .then_some(())
+            .ok_or("the fence is held")
+    });
+    eviction.join().unwrap().unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), None);
+    set_paused(false);
+    finisher.thread.join().unwrap().unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN).unwrap(), [2; 100]);
+}
