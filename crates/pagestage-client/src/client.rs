@@ -115,6 +115,19 @@ impl StoreClient {
         Ok(self.pool.routing.map.clone())
     }
 
+    /// Returns the newest map that this client or a clone has seen, without waiting, and makes the
+    /// next request fetch a newer one.
+    pub fn poll_cluster_map(&mut self) -> &ClusterMap {
+        self.pool.routing.is_stale = true;
+        self.pool.routing.synchronize_map();
+        &self.pool.routing.map
+    }
+
+    /// Uses `map`, which another client received, unless this one knows a newer one.
+    pub fn update_cluster_map(&mut self, map: &ClusterMap) {
+        self.pool.routing.update_map(map);
+    }
+
     /// Becomes the writer of `database`, creating it if needed. Returns the new epoch and the last
     /// LSN of the log. `force` fences another writer whose lease is still live.
     pub fn attach_writer(

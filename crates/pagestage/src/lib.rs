@@ -53,6 +53,7 @@ mod service;
 mod staging;
 mod state;
 mod statistics;
+mod store_map;
 mod types;
 
 pub use catalog::MAX_BLOCK_COUNT;

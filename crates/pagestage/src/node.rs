@@ -19,11 +19,12 @@ use crate::staging::page_table::{FANOUT, PageTable, TreeNode};
 use crate::staging::segment::SegmentLayout;
 use crate::state::State;
 use crate::statistics::{FENCE_HOLD_HISTORY, StatisticsTable};
+use crate::store_map::{STORE_MAP_CAPACITY, StoreMap};
 use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 3,
+    version: 4,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -128,6 +129,7 @@ pub(crate) struct Node {
     pub pacing: Shared<Pacing>,
     pub log: NodeLog,
     pub tree_nodes: Shared<[TreeNode]>,
+    pub store_map: StoreMap,
     stop_detail: SharedBytes,
 }
 
@@ -148,6 +150,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let service_exit = layout.add();
     let pacing = layout.add();
     let stop_detail = layout.add_bytes(STOP_DETAIL_CAPACITY);
+    let (map_stamp, map_bytes) = (layout.add(), layout.add_bytes(STORE_MAP_CAPACITY));
     let processes = layout.add_region(ProcessTable::get_memory_size(slot_count));
     let fences = layout.add_region(FenceTable::get_memory_size(relation_count, slot_count));
     let (catalog_entries, buckets) = (
@@ -197,6 +200,10 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
         pacing: region.view(pacing),
         log: NodeLog::attach(&region.view(log), &config.log),
         tree_nodes: region.view(tree_nodes),
+        store_map: StoreMap {
+            stamp: region.view(map_stamp),
+            bytes: region.view(map_bytes),
+        },
         stop_detail: region.view(stop_detail),
     }))
 }

@@ -8,7 +8,7 @@ use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
     PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
@@ -22,6 +22,7 @@ const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
 
 pub(super) struct RemoteReader {
     client: StoreClient,
+    map_stamp: u64,
     buffer: Vec<Page>,
     prefetches: PrefetchBuffer,
 }
@@ -42,6 +43,7 @@ impl RemoteReader {
         });
         Ok(Self {
             client,
+            map_stamp: 0,
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
         })
@@ -116,8 +118,7 @@ impl StorageManager {
     ) -> Result<(Lsn, Option<RelationInfo>)> {
         Ok(self
             .inner
-            .remote
-            .lock()
+            .lock_remote()
             .client
             .lookup_relation(database, number, at)?)
     }
@@ -142,7 +143,7 @@ impl StorageManager {
             first_block,
             block_count: pages.len() as u32,
         };
-        Ok(self.inner.remote.lock().read_pages(range, at, pages)?)
+        Ok(self.inner.lock_remote().read_pages(range, at, pages)?)
     }
 
     /// Returns the outcome of a build, according to the store.
@@ -152,11 +153,20 @@ impl StorageManager {
             let log = &self.inner.node.log;
             let _ = log.wait_until_durable(log.get_last_lsn(), std::time::Duration::from_secs(1));
         }
-        Ok(self.inner.remote.lock().client.get_build_status(build_id)?)
+        Ok(self.inner.lock_remote().client.get_build_status(build_id)?)
     }
 }
 
 impl Attachment {
+    /// Returns the reader, with any cluster map that the service has received since its last use.
+    fn lock_remote(&self) -> MutexGuard<'_, RemoteReader> {
+        let mut remote = self.remote.lock();
+        if let Some(map) = self.node.store_map.read_if_changed(&mut remote.map_stamp) {
+            remote.client.update_cluster_map(&map);
+        }
+        remote
+    }
+
     /// Reads pages of this node's database from a replica that has applied `min_lsn`.
     pub(super) fn read_permanent(
         &self,
@@ -178,7 +188,7 @@ impl Attachment {
             block_count: pages.len() as u32,
         };
         loop {
-            let result = self.remote.lock().read_with_prefetches(
+            let result = self.lock_remote().read_with_prefetches(
                 range,
                 self.get_read_point(min_lsn),
                 min_lsn,
@@ -217,8 +227,7 @@ impl Attachment {
                 first_block,
                 block_count,
             };
-            self.remote
-                .lock()
+            self.lock_remote()
                 .prefetch_pages(range, self.get_read_point(min_lsn));
         }
     }

@@ -1,4 +1,5 @@
-//! Renews the writer's lease, reports build progress and applies operator controls.
+//! Renews the writer's lease, reports build progress, applies operator controls and shares the
+//! cluster map.
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
             Err(ClientError::Interrupted) => {}
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }
+        node.store_map.publish_map(client.poll_cluster_map());
     }
     Ok(())
 }
