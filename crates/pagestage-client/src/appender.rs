@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    AppendRequest, AppendResponse, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record, StoreError,
-    StoreNodeId,
+    AppendRequest, AppendResponse, Backlog, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record,
+    Request, StoreError, StoreNodeId,
 };
 use pagestage_transport::{Channel, Connection, Waker, wait_readable};
 
-use crate::{ClientError, StoreClient};
+use crate::{ClientError, Route, StoreClient};
 
 /// Silence after which the appender first checks whether the leader has changed. The check costs a
 /// healthy leader one linearizable read, and otherwise returns as soon as there is a successor.
@@ -21,6 +21,7 @@ const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Delay after a connection that ended without an acknowledgement.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const FULL_STORE_DELAY: Duration = Duration::from_millis(100);
 
 struct Batch {
     request: AppendRequest,
@@ -41,6 +42,7 @@ pub struct LogAppender {
     leader: Option<(StoreNodeId, Connection)>,
     /// The current connection has made a record durable.
     has_acknowledgement: bool,
+    is_store_full: bool,
     last_progress_time: Instant,
     next_leader_check_time: Instant,
 }
@@ -60,6 +62,7 @@ impl LogAppender {
             in_flight_bytes: 0,
             leader: None,
             has_acknowledgement: false,
+            is_store_full: false,
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
         }
@@ -78,6 +81,12 @@ impl LogAppender {
     /// Returns the number of unacknowledged batches.
     pub fn count_in_flight_batches(&self) -> usize {
         self.in_flight.len()
+    }
+
+    /// Returns whether the store has refused pages since its last acknowledgement. The caller should
+    /// then submit all its records, because a later drop or abort can get those pages accepted.
+    pub fn is_store_full(&self) -> bool {
+        self.is_store_full
     }
 
     /// Gives `records` the next LSNs, starts to send them without blocking, and returns the last
@@ -176,7 +185,8 @@ impl LogAppender {
                     return Err(ClientError::UnexpectedResponse);
                 }
                 Ok(Some(Ok(lsn))) => self.acknowledge_lsn(lsn),
-                Ok(Some(Err(error))) if !error.is_retryable() && error != StoreError::StoreFull => {
+                Ok(Some(Err(StoreError::StoreFull))) => self.handle_full_store(),
+                Ok(Some(Err(error))) if !error.is_retryable() => {
                     return Err(error.into());
                 }
                 Err(cause) if cause.is_permanent() => {
@@ -191,11 +201,60 @@ impl LogAppender {
         Ok(())
     }
 
+    fn handle_full_store(&mut self) {
+        self.disconnect_leader();
+        self.is_store_full = true;
+        self.next_leader_check_time += FULL_STORE_DELAY;
+        if let Some(backlog) = self.describe_backlog() {
+            // The next append shows the outcome.
+            let result = self.client.send_request(
+                Route::Leader(self.database),
+                &Request::AdmitBacklog(backlog),
+            );
+            tracing::debug!(database = %self.database, ?result, "asked a full store to admit the backlog");
+        }
+    }
+
+    /// Returns `None` if no unacknowledged record is a drop or an abort.
+    fn describe_backlog(&self) -> Option<Backlog> {
+        let frees_space = |record: &Record| {
+            matches!(
+                record,
+                Record::DropRelation { .. } | Record::AbortBuild { .. }
+            )
+        };
+        let last_index = self
+            .in_flight
+            .iter()
+            .rposition(|batch| batch.request.records.iter().any(frees_space))?;
+        let mut backlog = Backlog {
+            database: self.database,
+            epoch: self.epoch,
+            last_lsn: self.in_flight[last_index].last_lsn,
+            page_count: 0,
+            dropped_relations: Vec::new(),
+            has_abort: false,
+        };
+        for record in self
+            .in_flight
+            .range(..=last_index)
+            .flat_map(|batch| &batch.request.records)
+        {
+            match record {
+                Record::DropRelation { relation } => backlog.dropped_relations.push(*relation),
+                Record::AbortBuild { .. } => backlog.has_abort = true,
+                _ => backlog.page_count += record.count_pages() as u64,
+            }
+        }
+        Some(backlog)
+    }
+
     fn acknowledge_lsn(&mut self, lsn: Lsn) {
         self.has_acknowledgement |= lsn > self.durable_lsn;
         self.durable_lsn = self.durable_lsn.max(lsn);
         while let Some(batch) = self.in_flight.pop_front_if(|batch| batch.last_lsn <= lsn) {
             self.in_flight_bytes -= batch.size_bytes;
+            self.is_store_full = false;
         }
         self.record_progress();
     }

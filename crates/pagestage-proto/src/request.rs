@@ -124,6 +124,18 @@ pub struct ClusterMap {
     pub placements: std::collections::BTreeMap<DatabaseId, Vec<StoreNodeId>>,
 }
 
+/// A writer's unacknowledged records, up to its last one that frees space.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub database: DatabaseId,
+    pub epoch: Epoch,
+    pub last_lsn: Lsn,
+    /// Page images in these records.
+    pub page_count: u64,
+    pub dropped_relations: Vec<RelationId>,
+    pub has_abort: bool,
+}
+
 /// A request on the foreground channel. Unless noted, the database's leader answers.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -187,6 +199,9 @@ pub enum Request {
         fork: Fork,
         block: BlockNumber,
     },
+    /// Asks a full store to accept a backlog's pages (R5); answers [`Response::Done`], or
+    /// [`StoreError::StoreFull`] if the backlog frees too little or is too large.
+    AdmitBacklog(Backlog),
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.

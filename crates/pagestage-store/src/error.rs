@@ -37,6 +37,8 @@ pub enum NodeError {
     CorruptFile(PathBuf),
     #[error("the Raft log failed: {0}")]
     Log(#[from] raft_engine::Error),
+    #[error("the Raft log failed with a panic")]
+    LogPanic,
     #[error("Raft failed: {0}")]
     Raft(#[from] raft::Error),
     #[error(transparent)]
@@ -93,15 +95,4 @@ pub(crate) fn build_unavailable_error(detail: impl ToString) -> StoreError {
     StoreError::Unavailable {
         detail: detail.to_string(),
     }
-}
-
-/// Returns whether `panic` is an I/O error of the Raft log. `raft-engine` opens and syncs its
-/// directory outside its file system trait, and unwraps the result, for example on `EMFILE`.
-///
-/// A panic hook that aborts should let this one unwind: the node then stops as after any other
-/// failed log write.
-pub fn is_log_io_panic(panic: &std::panic::PanicHookInfo<'_>) -> bool {
-    let file = panic.location().map_or("", |location| location.file());
-    let message = panic.payload_as_str().unwrap_or_default();
-    file.ends_with("file_pipe_log/pipe.rs") && message.contains("Os { code:")
 }

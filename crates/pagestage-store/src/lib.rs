@@ -34,7 +34,8 @@ pub mod testing;
 mod writer_lease;
 
 pub use config::{ReplicationConfig, StoreConfig};
-pub use error::{NodeError, is_log_io_panic};
+pub use consensus::is_panic_handled;
+pub use error::NodeError;
 pub use node::StoreNode;
 
 /// The fault points of this crate, except those that [`database`] and [`bulk`] list.

@@ -198,7 +198,7 @@ fn purge_log(groups: &Groups) -> Result<(), NodeError> {
     for replica in groups
         .context
         .log
-        .purge_files()?
+        .purge_files(&groups.context.lifecycle)?
         .into_iter()
         .filter_map(|id| groups.get_database(id))
     {
@@ -216,6 +216,7 @@ fn run_database_maintenance(service: &Service) {
         for replica in &replicas {
             maintain_database(groups, replica);
         }
+        service.expire_backlogs();
         let corrupt_counts = replicas
             .iter()
             .map(|replica| replica.database.get_statistics().corrupt_image_count);

@@ -73,7 +73,11 @@ impl StoreNode {
         )
         .map_err(NodeError::for_file("open", &extents_path))?;
 
-        let service = Arc::new(Service { groups, bulk });
+        let service = Arc::new(Service {
+            groups,
+            bulk,
+            backlogs: Default::default(),
+        });
         let mut node = Self {
             service: service.clone(),
             server: None,

@@ -131,7 +131,7 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        if !pagestage_store::is_log_io_panic(panic) {
+        if !pagestage_store::is_panic_handled() {
             std::process::abort();
         }
     }));

@@ -16,6 +16,7 @@ use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
+use super::engine_panic::call_engine;
 use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
 use super::message::LogSummary;
 use super::storage::DurableState;
@@ -102,7 +103,11 @@ fn to_region_id(group: GroupId) -> u64 {
     }
 }
 
-fn open_engine(config: &StoreConfig, file_system: &LogFileSystem) -> Result<Engine, NodeError> {
+fn open_engine(
+    config: &StoreConfig,
+    file_system: &LogFileSystem,
+    lifecycle: &Lifecycle,
+) -> Result<Engine, NodeError> {
     let path = file_system.directory.get_log_path();
     create_directory(&path)?;
     sync_and_evict_files(&path).map_err(NodeError::for_file("sync", &path))?;
@@ -118,7 +123,9 @@ fn open_engine(config: &StoreConfig, file_system: &LogFileSystem) -> Result<Engi
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let engine = Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))?;
+    let engine = call_engine(lifecycle, || {
+        Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))
+    })?;
     // The engine creates its lock file without the file system trait.
     let lock_path = path.join("LOCK");
     fs::set_permissions(&lock_path, Permissions::from_mode(0o600))
@@ -134,7 +141,7 @@ impl LogStore {
         metrics: &Metrics,
     ) -> Result<Self, NodeError> {
         let file_system = LogFileSystem::new(directory.clone(), lifecycle.clone());
-        let open = || open_engine(config, &file_system);
+        let open = || open_engine(config, &file_system, lifecycle);
         let engine = Arc::new(open_or_replace(
             &directory.get_log_path(),
             config.has_peers(),
@@ -224,8 +231,8 @@ impl LogStore {
     }
 
     /// Frees the files without live entries, and returns the groups that pin the oldest files.
-    pub(crate) fn purge_files(&self) -> Result<Vec<DatabaseId>, NodeError> {
-        let regions = self.engine.purge_expired_files()?;
+    pub(crate) fn purge_files(&self, lifecycle: &Lifecycle) -> Result<Vec<DatabaseId>, NodeError> {
+        let regions = call_engine(lifecycle, || self.engine.purge_expired_files())?;
         let mut databases = self.list_databases();
         databases.retain(|database| regions.contains(&to_region_id(GroupId::Database(*database))));
         Ok(databases)
@@ -293,7 +300,9 @@ impl LogWriter {
         self.latency.lock().write_start = Some(start);
         // This fsync precedes every acknowledgement and vote, so that they survive power loss (P5).
         let must_sync = !is_mutated(Mutation::AcknowledgeBeforeFsync);
-        let written_bytes = self.engine.write(&mut self.batch, must_sync)?;
+        let written_bytes = call_engine(&self.lifecycle, || {
+            self.engine.write(&mut self.batch, must_sync)
+        })?;
         self.file_system.check_syncs()?;
         self.record_write(written_bytes, start.elapsed());
 

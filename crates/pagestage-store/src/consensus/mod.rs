@@ -6,6 +6,7 @@
 //! committed entries to the group's apply thread and reads of old entries to the log reader.
 
 mod election;
+mod engine_panic;
 mod file_system;
 mod group;
 mod log_store;
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 use pagestage_proto::StoreNodeId;
 
+pub use engine_panic::is_panic_handled;
 pub(crate) use group::Group;
 pub(crate) use log_store::StoredReplica;
 pub(crate) use membership::Target;

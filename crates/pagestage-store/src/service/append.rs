@@ -95,7 +95,13 @@ impl Service {
         let replica = self.groups.route_request(request.database, deadline)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
         if self.is_low_on_space(request.database)
-            && has_pages_after(&request, replica.database.get_last_lsn())
+            && has_pages_after(
+                &request,
+                replica
+                    .database
+                    .get_last_lsn()
+                    .max(self.backlogs.get_last_lsn(&request)),
+            )
         {
             replica.group.check_leadership()?;
             return Err(StoreError::StoreFull);
@@ -128,7 +134,7 @@ impl Service {
     }
 
     /// Returns whether page images could use up the space that the group needs to log a drop (R5).
-    fn is_low_on_space(&self, database: DatabaseId) -> bool {
+    pub(super) fn is_low_on_space(&self, database: DatabaseId) -> bool {
         let state = self.groups.metadata.get_state();
         let replicas = state.get_replicas(GroupId::Database(database));
         self.groups.context.is_low_on_space()
@@ -149,7 +155,7 @@ impl Service {
     }
 }
 
-/// Returns whether `request` has page images other than resent ones, up to `last_lsn`.
+/// Returns whether `request` has page images after `last_lsn`.
 fn has_pages_after(request: &AppendRequest, last_lsn: Lsn) -> bool {
     let resent_count = last_lsn.next().0.saturating_sub(request.first_lsn.0);
     let mut new_records = request.records.iter().skip(resent_count as usize);

@@ -128,6 +128,11 @@ impl Service {
                 find_replica(build.database)?.control_build(build, control, deadline)?;
                 Ok(Response::Done)
             }
+            Request::AdmitBacklog(backlog) => {
+                check_write_permission(role, backlog.database)?;
+                self.admit_backlog(&backlog, deadline)
+                    .map(|()| Response::Done)
+            }
             Request::Admin(request) => self
                 .handle_admin_request(request, role, deadline)
                 .map(Response::Admin),

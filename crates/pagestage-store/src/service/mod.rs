@@ -2,6 +2,7 @@
 
 mod admin;
 mod append;
+mod backlog;
 mod cluster_view;
 mod foreground;
 mod peer;
@@ -32,6 +33,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Service {
     pub(crate) groups: Arc<Groups>,
     pub(crate) bulk: Arc<BulkStore>,
+    pub(crate) backlogs: backlog::AdmittedBacklogs,
 }
 
 impl Service {

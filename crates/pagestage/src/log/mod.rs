@@ -70,6 +70,8 @@ shared_struct! {
         /// The LSN of the record at position 0, minus one.
         base_lsn: AtomicU64,
         is_closed: AtomicU32,
+        /// Nonzero while the store refuses pages for lack of space.
+        is_store_full: AtomicU32,
         record_appended: CacheAligned<Event>,
         /// The first position that the log writer has not read.
         read_position: AtomicU64,
@@ -187,6 +189,21 @@ impl NodeLog {
                 chunk_count,
                 capacity,
             })
+    }
+
+    /// Reserves one chunk for a drop or an abort. On a full store, refused pages
+    /// occupy all foreground capacity, and only such a record gets them accepted (R5).
+    pub(crate) fn reserve_for_removal(
+        &self,
+        process: &ProcessHandle,
+        timeout: Duration,
+    ) -> Result<Reservation<'_>, LogError> {
+        match self.reserve(process, LogClass::Foreground, 1, timeout) {
+            Err(LogError::TimedOut) if self.state.is_store_full.load(Acquire) != 0 => {
+                self.reserve(process, LogClass::Bulk, 1, Duration::ZERO)
+            }
+            result => result,
+        }
     }
 
     /// Reserves capacity for `record` and appends it.

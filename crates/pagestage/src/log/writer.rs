@@ -1,6 +1,7 @@
 //! The service's threads that send the log to the store.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -106,7 +107,9 @@ fn send_records(
     mut filter_record: impl FnMut(&mut Record),
 ) -> Result<(), LogWriterError> {
     let can_submit = |appender: &LogAppender| {
-        appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
+        // On a full store, the capacity of the log bounds the batches.
+        (appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES || appender.is_store_full())
+            && log.has_unread_record()
     };
     while !log.is_closed() {
         if can_submit(&appender) {
@@ -128,6 +131,11 @@ fn send_records(
             ACKNOWLEDGEMENT_TIMEOUT
         };
         let durable_lsn = appender.wait_for_progress(timeout, Some(waker))?;
+        // Every append reads this cache line, so it is written only after a change.
+        let is_store_full = u32::from(appender.is_store_full());
+        if log.state.is_store_full.load(SeqCst) != is_store_full {
+            log.state.is_store_full.store(is_store_full, SeqCst);
+        }
         if durable_lsn > log.get_durable_lsn() {
             pagestage_fault::hit("log.writer.before_acknowledge");
             reader.acknowledge(durable_lsn);

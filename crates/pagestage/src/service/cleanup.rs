@@ -14,7 +14,6 @@ use super::Core;
 use crate::Result;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
-use crate::log::LogClass;
 use crate::node::Node;
 use crate::staging::segment::Run;
 
@@ -73,7 +72,8 @@ impl Core {
                 if self
                     .node
                     .log
-                    .append(&self.process, LogClass::Foreground, &record, Duration::ZERO)
+                    .reserve_for_removal(&self.process, Duration::ZERO)
+                    .map(|mut reservation| reservation.append(&record))
                     .is_err()
                 {
                     return false;

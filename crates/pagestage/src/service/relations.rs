@@ -72,7 +72,10 @@ impl Core {
     }
 
     pub(super) fn drop_relation(&self, caller: Caller<'_>, relation: RelationId) -> Result<()> {
-        let reservation = self.reserve_record(caller, self.find_built(relation)?.1)?;
+        let reserve = |timeout| self.node.log.reserve_for_removal(&self.process, timeout);
+        let reservation = (self.find_built(relation)?.1 == Persistence::Permanent)
+            .then(|| self.node.wait_for_log(|| caller.check_wait(), reserve))
+            .transpose()?;
         let registry = self.registry.lock();
         // Found again under the lock: another request may have dropped or replaced it meanwhile.
         let (index, persistence) = self.find_built(relation)?;

@@ -6,5 +6,6 @@ mod fork;
 mod node;
 mod relations;
 mod staging;
+mod store_changes;
 #[path = "../support/mod.rs"]
 mod support;

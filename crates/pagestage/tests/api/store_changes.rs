@@ -1,0 +1,120 @@
+//! A node whose store is full, changes its members or admits another writer.
+
+use bytesize::ByteSize;
+use pagestage_client::{Route, StoreClient};
+use pagestage_proto::admin::AdminRequest;
+use pagestage_proto::{StoreNodeId, WriterId};
+
+use crate::assert_error;
+use crate::support::*;
+
+#[test]
+fn a_full_store_logs_a_drop_and_an_abort_that_follow_refused_pages() {
+    const LOG_PAGE_COUNT: u32 = 24;
+    let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
+        config.log.foreground_capacity = convert_to_size(LOG_PAGE_COUNT.into())
+    });
+    let [table, small_index, large_index] =
+        [(1, 30), (2, 1), (3, 30)].map(|(number, page_count)| {
+            let build = node.stage_build(RelationNumber(number), page_count);
+            build.finish(|_| Ok(())).unwrap().relation
+        });
+    let build = node.stage_build(NUMBER, 1);
+    let durable_lsn = node.manager.flush_log().unwrap();
+    node.cluster.stop_node(0);
+    node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+    node.cluster.start_node(0);
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    let fill_log = |version| {
+        for block in 0..LOG_PAGE_COUNT {
+            write_pages(&node.manager, table, block..block + 1, version).unwrap();
+            // Separate batches also exceed the log writer's limit on those in flight.
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    };
+
+    fill_log(2);
+    node.manager.drop_relation(small_index).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(
+        client.get_latest_lsn(node.config.database).unwrap(),
+        durable_lsn
+    );
+    node.manager.drop_relation(large_index).unwrap();
+    wait_until(|| {
+        node.read_published(large_index.number, MAIN)
+            .map_or(Ok(()), Err)
+    });
+    node.manager.flush_log().unwrap();
+
+    fill_log(3);
+    let build_id = build.id();
+    drop(build);
+    assert!(matches!(
+        node.get_outcome(build_id),
+        BuildOutcome::Aborted(_)
+    ));
+    assert_eq!(
+        node.read_published(table.number, MAIN).unwrap(),
+        [&[3; 24][..], &[1; 6]].concat()
+    );
+}
+
+#[test]
+fn processes_reach_the_store_after_all_configured_nodes_are_retired() {
+    let mut node = TestNode::start(|_| {});
+    let relation = node
+        .stage_build(NUMBER, 5)
+        .finish(|_| Ok(()))
+        .unwrap()
+        .relation;
+    assert_eq!(node.read_published(NUMBER, MAIN).unwrap(), [1; 5]);
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    for _ in 0..3 {
+        let request = AdminRequest::AddNode(node.cluster.start_new_node(|_| {}));
+        client.send_admin_request(Route::AnyNode, request).unwrap();
+    }
+    for id in 0..3 {
+        client
+            .send_admin_request(Route::AnyNode, AdminRequest::DrainNode(StoreNodeId(id)))
+            .unwrap();
+    }
+    for index in 0..3 {
+        wait_until(|| {
+            node.cluster
+                .get_node(index)
+                .get_status()
+                .is_drained
+                .then_some(())
+                .ok_or(index)
+        });
+    }
+    // The service finds the new members while the old ones can still name them.
+    write_pages(&node.manager, relation, 0..5, 2).unwrap();
+    node.manager.flush_log().unwrap();
+    (0..3).for_each(|index| node.cluster.stop_node(index));
+
+    assert_eq!(node.read_published(NUMBER, MAIN).unwrap(), [2; 5]);
+    assert_eq!(
+        read_versions(&node.attach(), relation, 0..5).unwrap(),
+        [2; 5]
+    );
+}
+
+#[test]
+fn an_idle_node_stops_after_another_writer_has_replaced_it() {
+    let node = TestNode::start(|_| {});
+    let relation = node
+        .stage_build(NUMBER, 5)
+        .finish(|_| Ok(()))
+        .unwrap()
+        .relation;
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    client
+        .attach_writer(node.config.database, WriterId(1), true)
+        .unwrap();
+    // This call reads only shared memory, like a hit in the buffer pool.
+    let get_size = || node.manager.get_block_count(relation, MAIN);
+    wait_until(|| get_size().map_or(Ok(()), Err));
+    assert_error!(get_size(), Error::NodeStopped { .. });
+}
