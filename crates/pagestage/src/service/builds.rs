@@ -309,9 +309,13 @@ impl Core {
         registry
             .builds
             .retain(|_, record| record.collect_cleanup(&self.node, &mut steps));
+        registry.starting_cleanup_count += usize::from(!steps.is_empty());
         drop(registry);
         self.registry_changed.notify_all();
-        self.run_or_defer(steps);
+        if !steps.is_empty() {
+            self.run_or_defer(steps);
+            self.registry.lock().starting_cleanup_count -= 1;
+        }
         result
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct Registry {
     pub space: StagingSpace,
     /// Steps that wait for a fence to drain or for log capacity.
     pub deferred_steps: Vec<CleanupStep>,
+    /// Threads that have ended a build and not yet run or deferred its cleanup.
+    pub starting_cleanup_count: usize,
 }
 
 impl Registry {
@@ -34,6 +36,7 @@ impl Registry {
             builds: HashMap::new(),
             space: StagingSpace::new(node),
             deferred_steps: Vec::new(),
+            starting_cleanup_count: 0,
         };
         for &RelationInfo {
             relation,

@@ -209,7 +209,9 @@ impl Core {
             );
             let is_measurement_stale =
                 self.node.header.deletion_count.load(SeqCst) != deletion_count;
-            if !lacks_space || !(is_measurement_stale || registry.space.has_pending_deletion()) {
+            let expects_space =
+                registry.space.has_pending_deletion() || registry.starting_cleanup_count > 0;
+            if !lacks_space || !(is_measurement_stale || expects_space) {
                 return result;
             }
             self.registry_changed.wait_for(&mut registry, WAIT_SLICE);
