@@ -143,7 +143,6 @@ impl BuildContext {
         if activity.phase == BuildPhase::Writing {
             // From here on the rate counts published bytes.
             *activity = Activity::new(phase);
-            activity.window_start.1 = self.control.get_published_bytes();
         }
         activity.phase = phase;
     }
