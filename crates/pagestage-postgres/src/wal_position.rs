@@ -34,6 +34,8 @@ pub fn record_flush_position(manager: &StorageManager) -> pagestage::Result<()> 
         Some(descriptor) => descriptor.relation,
         None => match manager.create(number, RelationKind::Provisional) {
             Ok(relation) | Err(pagestage::Error::RelationExists(relation)) => relation,
+            // An error would also fail the drops that free the catalog.
+            Err(pagestage::Error::CatalogFull { .. }) => return Ok(()),
             Err(error) => return Err(error),
         },
     };

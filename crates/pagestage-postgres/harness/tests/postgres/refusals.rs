@@ -223,9 +223,7 @@ fn copy_that_lacks_only_commits_does_not_replace_the_running_server() -> Result<
     testbed.check_consistency()
 }
 
-#[test]
-fn wal_position_is_checked_across_position_relations() -> Result<()> {
-    let (mut testbed, _) = start_with_items("checkpoint_timeout = 1d")?;
+fn restart_before_second_position_relation(testbed: &mut Testbed) -> Result<()> {
     testbed.server.stop()?;
     // The last segment before 16 GiB, where the second position relation starts.
     run_command(
@@ -233,7 +231,25 @@ fn wal_position_is_checked_across_position_relations() -> Result<()> {
             .arg("--next-wal-file=0000000100000003000000FF")
             .arg(testbed.server.get_data_directory()),
     )?;
-    testbed.server.start()?;
+    testbed.server.start()
+}
+
+#[test]
+fn full_catalog_does_not_block_writes_and_drops() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("pagestage.max_relations = 3")?;
+    let error = session.expect_error("CREATE TABLE refused ()")?;
+    assert_eq!(*error.code(), SqlState::CONFIGURATION_LIMIT_EXCEEDED);
+    restart_before_second_position_relation(&mut testbed)?;
+    testbed
+        .connect()?
+        .run_script("SELECT pg_switch_wal(); DELETE FROM items; DROP TABLE items")?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn wal_position_is_checked_across_position_relations() -> Result<()> {
+    let (mut testbed, _) = start_with_items("checkpoint_timeout = 1d")?;
+    restart_before_second_position_relation(&mut testbed)?;
     let mut copy = copy_server(&testbed, "copy")?;
     let mut session = testbed.connect()?;
     // The scans write hint bits while the flush position is the end of a switched segment.
