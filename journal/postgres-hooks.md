@@ -45,6 +45,7 @@ and a start that take time in proportion to the unlogged data.
   abort waits for that buffer with interrupts held. The background writer now gives up after 2 s.
   The checkpointer does not, because that would fail the checkpoint and `DROP DATABASE` with it.
   Waiting for log space before choosing a victim would also block sessions that use only local tables.
+  [postgres-safety.md](postgres-safety.md) replaces that timeout.
 - "Only unlink runs after a transaction has ended." `DropRelationsAllBuffers` calls `smgrexists`
   there too. With a dead service it raised an error inside the abort. Only a kill run on an
   assertion build showed it, after 200 kills on a normal build had passed.
