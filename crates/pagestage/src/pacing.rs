@@ -6,8 +6,9 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use pagestage_client::bulk::NodeLimiter;
 use pagestage_client::rate_control::{BulkUsage, LatencyAccumulator, LatencySamples};
-use pagestage_shmem::{CacheAligned, shared_struct};
+use pagestage_shmem::{CacheAligned, Shared, shared_struct};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Unused rate accumulates up to this many bytes, so that a tiny build never waits.
@@ -52,6 +53,20 @@ impl Pacing {
 
     pub fn take_latencies(&self) -> [LatencySamples; REQUEST_KIND_COUNT] {
         self.latencies.each_ref().map(LatencySamples::take)
+    }
+}
+
+/// A publish's reference to [`Pacing::publishers`].
+pub(crate) struct PublisherLimiter(pub Shared<Pacing>);
+
+impl NodeLimiter for PublisherLimiter {
+    fn try_admit(&self, byte_count: u64) -> Result<(), Duration> {
+        self.0.publishers.try_admit(byte_count)
+    }
+
+    fn get_rate(&self) -> Option<f64> {
+        let rate = self.0.publishers.rate.load(Relaxed);
+        (rate > 0).then_some(rate as f64)
     }
 }
 

@@ -27,10 +27,17 @@ struct State {
 pub struct PublishControl {
     state: Mutex<State>,
     changed: Condvar,
-    node_limiter: Option<NodeLimiter>,
+    node_limiter: Option<Box<dyn NodeLimiter>>,
 }
 
-type NodeLimiter = Box<dyn Fn(u64) -> Result<(), Duration> + Send + Sync>;
+/// The rate limit that all publishes of a compute node share.
+pub trait NodeLimiter: Send + Sync {
+    /// Admits `byte_count` bytes, or returns the time to wait before the next attempt.
+    fn try_admit(&self, byte_count: u64) -> Result<(), Duration>;
+
+    /// Returns the current limit in bytes per second, if there is one.
+    fn get_rate(&self) -> Option<f64>;
+}
 
 impl std::fmt::Debug for PublishControl {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -39,13 +46,10 @@ impl std::fmt::Debug for PublishControl {
 }
 
 impl PublishControl {
-    /// Returns a control whose admissions also need the consent of `try_admit`. That function takes
-    /// a byte count, and refuses with the time to wait before the next attempt.
-    pub fn with_node_limiter(
-        try_admit: impl Fn(u64) -> Result<(), Duration> + Send + Sync + 'static,
-    ) -> Self {
+    /// Returns a control whose admissions also pass `limiter`.
+    pub fn with_node_limiter(limiter: impl NodeLimiter + 'static) -> Self {
         Self {
-            node_limiter: Some(Box::new(try_admit)),
+            node_limiter: Some(Box::new(limiter)),
             ..Self::default()
         }
     }
@@ -113,8 +117,8 @@ impl PublishControl {
                 return Ok(false);
             } else if let Some(deadline) = state.next_admission.filter(|time| *time > now) {
                 self.changed.wait_until(&mut state, deadline);
-            } else if let Some(try_admit) = &self.node_limiter
-                && let Err(delay) = try_admit(byte_count)
+            } else if let Some(limiter) = &self.node_limiter
+                && let Err(delay) = limiter.try_admit(byte_count)
             {
                 self.changed.wait_for(&mut state, delay);
             } else {
@@ -132,6 +136,10 @@ impl PublishControl {
             true => Err(UploadError::Cancelled),
             false => Ok(()),
         }
+    }
+
+    pub(super) fn get_node_rate(&self) -> Option<f64> {
+        self.node_limiter.as_ref()?.get_rate()
     }
 
     pub(super) fn get_priority(&self) -> u8 {

@@ -17,7 +17,7 @@ mod uploader;
 
 pub use chunks::{receive_chunks, send_chunks};
 pub use config::{Replication, UploadConfig};
-pub use control::PublishControl;
+pub use control::{NodeLimiter, PublishControl};
 pub use error::{BulkError, SourceError, UploadError};
 pub use inventory::Inventory;
 pub use pacer::CreditPacer;

@@ -238,7 +238,9 @@ impl<'a> Transfer<'a> {
         copy.connection
             .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
         if stage != CopyStage::Fetching {
-            send_chunks(&mut copy.connection, self.extent)?;
+            send_chunks(&mut copy.connection, self.extent, || {
+                self.control.get_node_rate()
+            })?;
         }
         Ok(())
     }

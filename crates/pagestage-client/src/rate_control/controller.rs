@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use super::presence::ForegroundPresence;
+use super::saturation::SaturationDetector;
 use super::tick::{Phase, TICKS_PER_SECOND};
 use super::{LatencySamples, PacingConfig, Tick};
 
@@ -99,6 +100,7 @@ pub struct RateController {
     period: Period,
     /// The latency without bulk work in recent periods, newest first.
     baselines: VecDeque<f64>,
+    saturation: SaturationDetector,
     used_rate: f64,
     average_rate: f64,
     rate: f64,
@@ -115,6 +117,7 @@ impl RateController {
             work_window: Window::default(),
             period: Period::default(),
             baselines: VecDeque::new(),
+            saturation: SaturationDetector::default(),
             used_rate: 0.0,
             average_rate: 0.0,
             rate: INITIAL_RATE.max(config.min_rate.0 as f64),
@@ -206,8 +209,10 @@ impl RateController {
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
         let factor = factor * (self.average_rate / self.rate).max(1.0).powf(RECOVERY_GAIN);
         let max_rate = self.rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
+        let ceiling = self.saturation.advance(latency / threshold, self.used_rate);
         self.rate = (self.rate * factor + RATE_INCREMENT)
             .min(max_rate)
+            .min(ceiling.unwrap_or(f64::MAX))
             .max(self.get_min_rate());
         self.average_rate += RATE_SMOOTHING * (self.rate - self.average_rate);
         self.average_rate = self.average_rate.min(MAX_RECOVERY_FACTOR * self.rate);

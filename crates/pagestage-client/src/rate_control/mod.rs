@@ -6,6 +6,7 @@ mod config;
 mod controller;
 mod presence;
 mod samples;
+mod saturation;
 #[cfg(test)]
 mod tests;
 mod tick;

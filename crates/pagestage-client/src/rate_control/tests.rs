@@ -192,3 +192,22 @@ fn controllers_of_one_resource_share_one_bound_equally() {
         assert_near(rate, 100.0 * MIB);
     }
 }
+
+#[test]
+fn rate_rarely_exceeds_a_hard_limit() {
+    let mut simulation = Simulation::new(1, 1);
+    let stalled_ticks = Cell::new(0);
+    let get_latency = |rate| {
+        let is_stalled = rate > 200.0 * MIB;
+        stalled_ticks.update(|count| count + usize::from(is_stalled));
+        Duration::from_millis(if is_stalled { 50 } else { 2 })
+    };
+    simulation.run_load(10, 1, get_latency);
+    stalled_ticks.set(0);
+    assert!(simulation.run_load(200, 1, get_latency) > 120.0 * MIB);
+    assert!(
+        stalled_ticks.get() < 2 * TICKS_PER_SECOND,
+        "{stalled_ticks:?}"
+    );
+    assert!(simulation.run_load(40, 1, |_| Duration::from_millis(2)) > 1000.0 * MIB);
+}

@@ -242,7 +242,8 @@ impl Session<'_> {
     fn send_copy(&mut self, copy: &[u8]) -> Result<(), RequestError> {
         let stored_bytes = copy.len() as u32;
         self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
-        Ok(send_chunks(&mut self.connection, copy)?)
+        let get_rate = || self.node.admission.credits.get_rate();
+        Ok(send_chunks(&mut self.connection, copy, get_rate)?)
     }
 
     fn send_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::catalog::CatalogIndex;
 use crate::node::Node;
+use crate::pacing::PublisherLimiter;
 use crate::staging::segment::convert_to_bytes;
 use crate::state::State;
 use crate::{BuildOptions, PublishMode, Result};
@@ -78,10 +79,8 @@ impl BuildContext {
         builder: ProcessId,
         begin_lsn: Lsn,
     ) -> Self {
-        let pacing = node.pacing.clone();
-        let control = Arc::new(PublishControl::with_node_limiter(move |byte_count| {
-            pacing.publishers.try_admit(byte_count)
-        }));
+        let limiter = PublisherLimiter(node.pacing.clone());
+        let control = Arc::new(PublishControl::with_node_limiter(limiter));
         let rate_cap = node.config.publish.rate_cap.map(|cap| cap.0);
         control.set_rate_cap(rate_cap);
         Self {

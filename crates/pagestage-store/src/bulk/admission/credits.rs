@@ -163,7 +163,7 @@ impl CreditScheduler {
         })
     }
 
-    pub(super) fn get_rate(&self) -> Option<f64> {
+    pub fn get_rate(&self) -> Option<f64> {
         self.0.lock().rate
     }
 
