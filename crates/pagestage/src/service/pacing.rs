@@ -5,16 +5,22 @@ use pagestage_client::rate_control::{BulkUsage, RateController, Tick};
 use super::Core;
 use crate::Result;
 
-/// Publishers may cause this multiple of the latency that builders may. The store's credits then
+/// Builders may cause this multiple of the configured increase of latency. They also evict the pages
+/// of queries from the host's buffers, which the storage manager cannot time.
+const BUILDER_ALLOWANCE_FACTOR: f64 = 0.7;
+
+/// The same for publishers. The store's credits then
 /// limit a publish first where the store is the bottleneck, and they are fair between nodes.
 const PUBLISHER_ALLOWANCE_FACTOR: f64 = 1.25;
 
 pub(super) fn adapt_rates(core: &Core) -> Result<()> {
     let (node, config) = (&core.node, core.node.config.pacing);
     let limiters = [&node.pacing.builders, &node.pacing.publishers];
+    let builder_config = config.scale_allowance(BUILDER_ALLOWANCE_FACTOR);
     let publisher_config = config.scale_allowance(PUBLISHER_ALLOWANCE_FACTOR);
     let mut controllers = [
-        ["builders by reads", "builders by flushes"].map(|name| RateController::new(name, config)),
+        ["builders by reads", "builders by flushes"]
+            .map(|name| RateController::new(name, builder_config)),
         ["publishers by reads", "publishers by flushes"]
             .map(|name| RateController::new(name, publisher_config)),
     ];

@@ -24,7 +24,7 @@ pub(super) use credits::{Claim, Claimant, Credit, CreditScheduler};
 const LOG_WRITE_ALLOWANCE_FACTOR: f64 = 3.0;
 
 /// A paced disk write carries this much time's worth of the rate, within the bounds below.
-const WRITE_CHUNK_SECONDS: f64 = 0.005;
+const WRITE_CHUNK_SECONDS: f64 = 0.002;
 const MIN_WRITE_CHUNK_BYTES: usize = 128 << 10;
 const MAX_WRITE_CHUNK_BYTES: usize = 1 << 20;
 
