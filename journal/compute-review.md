@@ -82,7 +82,8 @@ spelling) showed no misread setting and no crash. An empty workload file is the 
 ## Known and not fixed
 
 - `build pause` during a pass under the exclusive fence, in fenced mode or after streamed passes fail
-  to converge, blocks that relation's evictors until `build resume`.
+  to converge, blocks that relation's evictors until `build resume`. Later fixed: the pause
+  releases the fence, and the next hold logs the pages written meanwhile (8ee07ab).
 - A node that a writer on another machine has replaced serves pool hits until it next reaches the store.
 - `humantime` panics on the duration `18446744073709551615s 1000000000ns`. The value was removed from
   the `configuration` target's list.

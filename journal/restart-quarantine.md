@@ -31,6 +31,13 @@ These were compared by reasoning. Only the last was built.
   entry after the replica was admitted. Review found this; no test did.
 - **The newest configuration decides who must answer.** An old disk names peers that may have left the
   group. A removed replica keeps a tombstone with the newest configuration that it knew.
+- **A quarantined voter passes on its commit position.** After a power loss, a promoted learner could have the
+  longest log and not know of its promotion. The voters required its entries, and it never campaigned. A test
+  that writes those logs stalled for its whole minute. The position travels in a pre-vote request for an empty
+  log, so `raft` itself checks that the entry matches.
+- **Four voters get no exception.** While a dead voter is being replaced, it is tempting to release a restarted
+  replica that has heard from two of its three peers. But entries after the promotion can have been committed by
+  the old majority, which may be just this replica and the silent one. Joint consensus needs that majority too.
 - **New databases are exempt.** Otherwise none could be created while a node is down. The placement
   records the process incarnations that existed before the group; such a process has forgotten nothing.
 

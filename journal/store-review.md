@@ -59,6 +59,9 @@ full; and fenced with `disk_reserve = 0`. Only the last needed holes. No run use
 
 ## Not fixed
 
+Later work on these is in [full-store.md](full-store.md), [fast-failover.md](fast-failover.md) and
+[restart-quarantine.md](restart-quarantine.md).
+
 - One full follower does not stop appends, so it can fill completely and then needs an operator.
   Refusing pages instead would let one small disk stop a database.
 - A drop cannot overtake its own writer's refused pages. Restarting the compute node discards them.
