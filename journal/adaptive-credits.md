@@ -31,7 +31,7 @@ With the same workload the four builds published in 3.7 to 4.8 s: 344 MB/s in to
 or 58% of the run's roofline against 12%. In that run the builds ended close together, so it says
 little about the restoring branch; a simulated unit test covers that.
 
-A third version replaced this one; see [foreground-bound.md](foreground-bound.md).
+Two later versions replaced this one; see [foreground-bound.md](foreground-bound.md).
 
 The controller sees only the time from a request's arrival at a handler to its response. It sees
 neither the wait for a CPU before that, nor a queue in the client, nor load on the compute node.

@@ -58,15 +58,99 @@ With 5 s, the second cycle had stalls of 30 to 50 ms, while the disk discarded 5
 about 10 MB/s in the control. The workload now uses the default retention. That removes reclamation from
 the run; it does not fix it. On a disk with slow discards, reclamation still exceeds the bound.
 
-## Where it stands
+## That controller failed at full size
 
-The run with a ratio of 0.96 did not generalize. At full size, three of three runs failed. In the two on
-an uncontended host, the second publish and both post-commit intervals were inside the bound, the write
-intervals just outside, and the first publish had stalls of 140 to 210 ms whose cause is unknown.
+The run with a ratio of 0.96 did not generalize. Three of three full runs failed, with worst ratios of 38,
+14 and 8, and `finish-together` failed with 33. The write intervals were outside the bound too, and no store
+node can affect those.
+
+The runs below are single runs of one cycle on 16 cores of a shared, loaded machine, at 14,000 to 30,000
+requests/s, unless they say "quiet". There, the median commit latency moves by 20% for seconds at a time
+without any build. They compare designs and are not results.
+
+### CPU priority does not isolate a builder
+
+Six builder processes rewrote pages while their scheduling attributes changed every 0.5 s within one run.
+
+| Builders | Commit p50, ms (3.5 without builders) | Read p99, ms (6.5) |
+|---|---|---|
+| Default | 11.4 | 40 |
+| `SCHED_BATCH`, 10 ms and 100 ms slices | 16.0, 14.4 | 46, 163 |
+| 100 us slices | 13.2 | 38 |
+| `SCHED_BATCH`, nice 19 | 11.4 | 34 |
+| `SCHED_IDLE` | 7.7 | 24 |
+| Default, with 100 or 500 us slices for the store's and the log's threads | 17.3, 15.4 | 51, 48 |
+
+The guess was that a short slice lets the commit path preempt. It made things worse, and even `SCHED_IDLE`
+doubled the latency. So builders have to do less work per second.
+
+### The fourth controller
+
+| Problem of the third | Change |
+|---|---|
+| Nothing paced builders, and the store cannot see a compute node's CPU or link. | The same controller runs on compute nodes, on the latencies that queries observe. |
+| A node that probes alone sees the latency that the others cause, and restores its rate. | All nodes pause together, aligned by the system clock. That costs 9.5% of the time under load. |
+| A follower without readers had no signal. | It steers by the duration of its log writes. |
+| A window's p90 and p99 are noisy. | The root mean square up to the p99. The plain root mean square failed: this machine stalls a few reads for 20 to 40 ms every second, and one of them quadruples it. |
+
+| Version, 20,000 requests/s | Worst ratio: write, publish | Publish, MB/s | Write phase, s |
+|---|---|---|---|
+| Third controller | 9.2, 1.9 | 117 | 6 to 9 |
+| Fourth, plain root mean square | 1.7, 1.35 | 139 | 11 to 13 |
+| Trimmed at the p99, with a pull towards the average rate | 1.4, 1.07 | 187 | 9 to 16 |
+
+Two later changes answer runs on separate machines. A follower with a capped disk had log writes of 13 times
+the baseline in a tenth of the windows, because the rate kept returning to the cap; hence the saturation
+ceiling. On a 1 Gbit/s link an admitted extent left as one 20 ms burst; hence the spacing of chunks.
+Neither was measured alone.
+
+The price is paid by short builds beside a light load, which end before the rate has grown from 96 MiB/s. A
+30 MB B-tree beside 200 transactions/s waited about 140 ms as a builder and 150 ms as a publisher. A higher
+start was rejected by reasoning: eight nodes that start together, or one slow link, would exceed the bound.
+
+### Stalls that no controller could remove
+
+Each cluster of slow commits was matched with the disk's counters.
+
+| Cause | Stall | Change | After |
+|---|---|---|---|
+| Near the kernel's dirty threshold, eight nodes each started 256 MiB/s of write-back without waiting for it, and rechecked only per 1 GiB. | 1.5 s; `finish-together` had a ratio of 399 | Each 256 KiB step is awaited, and the rate is proportional to the excess over 3/4 of the threshold. | 2.8 |
+| With more than four databases per node, the Raft log exceeds the engine's recycling capacity. Each unlink of 32 MiB is one discard. | 20 to 50 ms every few seconds | Deleted log files and checkpoints are truncated in steps of about 0.7 ms. | Not measured alone |
+| Discarding written blocks takes 0.25 ms per MiB, about two thirds of writing them. | | Reclamation takes credits, in 1 MiB steps. | Not measured alone |
+
+One stall remains. These virtual machines return freed memory to their host about 2 s after it is freed, and
+all device I/O stops meanwhile, for 100 to 190 ms per pass. Deleting a 2 GiB tmpfs file reproduces it without
+pagestage ([replication-scheme.md](replication-scheme.md)). Deleting staged files frees their page cache, and the
+failed quiet runs of `finish-together` had their stalls in the seconds after the first commits, so this is
+the likely cause. A deletion rate of 256 MiB/s did not shorten the stalls. Holding 150 GB of staged files for
+most of an hour to hide them was rejected.
+
+The first run on a new virtual machine is also different: its builders took 27 s instead of 10 s, and it failed
+with a ratio of 4.5 where the next two of the same commit had 1.3. The suspected cause is the host's page
+faults on memory that the guest touches for the first time.
+
+### What limits the rate
+
+T2 asks for half of the roofline inside the bound. All nodes share one disk with one queue, and under group
+commit the three logs keep it almost continuously busy. A commit's disk time therefore grows roughly as
+1 / (1 - u), where u is the fraction of the disk that extents take. Three processes that append 16 KiB and
+sync, beside paced direct writes, had these mean latencies in ms:
+
+| Bulk writes | None | 128 KiB, 460 MB/s | 512 KiB, 580 MB/s | 512 KiB, 1,090 MB/s |
+|---|---|---|---|---|
+| Log that overwrites a recycled file | 0.62 | 1.09 | 1.18 | 1.30 |
+| The same with direct I/O | 0.68 | 1.15 | 0.84 | 1.83 |
+
+The log write is about 0.6 ms of a 1.8 ms commit, and the rest is a chain of thread wake-ups that compression
+competes with. A read's p99 is mostly the wait behind its own process's commit, so it grows faster than the
+commit latency does. Half of the roofline doubles the disk time, which alone uses up the bound.
+
+Larger paced writes (5 ms of the rate instead of 2) looked better in that table. In quiet alternating runs,
+the commit with them published 181 to 192 MB/s against 219 and 227 MB/s, so they were reverted. That commit
+also had the write-back and truncation changes.
 
 ## Not tried
 
-- Reusing image files instead of freeing them, and charging reclamation to the credits.
-- A latency signal on the compute node. Nothing paces the builder or its table scan, and the store cannot
-  see queueing in the compute node's CPU or network.
-- Rejecting a saturated control. One run on a busy machine passed with a control p99 of 2 s.
+- Issuing bulk writes only between log writes. At this load the log has almost no gaps.
+- Reusing image files instead of freeing them. With a retention of 5 s, the worst ratio was 2.3.
+- Rejecting a disturbed control interval. One quiet run passed with a control p99 of 61 ms.
