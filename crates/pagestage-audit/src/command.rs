@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::{CheckOptions, CheckReport, Property, check_history};
 use crate::faults::RunOptions;
-use crate::faults::report::{RunReport, run_in_parallel};
+use crate::faults::parallel::run_in_parallel;
+use crate::faults::report::RunReport;
 use crate::faults::schedule::run_schedule;
 use crate::faults::sweep::{crash_at_point, list_points};
 use crate::history::{Operation, read_history};

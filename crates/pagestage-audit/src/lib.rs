@@ -10,6 +10,7 @@
 mod check;
 mod command;
 mod faults;
+mod files;
 mod history;
 mod load;
 

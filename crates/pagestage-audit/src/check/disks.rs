@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pagestage_proto::{BuildId, DatabaseId};
-use walkdir::WalkDir;
 
 use super::builds::Builds;
 use super::{CheckOptions, CheckReport, Property, retry_until_timeout};
+use crate::files::list_files;
 use crate::history::page::find_labels;
 
 type Databases<'a> = BTreeMap<DatabaseId, Builds<'a>>;
@@ -55,25 +55,6 @@ pub fn inspect_directories(
         );
     }
     Ok(())
-}
-
-/// Lists the files under `directories`, in which running nodes may be deleting entries.
-pub fn list_files(directories: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in directories.iter().flat_map(WalkDir::new) {
-        match entry {
-            Ok(entry) if entry.file_type().is_file() => paths.push(entry.into_path()),
-            Err(error)
-                if error
-                    .io_error()
-                    .is_none_or(|cause| cause.kind() != ErrorKind::NotFound) =>
-            {
-                return Err(error.into());
-            }
-            _ => {}
-        }
-    }
-    Ok(paths)
 }
 
 /// An extent file's name starts with its build.

@@ -20,7 +20,6 @@ use pagestage_proto::DatabaseId;
 use serde::Serialize;
 
 use self::builds::Builds;
-pub use self::disks::list_files;
 use self::timeline::Timeline;
 use crate::history::{Event, Operation, read_history};
 

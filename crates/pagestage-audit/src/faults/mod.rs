@@ -2,7 +2,9 @@
 
 mod catalog;
 mod compute;
+mod injection;
 pub mod mutations;
+pub mod parallel;
 mod process;
 pub mod report;
 pub mod schedule;

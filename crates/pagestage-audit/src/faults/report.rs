@@ -1,11 +1,8 @@
-//! Results of fault runs, and their parallel execution.
+//! Results of fault runs.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::{Mutex, mpsc};
-use std::time::Instant;
 
-use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
 use pagestage_proto::DatabaseId;
 use serde::Serialize;
@@ -53,14 +50,14 @@ impl RunReport {
 #[derive(Debug, Default, Serialize)]
 pub struct Summary {
     run_count: u64,
-    seconds: f64,
+    pub(super) seconds: f64,
     counts: BTreeMap<&'static str, u64>,
     faults: BTreeMap<FaultKind, BTreeMap<Phase, u64>>,
     pub failed_runs: Vec<RunReport>,
 }
 
 impl Summary {
-    fn add_run(&mut self, report: RunReport) {
+    pub(super) fn add_run(&mut self, report: RunReport) {
         self.run_count += 1;
         for (name, count) in &report.check.counts {
             *self.counts.entry(name).or_default() += count;
@@ -151,32 +148,4 @@ impl std::fmt::Display for Summary {
             self.seconds
         )
     }
-}
-
-/// Calls `run` for each of `inputs` on `job_count` threads, and stops at the first error.
-pub fn run_in_parallel<T>(
-    inputs: impl Iterator<Item = T> + Send,
-    job_count: usize,
-    run: impl Fn(T) -> Result<RunReport> + Sync,
-) -> Result<Summary> {
-    let (inputs, start_time) = (Mutex::new(inputs), Instant::now());
-    let take_input = || {
-        inputs
-            .lock()
-            .expect("no job panics while it takes an input")
-            .next()
-    };
-    std::thread::scope(|scope| {
-        let (sender, receiver) = mpsc::sync_channel(0);
-        for sender in vec![sender; job_count] {
-            let mut results = std::iter::from_fn(take_input).map(&run);
-            scope.spawn(move || results.all(|result| sender.send(result).is_ok()));
-        }
-        let mut summary = Summary::default();
-        for result in receiver {
-            summary.add_run(result?);
-        }
-        summary.seconds = start_time.elapsed().as_secs_f64();
-        Ok(summary)
-    })
 }

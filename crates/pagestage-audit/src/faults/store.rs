@@ -16,8 +16,8 @@ use rustix::io::Errno;
 
 use super::catalog::{Fault, FaultKind};
 use super::process::Process;
-use super::testbed::{Testbed, copy_directory};
-use crate::check::list_files;
+use super::testbed::Testbed;
+use crate::files::{copy_directory, list_files};
 
 const WRITE_POINTS: [&str; 5] = [
     "store.log.write",

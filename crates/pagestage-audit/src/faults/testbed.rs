@@ -1,10 +1,9 @@
 //! A temporary cluster under load, whose nodes and clients restart like supervised services.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +23,8 @@ use super::catalog::Fault;
 use super::process::Process;
 use super::report::RunReport;
 use super::settings::{ClusterSettings, DATABASE_COUNT};
-use crate::check::{CheckOptions, Property, check_history, list_files};
+use crate::check::{CheckOptions, Property, check_history};
+use crate::files::copy_directory;
 use crate::history::get_timestamp;
 use crate::load::{Load, LoadConfig};
 
@@ -100,22 +100,6 @@ pub fn run_testbed(
     }
     testbed.report.seconds = start_time.elapsed().as_secs_f64();
     Ok(testbed.report)
-}
-
-/// Replaces `target` with a copy of the files under `source`.
-pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
-    if target.exists() {
-        fs::remove_dir_all(target)?;
-    }
-    for path in list_files(&[source.to_owned()])? {
-        let copy_path = target.join(path.strip_prefix(source)?);
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(copy_path.parent().unwrap_or(target))?;
-        fs::copy(&path, &copy_path).with_context(|| format!("cannot copy {}", path.display()))?;
-    }
-    Ok(())
 }
 
 impl Testbed {

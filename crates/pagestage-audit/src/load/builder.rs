@@ -23,14 +23,14 @@ const MAX_LATE_WRITE_COUNT: u32 = 400;
 const LATE_WRITE_DELAY_STEP: Duration = Duration::from_micros(100);
 
 /// A worker or late writer. Dropping it waits for its exit, which the end of the build causes.
-struct HelperProcess(Child);
+struct ChildProcess(Child);
 
-impl Drop for HelperProcess {
+impl Drop for ChildProcess {
     fn drop(&mut self) {
         let code = self.0.wait().ok().and_then(|status| status.code());
         assert!(
             code.is_none_or(|code| code == 0 || code == i32::from(EXIT_NODE_STOPPED)),
-            "a helper process failed with exit code {code:?}"
+            "a child process failed with exit code {code:?}"
         );
     }
 }
@@ -62,14 +62,14 @@ impl Session<'_> {
             }),
         };
         // Declared before the build, so that an early return aborts the build before it waits.
-        let mut helpers = Vec::new();
+        let mut children = Vec::new();
         let build = self.record_call(
             Operation::Begin(number, options),
             |pool| pool.storage().begin_build(number, options),
             |build| Output::Created(build.relation()),
         )?;
         let (database, relation) = (self.node.database(), build.relation());
-        self.fill_index(relation, page_count, &mut helpers)?;
+        self.fill_index(relation, page_count, &mut children)?;
         if !must_commit && self.rng.random_ratio(1, 5) {
             self.record_action(Operation::Abort(relation), |pool| pool.abort_build(build))?;
             self.store.probe_build(database, relation)?;
@@ -108,7 +108,7 @@ impl Session<'_> {
         &mut self,
         relation: RelationId,
         page_count: u32,
-        helpers: &mut Vec<HelperProcess>,
+        children: &mut Vec<ChildProcess>,
     ) -> Result<()> {
         let worker_count = self
             .rng
@@ -123,13 +123,13 @@ impl Session<'_> {
                 index * part_pages..(index + 1) * part_pages,
             );
             self.extend_fork(&blocks)?;
-            helpers.push(self.spawn_helper(Role::Worker(blocks)));
+            children.push(self.spawn_child(Role::Worker(blocks)));
         }
         let blocks = Blocks::new(relation, Fork::MAIN, worker_count * part_pages..page_count);
         self.extend_fork(&blocks)?;
         pagestage_fault::hit(BUILDER_POINT);
         self.fill_blocks(&blocks)?;
-        helpers.clear();
+        children.clear();
         self.modify_relation(relation, page_count)?;
         if self.rng.random_ratio(1, 4) {
             // A build must be able to start its publish during a store outage.
@@ -139,7 +139,7 @@ impl Session<'_> {
             let blocks = Blocks::new(relation, LATE_FORK, 0..LATE_FORK_PAGES);
             self.extend_fork(&blocks)?;
             self.write_pages_directly(&blocks)?;
-            helpers.push(self.spawn_helper(Role::LateWriter(relation)));
+            children.push(self.spawn_child(Role::LateWriter(relation)));
         }
         Ok(())
     }
@@ -186,8 +186,8 @@ impl Session<'_> {
             .map(drop)
     }
 
-    /// Returns when the helper has started its work or has exited.
-    fn spawn_helper(&mut self, role: Role) -> HelperProcess {
+    /// Returns when the child has started its work or has exited.
+    fn spawn_child(&mut self, role: Role) -> ChildProcess {
         let mut task = ClientTask {
             role,
             ..self.task.clone()
@@ -197,9 +197,9 @@ impl Session<'_> {
         let mut child = task
             .to_command("/proc/self/exe".as_ref())
             .and_then(|mut command| command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn())
-            .expect("cannot start a helper process");
+            .expect("cannot start a child process");
         let _ = child.stdout.take().expect("stdout is piped").read(&mut [0]);
-        HelperProcess(child)
+        ChildProcess(child)
     }
 
     pub fn run_worker(&mut self, blocks: &Blocks) -> Result<()> {

@@ -65,7 +65,7 @@ fn run_role(task: &ClientTask) -> Result<()> {
         task,
     };
     match &task.role {
-        // The history has the error of a helper, and its parent continues without it.
+        // The history has the error of a child, and its parent continues without it.
         Role::Worker(blocks) => drop(session.run_worker(blocks)),
         Role::LateWriter(relation) => drop(session.run_late_writer(*relation)),
         role => repeat_iteration(task, |is_last| {
