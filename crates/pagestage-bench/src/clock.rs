@@ -1,4 +1,4 @@
-//! Monotonic time that the processes of one machine can exchange, which `Instant` does not allow.
+//! The clocks that `Instant` lacks: CPU time, and monotonic time that processes can exchange.
 
 use std::ops::{Add, Sub};
 use std::thread;
@@ -13,8 +13,7 @@ pub struct Timestamp(pub u64);
 
 impl Timestamp {
     pub fn now() -> Self {
-        let time = clock_gettime(ClockId::Monotonic);
-        Self(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+        Self(read_clock(ClockId::Monotonic).as_nanos() as u64)
     }
 }
 
@@ -41,4 +40,13 @@ pub fn sleep_until(deadline: Timestamp) {
     if !remaining.is_zero() {
         thread::sleep(remaining);
     }
+}
+
+pub fn read_thread_cpu_time() -> Duration {
+    read_clock(ClockId::ThreadCPUTime)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -4,14 +4,13 @@
 //! variant uses files of the same segment size, written the same way, on the same file system.
 
 mod sequential;
-mod worker;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::fs::File;
 use std::hint::black_box;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,11 +20,11 @@ use pagestage::{BuildOptions, RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, RelationId, RelationNumber};
 use serde::Serialize;
 
-pub use worker::{WorkerTask, run_worker};
-
-use self::worker::{Operation, PAGE, Round, RoundResult};
 use crate::clock::Timestamp;
 use crate::plan::count_pages;
+use crate::process::micro_worker::{
+    Operation, PAGE, Round, RoundResult, WorkerTask, get_bare_path,
+};
 use crate::process::{ChildProcess, Task};
 use crate::report::create_table;
 use crate::resources::read_process_usage;
@@ -204,10 +203,6 @@ fn start_cluster(arguments: &MicroArguments) -> Result<Target> {
         },
         &target_arguments,
     )
-}
-
-fn get_bare_path(node_directory: &Path, segment: u32) -> PathBuf {
-    node_directory.join(format!("bare-segment-{segment}"))
 }
 
 /// Fills the build and the bare files with equal calls, whose size sets that of the folios.

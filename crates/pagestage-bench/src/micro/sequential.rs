@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use pagestage::BuildOptions;
 use pagestage_compute::Attachment;
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId, RelationNumber};
-use rustix::time::{ClockId, clock_gettime};
 
-use super::worker::PAGE;
 use super::{Measurement, MeasurementPair};
+use crate::clock::read_thread_cpu_time;
+use crate::process::micro_worker::PAGE;
 
 const NUMBER: RelationNumber = RelationNumber(2);
 const BULK_PAGES: u32 = 32;
@@ -107,10 +107,9 @@ fn measure_bare(
 }
 
 fn measure_call(page_count: u32, call: impl FnOnce() -> Result<()>) -> Result<Measurement> {
-    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-    let (start_time, initial_cpu_time) = (Instant::now(), read_cpu_time()?);
+    let (start_time, initial_cpu_time) = (Instant::now(), read_thread_cpu_time());
     call()?;
-    let cpu_time = read_cpu_time()? - initial_cpu_time;
+    let cpu_time = read_thread_cpu_time() - initial_cpu_time;
     Ok(Measurement {
         operations_per_second: f64::from(page_count) / start_time.elapsed().as_secs_f64(),
         cpu_ns_per_operation: cpu_time.as_nanos() as f64 / f64::from(page_count),

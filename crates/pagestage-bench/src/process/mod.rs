@@ -1,24 +1,24 @@
-//! The child processes of a run, and the JSON lines that they exchange with their parent.
+//! The tasks of child processes, and their entry point.
 
 pub mod builder;
+mod child;
 mod churn;
+pub mod micro_worker;
 mod pattern;
 mod query;
 mod request;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use pagestage_proto::BuildId;
 use rustix::process::{Resource, Rlimit, Signal};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::micro;
+pub use self::child::ChildProcess;
+use self::child::{receive_from_parent, send_to_parent};
 use crate::model::Model;
 use crate::plan::{NodePlan, Plan};
 use crate::workload::Workload;
@@ -35,7 +35,7 @@ pub struct ModelAddress {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Task {
     Workload(ModelAddress, Role),
-    Micro(micro::WorkerTask),
+    Micro(micro_worker::WorkerTask),
 }
 
 /// The function of a child in a workload.
@@ -65,93 +65,6 @@ pub fn get_descriptor_path(file: &File) -> PathBuf {
     format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into()
 }
 
-fn write_message(mut output: impl Write, message: &impl Serialize) -> Result<()> {
-    let line = serde_json::to_string(message)? + "\n";
-    output.write_all(line.as_bytes())?;
-    Ok(output.flush()?)
-}
-
-fn read_message<T: DeserializeOwned>(input: impl BufRead) -> Result<Option<T>> {
-    let line = input.lines().next().transpose()?;
-    Ok(line.as_deref().map(serde_json::from_str).transpose()?)
-}
-
-pub fn send_to_parent(message: &impl Serialize) -> Result<()> {
-    write_message(io::stdout(), message)
-}
-
-pub fn receive_from_parent<T: DeserializeOwned>() -> Result<T> {
-    read_message(io::stdin().lock())?.context("the parent process closed standard input")
-}
-
-/// A running child. It is killed when this value is dropped or the spawning thread ends.
-pub struct ChildProcess {
-    name: String,
-    child: Child,
-    input: ChildStdin,
-    output: BufReader<ChildStdout>,
-}
-
-impl ChildProcess {
-    /// Runs `task` in a new process of the current executable. `name` is for error messages.
-    pub fn spawn(name: String, task: &Task) -> Result<Self> {
-        let mut child = Command::new(std::env::current_exe()?)
-            .args(["bench", "child"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()
-            .with_context(|| format!("cannot start {name}"))?;
-        let input = child.stdin.take().expect("stdin is piped");
-        let output = BufReader::new(child.stdout.take().expect("stdout is piped"));
-        let mut process = Self {
-            name,
-            child,
-            input,
-            output,
-        };
-        process.send(task)?;
-        Ok(process)
-    }
-
-    pub fn get_pid(&self) -> u32 {
-        self.child.id()
-    }
-
-    pub fn send(&mut self, message: &impl Serialize) -> Result<()> {
-        write_message(&mut self.input, message)
-            .with_context(|| format!("cannot write to {}", self.name))
-    }
-
-    /// Returns the next message, or `None` once the child has exited successfully.
-    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
-        let message = read_message(&mut self.output)?;
-        if message.is_none() {
-            self.wait_for_success()?;
-        }
-        Ok(message)
-    }
-
-    pub fn wait_for_success(&mut self) -> Result<()> {
-        self.child.wait()?;
-        self.check_not_failed()
-    }
-
-    pub fn check_not_failed(&mut self) -> Result<()> {
-        match self.child.try_wait()? {
-            Some(status) if !status.success() => bail!("{} ended with {status}", self.name),
-            _ => Ok(()),
-        }
-    }
-}
-
-impl Drop for ChildProcess {
-    fn drop(&mut self) {
-        // Both calls do nothing for a child that has been reaped.
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
-
 /// The entry point of a child: runs the task on standard input.
 pub fn run_child() -> Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -167,7 +80,7 @@ pub fn run_child() -> Result<()> {
     );
     match task {
         Task::Workload(address, role) => run_role(&address, role),
-        Task::Micro(task) => micro::run_worker(&task),
+        Task::Micro(task) => micro_worker::run_worker(&task),
     }
 }
 

@@ -3,19 +3,18 @@
 use std::fs::File;
 use std::hint::black_box;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pagestage::Persistence;
 use pagestage_proto::{BlockNumber, BuildId, Fork, PAGE_SIZE, Page};
 use rand::RngExt;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use super::get_bare_path;
-use crate::clock::{Timestamp, sleep_until};
+use super::{receive_from_parent, send_to_parent};
+use crate::clock::{Timestamp, read_thread_cpu_time, sleep_until};
 use crate::plan::NodePlan;
-use crate::process::{receive_from_parent, send_to_parent};
 use crate::random::create_rng;
 
 /// The contents of every page. Neither hashing nor copying depends on the bytes.
@@ -61,6 +60,10 @@ pub struct RoundResult {
     pub operation_count: u64,
     pub cpu_time: Duration,
     pub end: Timestamp,
+}
+
+pub fn get_bare_path(node_directory: &Path, segment: u32) -> PathBuf {
+    node_directory.join(format!("bare-segment-{segment}"))
 }
 
 /// Runs rounds until the parent kills this process.
@@ -123,10 +126,9 @@ fn repeat_operation(
     page_count: u32,
     mut operation: impl FnMut(u32) -> Result<()>,
 ) -> Result<RoundResult> {
-    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
     let mut rng = create_rng([round.seed]);
     sleep_until(round.start);
-    let initial_cpu_time = read_cpu_time()?;
+    let initial_cpu_time = read_thread_cpu_time();
     let mut operation_count = 0;
     loop {
         for _ in 0..OPERATIONS_PER_CLOCK_READ {
@@ -137,7 +139,7 @@ fn repeat_operation(
         if end >= round.end {
             return Ok(RoundResult {
                 operation_count,
-                cpu_time: read_cpu_time()? - initial_cpu_time,
+                cpu_time: read_thread_cpu_time() - initial_cpu_time,
                 end,
             });
         }
