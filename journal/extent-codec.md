@@ -6,7 +6,7 @@ Each stored byte is sent and written three times, so the compression ratio multi
 rate wherever the network or the store's disks are the limit. Compression costs CPU on a node that
 serves queries, and a single-page read must stay cheap.
 
-## Measurements
+## One thread
 
 One thread, 64 MiB of the benchmark's generated pages, best of three passes, on a shared, loaded
 machine (32-core AMD EPYC VM, load average 13). Decode time is for one unit, which is what a
@@ -30,15 +30,81 @@ single-page read pays.
 | incompressible | zstd level 1 | 8 KiB | 1.00 | 1464 | 0.5 |
 
 Generated pages share nothing with their neighbours, so the table understates the ratio of 64 KiB
-units on real indexes.
+units on real indexes. These are files of 7 to 16 MB that PostgreSQL built from generated rows, best of
+nine passes on the same kind of machine. A cell is the ratio and the encoding rate in MB/s.
+
+| Index | lz4 | zstd -1 | zstd 1 | zstd 1, 2 KiB dictionary | lz4, 64 KiB | zstd 1, 64 KiB |
+|---|---|---|---|---|---|---|
+| B-tree | 1.40, 928 | 1.54, 633 | 2.28, 366 | 2.36, 319 | 1.54, 927 | 2.68, 496 |
+| GiST | 1.45, 5109 | 1.50, 1242 | 1.87, 497 | 2.14, 395 | 1.65, 4136 | 2.08, 999 |
+| HNSW | 1.13, 1981 | 1.25, 474 | 1.35, 361 | 1.32, 284 | 1.17, 1707 | 1.34, 497 |
+| IVFFlat | 1.09, 2404 | 1.09, 980 | 1.17, 435 | 1.19, 292 | 1.10, 2249 | 1.20, 540 |
+
+Wrong guess: that level -1 is nearly as good as level 1 on vector pages. That holds only for generated
+ones. On these files it stores 7 to 8% more vector bytes, and 25 to 48% more of the others.
+
+## End to end
+
+70771d3 added 64 KiB units and level -1 to the real upload and read path, and b036a61 removed them. The
+index had 1 GiB, codecs ran alternately, and every page was verified. A cell is the median of three runs in
+MB/s, with the range in parentheses.
+
+"Capped links" is the loaded setup of [the replication schemes](replication-scheme.md) at 1 Gbit/s, with the
+relay. It ran before 570b575, so every codec filled the link and was far outside the foreground bound.
+"One machine" is an idle cluster with three store nodes on one 8-core VM.
+
+| Codec | Capped links, spatial | Vector | CPU s per GB: spatial, vector | One machine, spatial | Vector |
+|---|---|---|---|---|---|
+| none | 109 (103-110) | 106 (102-107) | 3.3, 3.6 | 726 (711-989) | 730 (605-921) |
+| lz4 | 165 (158-173) | 132 (131-132) | 4.2, 4.9 | 1045 (926-1373) | 843 (775-992) |
+| zstd -1 | 178 (169-185) | 137 (136-139) | 5.1, 6.4 | 1057 (923-1264) | 877 (835-920) |
+| zstd 1 | 200 (199-206) | 138 (134-140) | 6.6, 8.1 | 1033 (945-1109) | 801 (736-857) |
+| lz4, 64 KiB | 155 (153-163) | 131 (121-132) | 4.5, 5.4 | 892 (862-1324) | 819 (733-853) |
+| zstd 1, 64 KiB | 212 (173-213) | 135 (130-138) | 5.7, 6.9 | 1039 (1013-1079) | 830 (757-953) |
+
+The CPU time is that of the compute node's service in the runs with capped links, including TLS and the log.
+
+With the rate controller of 570b575, five alternating runs gave the rates below, followed by the median read p99
+in ms during the publish. The one-machine load was 10,000 requests per second, with a control p99 of 2 to 3 ms.
+Elsewhere the control's was 12 to 19 ms.
+
+| Under load | none | lz4 | zstd 1 |
+|---|---|---|---|
+| Capped links, spatial | | 68 (53-94); 36 | 99 (52-117); 22 |
+| Capped links, vector | | 47 (36-70); 45 | 56 (36-79, four runs); 31 |
+| Capped disks, spatial | | 81 (48-95); 26 | 103 (98-109); 25 |
+| One machine, spatial | 150 (106-188); 4.6 | 300 (180-349); 4.3 | 168 (85-213); 4.2 |
+| One machine, vector | 217 (144-269); 2.4 | 199 (113-218); 2.4 | 151 (81-208); 4.3 |
+
+For single-page reads, one program alternated between relations of each codec on one idle machine. Most reads
+went to the disk. A cell has the p50 in µs of three runs of 600 reads.
+
+| Pages | none | lz4 | zstd 1 | lz4, 64 KiB | zstd 1, 64 KiB |
+|---|---|---|---|---|---|
+| GiST | 234, 250, 263 | 234, 251, 262 | 240, 261, 275 | 287, 301, 313 | 295, 269, 231 |
+| HNSW | 232, 243, 257 | 226, 236, 253 | 243, 254, 271 | 283, 280, 281 | 342, 340, 327 |
+
+The cache was kept between the runs, and 64 KiB units fill it eight times as fast, so the first run compares best.
+
+## Where the CPU goes
+
+In a profile of a 1 GiB vector publish with TLS on a shared, loaded machine, the upload threads had 4,400
+samples in zstd, 480 in the read of the staged file, about 100 each in encryption and copying, and 80 in page
+hashes and frame checksums together. On the store, decompression led, after the write itself. No copy,
+allocation or checksum was worth removing. The relay removed two of the compute node's three sends, and 8% of
+its CPU time; the store nodes make those sends now.
 
 ## Choice
 
 zstd level 1, one page per frame.
 
 - It stores 22% fewer spatial bytes and 6% fewer vector bytes than lz4. Level 3 gains nothing.
-- 64 KiB units encode 1.4 to 1.6 times faster, but a single-page read fetches eight times the bytes
-  and decodes up to 4.5 times longer.
+- Where a link binds, that makes it 21% faster than lz4 on spatial pages and 5% on vector pages. It also led
+  in each loaded setup on separate machines. A read pays about 10 µs.
+- lz4 wins under load on one machine, by 1.3 to 1.8 times, where queries, store and publish share the
+  cores. A deployment has separate machines, so the default stays.
+- 64 KiB units take 14% less CPU, and store 10 to 15% fewer bytes of real B-tree and GiST pages. But a
+  cold single-page read takes 23 to 41% longer, and an index is published once and read all day.
 - Compressing incompressible pages wastes 0.7 s of CPU per GB. After eight such pages in a row, the
   encoder tries one page in eight.
 - `upload.codec` selects `lz4` or `none`. On vector pages lz4 takes under a third of the CPU.
@@ -47,5 +113,5 @@ One holder of each extent decompresses and hashes every page before it acknowled
 page that is corrupted between the compute node's hash check and the compressor would be stored
 three times under valid checksums. By the table, this costs 40 to 50% of the encoding time.
 
-Not tried: choosing the level per extent (level -1 is nearly as good on vector pages), a dictionary
-per build, and an end-to-end comparison of the codecs under foreground load.
+Not built: a dictionary per build. It stores 13% fewer GiST bytes and little else, encodes 13 to 33% slower,
+and an extent could no longer be decoded by itself.

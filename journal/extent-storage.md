@@ -48,8 +48,8 @@ These options were only reasoned about.
 ## Upload
 
 Sixteen workers each take one extent through read, compression and all three copies. A pipeline of
-stages with queues was not built: it needs the same buffers, plus hand-offs. Chain replication and
-erasure coding were not built either.
+stages with queues was not built: it needs the same buffers, plus hand-offs. [Other ways to replicate](replication-scheme.md)
+came later; the figures below are for fan-out.
 
 Upload from memory to three bulk stores in one process, without a log, on the same loaded machine
 (load average 13), three runs:

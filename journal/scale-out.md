@@ -33,7 +33,7 @@ size, and machines that had finished verified at full speed while the others sti
 `--verify-at` removes that error. The new initial rate also happens to be just under this disk cap.
 
 Wrong guess: that deleting the staged files on the compute node's disk caused the high p99 after a commit.
-With staging on tmpfs it was still 135 ms for reads. Not profiled.
+With staging on tmpfs it was still 135 ms for reads. The [cause](extent-reads.md#latency-after-the-commit) was found later.
 
 Not tried: limiting a node's slots to about 100 ms of its rate, starting a probe only after the granted
 extents are durable, and pacing the publisher by the latency that its own node observes.
@@ -46,7 +46,7 @@ extents are durable, and pacing the publisher by the latency that its own node o
 | Reads stalled for up to 736 ms when a store node failed. | The stall matched that of the writes, and a read queues behind its process's commit. | A load of only reads stalled for 79 ms. |
 | `build import` as root aborted with "Permission denied". | Root attached, and created segment files that the node's user could not read. | An attach by another user is refused. |
 | A replaced store machine installed five snapshots of two databases, filled its 8 GiB disk, and was not healthy after 150 s (4770dbe). | Presumably the log was compacted during each transfer. | At 44bf776, with less data, it installed one per database and was healthy after 16 s. |
-| A page of an extent costs 1.6 logged pages with 12 store nodes. | A second round trip unless the process has cached the extent's location. | Open. A 150 GB index has 36,000 extents, so a cache shared by the node's processes would be needed. |
+| A page of an extent costs 1.6 logged pages with 12 store nodes. | A second round trip unless the process has cached the extent's location. | Processes now [fetch locations in bulk](extent-reads.md). |
 
 In the first power-loss run, 13 of the 15 losses of a compute machine interrupted a `finish`, and one build
 committed without its builder receiving the reply.
