@@ -48,9 +48,9 @@ pub struct BenchOptions {
     reindex: bool,
     #[arg(long, default_value = "32MB")]
     shared_buffers: String,
-    /// pgbench transactions per second.
-    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
-    rate: u32,
+    /// pgbench transactions per second. Each rate is measured.
+    #[arg(long, default_value = "500", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
     /// Builds of each index in each configuration. The configurations alternate.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     repeats: u32,
@@ -82,8 +82,12 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
     let queries = dataset::prepare_neighbor_queries(&mut deployments[0].1.primary.connect()?)?;
     let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
     for &index in select_values(&options.indexes) {
-        for (configuration, deployment) in (0..options.repeats).flat_map(|_| &deployments) {
-            let sample = measure_build(&deployment.primary, index, &queries, options)?;
+        let rates = (0..options.repeats).flat_map(|_| &options.rate);
+        for (&rate, (configuration, deployment)) in
+            rates.flat_map(|rate| std::iter::repeat(rate).zip(&deployments))
+        {
+            let sample =
+                measure_build(&deployment.primary, index, &queries, rate, options.reindex)?;
             eprintln!(
                 "{} on {}: {:.2} s",
                 format_value(index),
@@ -91,7 +95,7 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
                 sample.seconds
             );
             samples
-                .entry((index, *configuration))
+                .entry((index, rate, *configuration))
                 .or_default()
                 .push(sample);
         }
@@ -191,19 +195,20 @@ fn measure_build(
     server: &Server,
     index: IndexKind,
     queries: &[NeighborQuery],
-    options: &BenchOptions,
+    rate: u32,
+    is_reindex: bool,
 ) -> Result<Sample> {
     let mut session = server.connect()?;
-    if options.reindex {
+    if is_reindex {
         index.create_index(&mut session)?;
     }
     session.run_statement("SET log_min_messages = debug1")?;
     session.run_script("VACUUM pgbench_branches, pgbench_tellers; CHECKPOINT")?;
-    let pgbench = Pgbench::start(server, options.rate)?;
+    let pgbench = Pgbench::start(server, rate)?;
     let control_start = SystemTime::now() + WARM_UP_INTERVAL;
     std::thread::sleep(WARM_UP_INTERVAL + CONTROL_INTERVAL);
     let wal_start = session.get_wal_position()?;
-    let build = if options.reindex {
+    let build = if is_reindex {
         index.rebuild_index(&mut session)?
     } else {
         index.create_index(&mut session)?
@@ -259,12 +264,12 @@ fn find_last_publish(log: &str) -> Option<(SystemTime, Duration)> {
 }
 
 /// Prints a Markdown table of medians, with the worst run in parentheses.
-fn print_report(samples: &BTreeMap<(IndexKind, Configuration), Vec<Sample>>) {
+fn print_report(samples: &BTreeMap<(IndexKind, u32, Configuration), Vec<Sample>>) {
     println!(
-        "| Index | Configuration | Size, MB | Build, s | Publish, s | p99 before, ms | p99 in build, ms | p99 in publish, ms | WAL, MB |"
+        "| Index | Rate | Configuration | Size, MB | Build, s | Publish, s | p99 before, ms | p99 in build, ms | p99 in publish, ms | WAL, MB |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|");
-    for (&(index, configuration), samples) in samples {
+    println!("|---|---|---|---|---|---|---|---|---|---|");
+    for (&(index, rate, configuration), samples) in samples {
         let summarize_field = |get_field: fn(&Sample) -> f64| {
             let mut values: Vec<_> = samples.iter().map(get_field).collect();
             values.sort_by(f64::total_cmp);
@@ -275,7 +280,7 @@ fn print_report(samples: &BTreeMap<(IndexKind, Configuration), Vec<Sample>>) {
         let (publish_seconds, _) = summarize_field(|sample| sample.publish_seconds);
         let (publish_p99, worst_publish_p99) = summarize_field(|sample| sample.publish_p99_ms);
         println!(
-            "| {} | {} | {:.0} | {seconds:.3} ({worst_seconds:.3}) | {publish_seconds:.3} | {:.1} | {p99:.1} ({worst_p99:.1}) | {publish_p99:.1} ({worst_publish_p99:.1}) | {:.0} |",
+            "| {} | {rate} | {} | {:.0} | {seconds:.3} ({worst_seconds:.3}) | {publish_seconds:.3} | {:.1} | {p99:.1} ({worst_p99:.1}) | {publish_p99:.1} ({worst_publish_p99:.1}) | {:.0} |",
             format_value(index),
             format_value(configuration),
             summarize_field(|sample| sample.index_megabytes).0,
