@@ -329,21 +329,23 @@ unsafe extern "C-unwind" fn write_blocks(
         },
     ) = resolve_handle(handle);
     // Readers set hint bits while a page is being written, except in an index that is being built.
-    let may_change = persistence != Persistence::Building || fork != MAIN_FORKNUM;
-    // PostgreSQL 17 writes one block per call.
+    if persistence == Persistence::Building && fork == MAIN_FORKNUM {
+        // SAFETY: the array has `block_count` pointers to whole pages that do not change. A
+        // reference has the layout of a pointer.
+        let pages =
+            unsafe { std::slice::from_raw_parts(pages.cast::<&Page>(), block_count as usize) };
+        return manager
+            .write(relation, Fork::MAIN, BlockNumber(first_block), pages)
+            .or_raise();
+    }
     for index in 0..block_count {
         let mut copy = MaybeUninit::<Page>::uninit();
-        // SAFETY: the array has `block_count` pointers to whole pages, and the result refers to one
-        // that does not change.
+        // SAFETY: the array has `block_count` pointers to whole pages.
         let page = unsafe {
             let source = (*pages.add(index as usize)).cast::<Page>();
-            if may_change {
-                // The hash must cover exactly the stored bytes, so the compiler must not elide the copy.
-                source.copy_to_nonoverlapping(copy.as_mut_ptr(), 1);
-                std::hint::black_box(&mut copy).assume_init_ref()
-            } else {
-                &*source
-            }
+            // The hash must cover exactly the stored bytes, so the compiler must not elide the copy.
+            source.copy_to_nonoverlapping(copy.as_mut_ptr(), 1);
+            std::hint::black_box(&mut copy).assume_init_ref()
         };
         let block = BlockNumber(first_block + index);
         if persistence == Persistence::Permanent {
