@@ -7,6 +7,7 @@ use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId
 use pagestage_transport::TransportError;
 
 use crate::pool::{ConnectionPool, Ticket};
+use crate::verification::verify_response;
 use crate::{ClientError, Route};
 
 /// Silence after which the request also goes to the next node. It bounds the stall that a paused
@@ -76,9 +77,7 @@ impl<'a> Call<'a> {
     ) -> Result<Response, ClientError> {
         match self.pool.take_prefetch(self.request) {
             Some((ticket, None)) => self.track_attempt(ticket),
-            Some((_, Some(Ok(response))))
-                if crate::read::verify_response(self.request, &response).is_ok() =>
-            {
+            Some((_, Some(Ok(response)))) if verify_response(self.request, &response).is_ok() => {
                 return Ok(response);
             }
             _ => {}
@@ -208,9 +207,8 @@ impl<'a> Call<'a> {
     }
 
     fn handle_response(&mut self, node: StoreNodeId, response: ResponseResult) -> Outcome {
-        let verified = response.and_then(|response| {
-            crate::read::verify_response(self.request, &response).map(|()| response)
-        });
+        let verified = response
+            .and_then(|response| verify_response(self.request, &response).map(|()| response));
         let error = match verified {
             Ok(response) => {
                 if let Route::Leader(database) = self.route {

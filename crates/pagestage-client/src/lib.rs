@@ -14,6 +14,7 @@ mod pool;
 pub mod rate_control;
 mod read;
 mod routing;
+mod verification;
 
 pub use appender::LogAppender;
 pub use client::StoreClient;

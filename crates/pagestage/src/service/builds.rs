@@ -11,10 +11,10 @@ use pagestage_proto::{
 use pagestage_shmem::{ExclusiveFenceGuard, ProcessId};
 
 use super::Core;
+use super::caller::Caller;
 use super::cleanup::CleanupStep;
 use super::context::BuildContext;
 use super::registry::Registry;
-use super::requests::Caller;
 use crate::log::{LogClass, Reservation};
 use crate::mailbox::Response;
 use crate::node::{Node, WAIT_SLICE};

@@ -1,6 +1,7 @@
 //! The service process of a node: requests, publishers, log writer, recovery and cleanup.
 
 mod builds;
+mod caller;
 mod cleanup;
 mod context;
 mod directories;

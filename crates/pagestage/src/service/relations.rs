@@ -9,9 +9,9 @@ use pagestage_fault::hit;
 use pagestage_proto::{Fork, Lsn, Record, RelationId, RelationNumber, Visibility};
 
 use super::Core;
+use super::caller::Caller;
 use super::cleanup::CleanupStep;
 use super::registry::Registry;
-use super::requests::Caller;
 use super::shrink::ForkShrink;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;

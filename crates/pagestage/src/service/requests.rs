@@ -7,35 +7,15 @@ use std::thread::{self, Scope};
 use std::time::Duration;
 
 use pagestage_proto::{AbortReason, BuildId};
-use pagestage_shmem::ProcessId;
 
 use super::Core;
+use super::caller::Caller;
 use crate::finish::publish_build;
 use crate::mailbox::{Mailbox, Request, Response};
 use crate::node::WAIT_SLICE;
 use crate::{Error, Result};
 
 const HANDLER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The process whose request is being executed.
-#[derive(Clone, Copy)]
-pub(super) struct Caller<'a> {
-    pub id: ProcessId,
-    core: &'a Core,
-    mailbox: Mailbox<'a>,
-}
-
-impl Caller<'_> {
-    /// Fails if the request must stop waiting.
-    pub fn check_wait(self) -> Result<()> {
-        self.core.node.check_not_stopped()?;
-        if self.mailbox.is_cancelled() {
-            Err(Error::Interrupted)
-        } else {
-            Ok(())
-        }
-    }
-}
 
 /// Returns after the node has stopped and all handlers and publishers have exited.
 pub(super) fn serve_requests(core: &Core) -> Result<()> {

@@ -7,8 +7,8 @@ use pagestage_proto::{Fork, RelationId};
 use pagestage_shmem::ExclusiveFenceGuard;
 
 use super::Core;
+use super::caller::Caller;
 use super::cleanup::shrink_segment;
-use super::requests::Caller;
 use crate::Result;
 use crate::catalog::CatalogEntry;
 use crate::node::WAIT_SLICE;
