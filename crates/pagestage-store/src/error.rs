@@ -7,6 +7,7 @@ use pagestage_proto::{ClusterId, DecodeError, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 
 use crate::database::StorageError;
+pub(crate) use crate::disk::is_disk_full;
 
 /// Why a store node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -81,13 +82,6 @@ impl NodeError {
             _ => false,
         }
     }
-}
-
-pub(crate) fn is_disk_full(error: &io::Error) -> bool {
-    matches!(
-        error.kind(),
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-    )
 }
 
 /// Builds the retryable refusal of a request.

@@ -19,6 +19,7 @@ mod consensus;
 mod data_directory;
 pub mod database;
 mod database_replica;
+mod disk;
 mod error;
 mod failure_detector;
 mod groups;
@@ -31,6 +32,7 @@ mod node;
 mod placement;
 mod service;
 pub mod testing;
+mod versioned_file;
 mod writer_lease;
 
 pub use config::{ReplicationConfig, StoreConfig};

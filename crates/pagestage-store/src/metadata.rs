@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 use crate::consensus::{SnapshotWriter, StateMachine};
-use crate::data_directory::{read_versioned_file, write_versioned_file};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
 use crate::placement::{REPLICA_COUNT, choose_replicas};
+use crate::versioned_file::{read_versioned_file, write_versioned_file};
 
 const MAX_SNAPSHOT_BYTES: u64 = 64 << 20;
 const MAX_GROUP_COUNT: usize = 4096;

@@ -9,6 +9,7 @@ mod prepare;
 mod reclaim;
 mod relay;
 mod repair;
+mod repair_copy;
 mod repair_plan;
 mod scrub;
 mod server;

@@ -10,16 +10,18 @@ use pagestage_client::bulk::{
 use pagestage_proto::bulk::{
     BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
-use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES, merge_copies};
+use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
 use pagestage_transport::{Connection, Role, TransportError};
-use rand::seq::SliceRandom;
 
 use super::BulkNode;
 use super::admission::{Claim, Claimant, Credit};
 use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
+use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
 use crate::database::BuildExtents;
+use crate::disk::is_disk_full;
+use crate::error::build_unavailable_error;
 
 /// Nice value of the threads that serve bulk connections.
 const CONNECTION_NICE: i32 = 5;
@@ -29,9 +31,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Longest wait for credit. The answer that follows it shows the client that the node is alive.
 const CREDIT_WAIT: Duration = Duration::from_millis(200);
-
-/// Time that one holder has to send its copy for a repair.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a request did not succeed.
 enum RequestError {
@@ -58,11 +57,10 @@ impl From<TransportError> for RequestError {
 impl From<io::Error> for RequestError {
     fn from(error: io::Error) -> Self {
         tracing::warn!(%error, "a bulk request failed");
-        Self::Refused(match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::StoreFull,
-            _ => StoreError::Unavailable {
-                detail: error.to_string(),
-            },
+        Self::Refused(if is_disk_full(&error) {
+            StoreError::StoreFull
+        } else {
+            build_unavailable_error(error)
         })
     }
 }
@@ -373,50 +371,4 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
         .append_extent(index, &extent, &node.admission)?;
     node.metrics.repaired_extents.inc();
     Ok(())
-}
-
-/// Merges the local copy and the holders' copies into `extent` until it is intact.
-fn assemble_copy(
-    node: &BulkNode,
-    descriptor: &ExtentDescriptor,
-    extent: &mut [u8],
-    peer_copy: &mut [u8],
-) -> Result<ExtentIndex, StoreError> {
-    let id = descriptor.id;
-    let local_copy = node.storage.find_extent(id);
-    let mut has_found_copy =
-        local_copy.is_some_and(|copy| node.storage.read_copy(&copy, extent).is_ok());
-    if !has_found_copy {
-        // The reused buffer may hold another valid extent.
-        extent.fill(0);
-    }
-    let mut sources = node.cluster.get_cluster_map().members;
-    sources.retain(|member| member.id != node.id && descriptor.holders.contains(&member.id));
-    sources.shuffle(&mut rand::rng());
-    for source in sources {
-        match node.peers.fetch_extent(
-            &source,
-            &BulkRequest::GetExtent(id),
-            peer_copy,
-            FETCH_TIMEOUT,
-        ) {
-            Ok(()) => {
-                merge_copies(extent, peer_copy);
-                has_found_copy = true;
-            }
-            Err(error) => tracing::debug!(source = %source.id, %error, "cannot fetch an extent"),
-        }
-        if let Ok(index) = ExtentIndex::validate(extent, false)
-            && index.header == descriptor.into()
-        {
-            return Ok(index);
-        }
-    }
-    if !has_found_copy {
-        // This is no corruption: a leader that lags can ask for a build that was reclaimed.
-        return Err(StoreError::ExtentNotFound(id));
-    }
-    let ExtentId { build, sequence } = id;
-    let detail = format!("no reachable holder has extent {sequence} of build {build} intact");
-    Err(StoreError::Corrupt { detail })
 }

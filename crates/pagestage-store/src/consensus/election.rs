@@ -9,8 +9,8 @@ use raft::StateRole;
 use raft::eraftpb::Message;
 
 use super::ELECTION_TICKS;
-use super::message::LogPosition;
 use super::replica::Replica;
+use super::storage::LogPosition;
 
 /// A leader that this replica tries to replace.
 #[derive(Debug, Clone, Copy)]

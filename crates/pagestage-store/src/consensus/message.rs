@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::storage::Configuration;
+use super::storage::{Configuration, LogPosition};
 use crate::database::ImageKey;
 
 /// The first message of a peer connection.
@@ -65,13 +65,6 @@ pub(super) enum Body {
     Summary(LogSummary),
     /// The sender's last position, after a quorum without the receiver confirmed it as leader.
     Admission(LogPosition),
-}
-
-/// The term and index of an entry. A greater position means a more up-to-date log.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogPosition {
-    pub(super) term: u64,
-    pub(super) index: u64,
 }
 
 /// What a replica knows. The default value describes an empty disk.

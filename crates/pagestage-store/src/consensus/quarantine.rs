@@ -14,10 +14,10 @@ use pagestage_proto::{StoreNodeId, encode};
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress};
 
-use super::message::{Body, GroupMessage, LogPosition, LogSummary};
+use super::message::{Body, GroupMessage, LogSummary};
 use super::ready::ReadPurpose;
 use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
-use super::storage::Configuration;
+use super::storage::{Configuration, LogPosition};
 use super::{ELECTION_TICKS, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.

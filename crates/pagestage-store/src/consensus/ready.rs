@@ -9,10 +9,10 @@ use raft::{GetEntriesContext, ReadState, Ready};
 use serde::{Deserialize, Serialize};
 
 use super::log_store::{LogWrite, Removal, StoredReplica};
-use super::message::{Body, GroupMessage, LogPosition, PeerMessage};
+use super::message::{Body, GroupMessage, PeerMessage};
 use super::replica::{Callback, MAX_MESSAGE_BYTES, Replica};
 use super::snapshot::start_snapshot_transfer;
-use super::storage::Configuration;
+use super::storage::{Configuration, LogPosition};
 use super::{Group, to_node_id};
 
 /// Messages that can wait for one write. More accumulate only while the disk is stalled.

@@ -5,8 +5,7 @@ use pagestage_proto::admin::GroupId;
 use raft::eraftpb::{Entry, EntryType};
 
 use super::log_store::{Removal, StoredReplica};
-use super::message::LogPosition;
-use super::storage::{Configuration, DurableState, ReplicaStorage};
+use super::storage::{Configuration, DurableState, LogPosition, ReplicaStorage};
 use super::{Context, StateMachine};
 use crate::NodeError;
 use crate::database::CommandResult;

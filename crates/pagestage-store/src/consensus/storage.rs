@@ -9,11 +9,17 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
-use super::message::LogPosition;
 use super::{to_node_id, to_raft_id};
 
 /// Memory charged to an entry in addition to its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+/// The term and index of an entry. A greater position means a more up-to-date log.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub(super) term: u64,
+    pub(super) index: u64,
+}
 
 /// The members of a group.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use super::format;
 use super::images::{FileId, ImageFile};
 use super::state::State;
 use super::storage::{Storage, Version};
-use crate::data_directory::free_deleted_file;
+use crate::disk::{free_deleted_file, sync_directory};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 const TEMPORARY_FILE_NAME: &str = "checkpoint.tmp";
@@ -87,9 +87,7 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
     let version = Version { state, files };
     // The previous process may have died between the checkpoint's rename and the directory sync.
     // A power loss would then bring back an older checkpoint whose files are deleted here.
-    File::open(directory)
-        .and_then(|handle| handle.sync_all())
-        .with_path("sync", directory)?;
+    sync_directory(directory).with_path("sync", directory)?;
     remove_unreferenced_files(directory, &version)?;
     // The replay writes the later images again, and must fit on a disk that they had filled.
     version

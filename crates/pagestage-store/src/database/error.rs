@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::disk::is_disk_full;
+
 /// A failure of one replica, as opposed to a refusal that every replica agrees on.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -32,10 +34,7 @@ pub enum StorageError {
 impl StorageError {
     /// Returns whether the same operation can succeed once the disk has free space.
     pub fn is_disk_full(&self) -> bool {
-        matches!(
-            self.get_io_kind(),
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-        )
+        matches!(self, Self::Io { source, .. } if is_disk_full(source))
     }
 
     /// Returns whether the replica's files are damaged, so that it must be rebuilt from a peer.

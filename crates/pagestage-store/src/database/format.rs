@@ -1,57 +1,19 @@
-//! The header of image files, checkpoints and snapshots, and the encoding of the [`State`].
+//! The encoding of the [`State`] in checkpoints and snapshots. Integers are little-endian.
 //!
 //! ```text
-//! header: magic [8] | format version u32 | CRC-32C of the preceding 12 bytes u32
-//! state:  header | body length u64 | CRC-32C of the body u32 | body (postcard)
+//! header | body length u64 | CRC-32C of the body u32 | body (postcard)
 //! ```
-//!
-//! Integers are little-endian.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
 
-use imbl::OrdMap;
 use pagestage_proto::{DatabaseId, Lsn};
-use serde::{Deserialize, Deserializer};
 
 use super::error::{IoContext, StorageError, StorageResult};
+use super::header::{Magic, encode_header, read_array, read_header};
 use super::state::State;
 
-const FORMAT_VERSION: u32 = 2;
 const STATE_MAGIC: &Magic = b"PGSTSTAT";
-
-pub(super) type Magic = [u8; 8];
-
-pub(super) fn encode_header(magic: &Magic) -> Vec<u8> {
-    encode_versioned_header(magic, FORMAT_VERSION)
-}
-
-fn encode_versioned_header(magic: &Magic, version: u32) -> Vec<u8> {
-    let mut header = [magic.as_slice(), &version.to_le_bytes()].concat();
-    header.extend(crc32c::crc32c(&header).to_le_bytes());
-    header
-}
-
-/// Reads and checks a header. Its checksum tells a damaged version field from a newer format.
-pub(super) fn read_header(input: &mut impl Read, magic: &Magic, path: &Path) -> StorageResult<()> {
-    let header: [u8; 16] = read_array(input, path)?;
-    let version = u32::from_le_bytes([header[8], header[9], header[10], header[11]]);
-    if header.as_slice() != encode_versioned_header(magic, version) {
-        return Err(StorageError::new_corrupt(
-            path,
-            "the header has a wrong magic number or checksum",
-        ));
-    }
-    if version != FORMAT_VERSION {
-        return Err(StorageError::UnsupportedVersion {
-            path: path.to_owned(),
-            version,
-            supported: FORMAT_VERSION,
-        });
-    }
-    Ok(())
-}
 
 pub(super) fn encode_state(state: &State) -> Vec<u8> {
     let mut output = encode_header(STATE_MAGIC);
@@ -108,32 +70,10 @@ pub(super) fn read_state(
     Ok(state)
 }
 
-/// The deserializer of [`OrdMap`] allocates whatever length the input declares.
-pub(super) fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
-where
-    D: Deserializer<'de>,
-    K: Deserialize<'de> + Ord + Clone,
-    V: Deserialize<'de> + Clone,
-{
-    BTreeMap::<K, V>::deserialize(deserializer).map(OrdMap::from_iter)
-}
-
-fn read_array<const LENGTH: usize>(
-    input: &mut impl Read,
-    path: &Path,
-) -> StorageResult<[u8; LENGTH]> {
-    let mut bytes = [0; LENGTH];
-    match input.read_exact(&mut bytes) {
-        Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
-            Err(StorageError::new_corrupt(path, "the header is truncated"))
-        }
-        result => result.map(|()| bytes).with_path("read", path),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::database::header::encode_versioned_header;
 
     const DATABASE: DatabaseId = DatabaseId(3);
 

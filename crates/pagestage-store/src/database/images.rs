@@ -17,7 +17,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
 use super::error::{IoContext, StorageResult};
-use super::format::{self, Magic};
+use super::header::{Magic, encode_header, read_header};
 
 const IMAGE_MAGIC: &Magic = b"PGSTIMGS";
 const FILE_SUFFIX: &str = ".images";
@@ -122,7 +122,7 @@ impl ImageFile {
                 .truncate(true),
         )
         .with_path("create", &path)?;
-        file.write_all_at(&format::encode_header(IMAGE_MAGIC), 0)
+        file.write_all_at(&encode_header(IMAGE_MAGIC), 0)
             .with_path("write", &path)?;
         Ok(Self::new(id, path, file, 0))
     }
@@ -132,7 +132,7 @@ impl ImageFile {
         let path = id.to_path(directory);
         let file = DurableFile::open(&path, File::options().read(true).write(true))
             .with_path("open", &path)?;
-        format::read_header(&mut file.as_file(), IMAGE_MAGIC, &path)?;
+        read_header(&mut file.as_file(), IMAGE_MAGIC, &path)?;
         Ok(Self::new(id, path, file, slot_count))
     }
 

@@ -3,9 +3,9 @@
 //! | Module | Job |
 //! |---|---|
 //! | `command`, `apply` | Log entries and the deterministic transition function |
-//! | `state`, `relation`, `build`, `page_index` | The catalog, as persistent trees |
+//! | `state`, `relation`, `build`, `page_index`, `map_format` | The catalog, as persistent trees |
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
-//! | `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
+//! | `header`, `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
 //! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
 
 mod apply;
@@ -15,9 +15,11 @@ mod command;
 mod config;
 mod error;
 mod format;
+mod header;
 mod horizon;
 mod images;
 mod maintenance;
+mod map_format;
 mod page_index;
 mod reclaim;
 mod relation;

@@ -166,7 +166,7 @@ impl Leaf {
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub(super) struct PageIndex {
     /// Each leaf's key is the version of its first entry.
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     leaves: OrdMap<PageVersion, Arc<Leaf>>,
 }
 

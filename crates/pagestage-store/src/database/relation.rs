@@ -44,11 +44,11 @@ pub(super) struct Relation {
     modified_lsn: Lsn,
     fork_sizes: ForkSizes,
     /// The size that a fork had before the record at an LSN changed it.
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     previous_sizes: OrdMap<(Fork, Lsn), Option<u32>>,
     /// The block count that each truncation left. Removed images stay in `pages` until they are
     /// pruned, so a truncation takes constant time.
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     truncations: OrdMap<(Fork, Lsn), u32>,
 }
 

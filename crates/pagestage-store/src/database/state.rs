@@ -58,11 +58,11 @@ pub(super) struct State {
     /// The rejection that ended the newest epoch, repeated to a writer that missed the reply.
     pub rejection: Option<Arc<StoreError>>,
     /// May still hold generations that expired; [`Self::get_relation`] hides them.
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     pub relations: OrdMap<RelationId, Arc<Relation>>,
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     pub open_builds: OrdMap<Generation, Arc<OpenBuild>>,
-    #[serde(deserialize_with = "super::format::deserialize_map")]
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
     pub ended_builds: OrdMap<Generation, EndedBuild>,
     /// The highest generation that was removed from `ended_builds`.
     pub expired_generation: Generation,

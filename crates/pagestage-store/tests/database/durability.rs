@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagestage_fault::{Action, ArmedFault, Rule};
 use pagestage_proto::*;
 use pagestage_store::database::{Command, Database, StorageError};
+use pagestage_store::testing;
 use rustix::io::Errno;
 
 use crate::replica::*;
@@ -33,11 +34,7 @@ fn overwrite_byte(path: &Path, offset: usize) {
 
 #[track_caller]
 fn wait_until(is_done: impl Fn() -> bool) {
-    let start_time = Instant::now();
-    while !is_done() {
-        assert!(start_time.elapsed() < TIMEOUT, "timed out");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+    testing::wait_until(|| is_done().then_some(()).ok_or("the condition is false"));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::bulk::admission::Admission;
+use crate::disk::sync_directory;
 
 const FILE_SUFFIX: &str = ".extents";
 
@@ -104,7 +105,7 @@ impl FileAppender {
         options.write(true).create_new(true).mode(0o600);
         let file = DurableFile::from_file(open_direct(&id.to_path(directory), &options)?)?;
         // Without this, a power loss could remove the name of a file with acknowledged extents.
-        File::open(directory)?.sync_all()?;
+        sync_directory(directory)?;
         Ok(Self {
             id,
             length: 0,

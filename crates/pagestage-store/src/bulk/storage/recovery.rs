@@ -14,6 +14,7 @@ use rustix::io::Errno;
 
 use super::StoredExtent;
 use super::file::{FileId, describe_error, open_for_random_reads};
+use crate::disk::sync_directory;
 
 /// The files of one build.
 #[derive(Default)]
@@ -30,8 +31,8 @@ pub(super) fn list_files(directory: &Path) -> io::Result<HashMap<BuildId, BuildL
         .create(directory)?;
     // Without these, a power loss could remove the directory, or the name of a file that the last
     // run created just before it was killed.
-    File::open(directory.join(".."))?.sync_all()?;
-    File::open(directory)?.sync_all()?;
+    sync_directory(&directory.join(".."))?;
+    sync_directory(directory)?;
 
     let mut builds = HashMap::<_, BuildListing>::new();
     for entry in fs::read_dir(directory)? {

@@ -22,6 +22,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::bulk::{BulkConfig, BulkStore, ClusterView};
 use crate::database::{BuildExtents, ExtentRelocation};
+use crate::testing;
 
 pub const BUILD: BuildId = BuildId {
     database: DatabaseId(0),
@@ -32,14 +33,7 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[track_caller]
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TEST_TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "the condition did not hold in time"
-        );
-        std::thread::sleep(Duration::from_millis(5));
-    }
+    testing::wait_until(|| condition().then_some(()).ok_or("the condition is false"));
 }
 
 /// Zero, half-filled and incompressible pages, derived from the seed and the block number.

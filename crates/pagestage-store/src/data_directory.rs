@@ -1,6 +1,4 @@
-//! The node's data directory: identity, layout, small versioned files and free space.
-
-mod truncation;
+//! The node's data directory: identity, layout and free space.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
@@ -9,19 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use pagestage_fault::DurableFile;
-use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode, encode};
+use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId};
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-pub(crate) use self::truncation::free_deleted_file;
+pub(crate) use crate::disk::free_deleted_file;
+use crate::disk::sync_parent;
 use crate::lifecycle::Lifecycle;
+use crate::versioned_file::{read_versioned_file, write_versioned_file};
 use crate::{NodeError, StoreConfig};
-
-/// Version of the directory layout, of the versioned files and of the Raft log's contents.
-const FORMAT_VERSION: u32 = 1;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -185,11 +179,6 @@ fn get_unix_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
-}
-
 /// Creates a private directory. The sync keeps a power loss from detaching the files in it.
 pub(crate) fn create_directory(path: &Path) -> Result<(), NodeError> {
     DirBuilder::new()
@@ -225,55 +214,4 @@ pub(crate) fn open_or_replace<T>(
         }
         result => result,
     }
-}
-
-/// Atomically replaces `path` with the format version, the body's CRC-32C and the body.
-pub(crate) fn write_versioned_file(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
-    let body = encode(value);
-    let contents = [
-        &FORMAT_VERSION.to_le_bytes()[..],
-        &crc32c::crc32c(&body).to_le_bytes(),
-        &body,
-    ]
-    .concat();
-    let temporary_path = path.with_extension("new");
-    let replace_file = || {
-        let file = DurableFile::open(
-            &temporary_path,
-            File::options().create(true).truncate(true).write(true),
-        )?;
-        file.write_all_at(&contents, 0)?;
-        // Without this sync, a power loss could leave the new name on an empty file.
-        file.sync_data()?;
-        fs::rename(&temporary_path, path)?;
-        // Without this sync, the old file could return after the log behind it was compacted.
-        sync_parent(path)
-    };
-    replace_file().map_err(NodeError::for_file("write", path))
-}
-
-/// Reads what [`write_versioned_file`] wrote, or returns `None` if there is no file.
-pub(crate) fn read_versioned_file<T: DeserializeOwned>(
-    path: &Path,
-) -> Result<Option<T>, NodeError> {
-    let contents = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(NodeError::for_file("read", path))?,
-    };
-    let ([version, checksum, ..], _) = contents.as_chunks() else {
-        return Err(NodeError::CorruptFile(path.to_owned()));
-    };
-    let found = u32::from_le_bytes(*version);
-    if found != FORMAT_VERSION {
-        return Err(NodeError::UnsupportedVersion {
-            path: path.to_owned(),
-            found,
-            supported: FORMAT_VERSION,
-        });
-    }
-    let body = &contents[version.len() + checksum.len()..];
-    if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
-        return Err(NodeError::CorruptFile(path.to_owned()));
-    }
-    Ok(Some(decode(body)?))
 }

@@ -1,0 +1,59 @@
+//! Assembles an intact extent from copies that may each be damaged (R7).
+
+use std::time::Duration;
+
+use pagestage_proto::bulk::BulkRequest;
+use pagestage_proto::extent_format::{ExtentIndex, merge_copies};
+use pagestage_proto::{ExtentDescriptor, ExtentId, StoreError};
+use rand::seq::SliceRandom;
+
+use super::BulkNode;
+
+/// Time that one holder has to send its copy for a repair.
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Merges the local copy and the holders' copies into `extent` until it is intact.
+pub(super) fn assemble_copy(
+    node: &BulkNode,
+    descriptor: &ExtentDescriptor,
+    extent: &mut [u8],
+    peer_copy: &mut [u8],
+) -> Result<ExtentIndex, StoreError> {
+    let id = descriptor.id;
+    let local_copy = node.storage.find_extent(id);
+    let mut has_found_copy =
+        local_copy.is_some_and(|copy| node.storage.read_copy(&copy, extent).is_ok());
+    if !has_found_copy {
+        // The reused buffer may hold another valid extent.
+        extent.fill(0);
+    }
+    let mut sources = node.cluster.get_cluster_map().members;
+    sources.retain(|member| member.id != node.id && descriptor.holders.contains(&member.id));
+    sources.shuffle(&mut rand::rng());
+    for source in sources {
+        match node.peers.fetch_extent(
+            &source,
+            &BulkRequest::GetExtent(id),
+            peer_copy,
+            FETCH_TIMEOUT,
+        ) {
+            Ok(()) => {
+                merge_copies(extent, peer_copy);
+                has_found_copy = true;
+            }
+            Err(error) => tracing::debug!(source = %source.id, %error, "cannot fetch an extent"),
+        }
+        if let Ok(index) = ExtentIndex::validate(extent, false)
+            && index.header == descriptor.into()
+        {
+            return Ok(index);
+        }
+    }
+    if !has_found_copy {
+        // This is no corruption: a leader that lags can ask for a build that was reclaimed.
+        return Err(StoreError::ExtentNotFound(id));
+    }
+    let ExtentId { build, sequence } = id;
+    let detail = format!("no reachable holder has extent {sequence} of build {build} intact");
+    Err(StoreError::Corrupt { detail })
+}
