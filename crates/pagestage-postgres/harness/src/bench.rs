@@ -48,8 +48,8 @@ pub struct BenchOptions {
     reindex: bool,
     #[arg(long, default_value = "32MB")]
     shared_buffers: String,
-    /// pgbench transactions per second. Each rate is measured.
-    #[arg(long, default_value = "500", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
+    /// pgbench transactions per second; 0 for no pgbench. Each rate is measured.
+    #[arg(long, default_value = "500", value_delimiter = ',')]
     rate: Vec<u32>,
     /// Builds of each index in each configuration. The configurations alternate.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
@@ -204,7 +204,9 @@ fn measure_build(
     }
     session.run_statement("SET log_min_messages = debug1")?;
     session.run_script("VACUUM pgbench_branches, pgbench_tellers; CHECKPOINT")?;
-    let pgbench = Pgbench::start(server, rate)?;
+    let pgbench = (rate > 0)
+        .then(|| Pgbench::start(server, rate))
+        .transpose()?;
     let control_start = SystemTime::now() + WARM_UP_INTERVAL;
     std::thread::sleep(WARM_UP_INTERVAL + CONTROL_INTERVAL);
     let wal_start = session.get_wal_position()?;
@@ -214,7 +216,12 @@ fn measure_build(
         index.create_index(&mut session)?
     };
     let wal_bytes = session.get_wal_position()? - wal_start;
-    let traffic = pgbench.stop()?;
+    let traffic = pgbench.map(Pgbench::stop).transpose()?;
+    let compute_p99_ms = |interval: &_| {
+        traffic
+            .as_ref()
+            .map_or(f64::NAN, |traffic| traffic.compute_p99_ms(interval))
+    };
     if index.is_approximate() {
         let recall = index.measure_recall(&mut session, queries)?;
         ensure!(
@@ -230,7 +237,7 @@ fn measure_build(
         |(end_time, duration)| {
             (
                 duration.as_secs_f64(),
-                traffic.compute_p99_ms(&(end_time - duration..end_time)),
+                compute_p99_ms(&(end_time - duration..end_time)),
             )
         },
     );
@@ -238,8 +245,8 @@ fn measure_build(
         seconds: build.seconds,
         index_megabytes: build.index_bytes as f64 / 1e6,
         wal_megabytes: wal_bytes as f64 / 1e6,
-        control_p99_ms: traffic.compute_p99_ms(&(control_start..build.interval.start)),
-        build_p99_ms: traffic.compute_p99_ms(&build.interval),
+        control_p99_ms: compute_p99_ms(&(control_start..build.interval.start)),
+        build_p99_ms: compute_p99_ms(&build.interval),
         publish_seconds,
         publish_p99_ms,
     })
