@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -179,7 +179,12 @@ impl Handle for LogFile {
 
 impl Read for LogCursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = self.handle.file.as_file().read_at(buffer, self.offset)?;
+        let file = self.handle.file.as_file();
+        let byte_count = file.read_at(buffer, self.offset)?;
+        // `delete` truncates a file that a reader may still hold. The engine panics on a short read.
+        if byte_count < buffer.len() && file.metadata()?.nlink() == 0 {
+            return Err(io::Error::other("the log file was deleted during a read"));
+        }
         self.offset += byte_count as u64;
         Ok(byte_count)
     }

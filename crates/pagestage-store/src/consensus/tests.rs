@@ -1,9 +1,11 @@
-//! Recovery from logs that only a precisely timed power loss leaves.
+//! States of the log that only a precisely timed power loss or deletion leaves.
 
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
+use raft_engine::env::FileSystem;
 
+use super::file_system::LogFileSystem;
 use super::log_store::LogWrite;
 use super::*;
 use crate::testing::{TestCluster, wait_until};
@@ -79,4 +81,20 @@ fn a_learner_with_the_longest_log_learns_of_its_promotion_without_a_leader() {
     }
     cluster.wait_until_ready();
     assert!(get_status(&cluster, 0).applied_index >= entries[1].index);
+}
+
+#[test]
+fn a_read_of_a_deleted_log_file_fails_instead_of_ending_early() {
+    let mut cluster = TestCluster::start(1);
+    cluster.stop_node(0);
+    let lifecycle = Lifecycle::new();
+    let directory = DataDirectory::open(cluster.get_config_mut(0), lifecycle.clone()).unwrap();
+    let path = directory.get_log_path().join("purged");
+    let file_system = LogFileSystem::new(Arc::new(directory), lifecycle);
+    let handle = Arc::new(file_system.create(&path).unwrap());
+    std::fs::write(&path, vec![1; 4 << 20]).unwrap();
+    let read_file = || (file_system.new_reader(handle.clone())?).read_to_end(&mut Vec::new());
+    assert_eq!(read_file().unwrap(), 4 << 20);
+    file_system.delete(&path).unwrap();
+    read_file().unwrap_err();
 }
