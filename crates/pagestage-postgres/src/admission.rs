@@ -53,6 +53,15 @@ pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
     wal_position::record_flush_position(manager)
 }
 
+/// Precedes a logged drop. On a full store it uses the headroom, because the refused pages leave the
+/// log only after a drop has followed them (R5).
+pub fn prepare_drop(manager: &StorageManager) -> pagestage::Result<()> {
+    if !manager.is_store_full() {
+        wait_for_headroom(manager)?;
+    }
+    wal_position::record_flush_position(manager)
+}
+
 /// Precedes a logged page write. The page must not change afterwards, because a hint bit depends
 /// on a commit record.
 pub fn prepare_write(manager: &StorageManager) -> pagestage::Result<()> {

@@ -189,7 +189,7 @@ pub fn remove_storage(
     };
     let drop_relation = || {
         if descriptor.persistence == Persistence::Permanent {
-            admission::prepare_change(&manager)?;
+            admission::prepare_drop(&manager)?;
         }
         manager.drop_relation(descriptor.relation)
     };

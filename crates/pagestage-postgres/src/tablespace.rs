@@ -163,7 +163,7 @@ pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
 fn drop_relations(database: Oid) -> Result<()> {
     let manager = node::get_manager()?;
     for descriptor in list_relations(database)? {
-        admission::prepare_change(&manager)?;
+        admission::prepare_drop(&manager)?;
         manager.drop_relation(descriptor.relation)?;
     }
     // A crash must not lose a drop whose intent is gone.

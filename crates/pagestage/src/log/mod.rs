@@ -191,6 +191,10 @@ impl NodeLog {
             })
     }
 
+    pub(crate) fn is_store_full(&self) -> bool {
+        self.state.is_store_full.load(Acquire) != 0
+    }
+
     /// Reserves one chunk for a drop or an abort. On a full store, refused pages
     /// occupy all foreground capacity, and only such a record gets them accepted (R5).
     pub(crate) fn reserve_for_removal(
@@ -199,7 +203,7 @@ impl NodeLog {
         timeout: Duration,
     ) -> Result<Reservation<'_>, LogError> {
         match self.reserve(process, LogClass::Foreground, 1, timeout) {
-            Err(LogError::TimedOut) if self.state.is_store_full.load(Acquire) != 0 => {
+            Err(LogError::TimedOut) if self.is_store_full() => {
                 self.reserve(process, LogClass::Bulk, 1, Duration::ZERO)
             }
             result => result,

@@ -160,6 +160,12 @@ impl StorageManager {
         )
     }
 
+    /// Returns whether the store refuses the node's pages for lack of space. A drop can end that
+    /// state, so the host must not delay it with [`Self::wait_for_log_space`] (R5).
+    pub fn is_store_full(&self) -> bool {
+        self.inner.node.log.is_store_full()
+    }
+
     /// Returns node-wide counters.
     pub fn get_statistics(&self) -> Statistics {
         self.inner.node.statistics.take_snapshot()

@@ -168,6 +168,34 @@ fn truncation_does_not_wait_in_its_critical_section() -> Result<()> {
 }
 
 #[test]
+fn full_store_accepts_a_drop_that_follows_refused_pages() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_script("CHECKPOINT; CREATE TABLE copy AS TABLE items")?;
+    let number: i64 = session.query_value("SELECT pagestage_relation_number('items')::bigint")?;
+    testbed.cluster.kill_all_nodes()?;
+    for node in testbed.cluster.list_store_nodes() {
+        let overrides = "replication.min_free_space = '1 PiB'".parse()?;
+        testbed.cluster.override_config(node, &overrides)?;
+    }
+    testbed.cluster.up()?;
+    // The checkpoint fills the node's log with pages that the store refuses.
+    session.run_statement("SET statement_timeout = '2s'")?;
+    session.expect_error("CHECKPOINT")?;
+    session.run_statement("RESET statement_timeout")?;
+
+    session.run_statement("DROP TABLE items")?;
+    retry_until_ok(|| {
+        let relations = testbed.list_visible_relations()?;
+        ensure!(
+            !relations.contains_key(&(number as u64)),
+            "relation {number} is still visible"
+        );
+        Ok(())
+    })
+}
+
+#[test]
 fn blocked_checkpoint_holds_no_buffer() -> Result<()> {
     let (testbed, mut session) =
         start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
