@@ -11,7 +11,6 @@ use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId};
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
-pub(crate) use crate::disk::free_deleted_file;
 use crate::disk::sync_parent;
 use crate::lifecycle::Lifecycle;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};

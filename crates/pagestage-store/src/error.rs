@@ -7,7 +7,7 @@ use pagestage_proto::{ClusterId, DecodeError, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 
 use crate::database::StorageError;
-pub(crate) use crate::disk::is_disk_full;
+use crate::disk::is_disk_full;
 
 /// Why a store node cannot start or continue.
 #[derive(Debug, thiserror::Error)]

@@ -11,8 +11,8 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::NodeError;
-use crate::data_directory::{DataDirectory, free_deleted_file};
-use crate::error::is_disk_full;
+use crate::data_directory::DataDirectory;
+use crate::disk::{free_deleted_file, is_disk_full, sync_directory};
 use crate::lifecycle::Lifecycle;
 
 /// Makes the page cache of the files in `directory` agree with the disk.
@@ -26,7 +26,7 @@ pub(super) fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
         file.sync_data()?;
         fadvise(file.as_file(), 0, None, Advice::DontNeed)?;
     }
-    File::open(directory)?.sync_all()
+    sync_directory(directory)
 }
 
 /// Fails if a log file's header declares a batch alignment, which the engine never writes. The field

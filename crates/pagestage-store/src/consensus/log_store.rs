@@ -119,7 +119,7 @@ fn open_engine(
         // Compression would run on the one writer thread, ahead of every group's fsync.
         batch_compression_threshold: ReadableSize(0),
         // The engine reports an unknown version as corruption. Changing this therefore requires a
-        // new `data_directory::FORMAT_VERSION`, which an older release refuses untouched.
+        // new `versioned_file::FORMAT_VERSION`, which an older release refuses untouched.
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
