@@ -4,8 +4,8 @@
 
 Any query process can be killed or paused at any instruction, and the node must carry on (F6).
 Create, drop, begin and commit each change the catalog, the cache, the quota and the log together.
-A staged page needs a hash, a lock and a dirty mark, in at most 16 bytes (T7), and the exclusive
-fence must find the dirty pages of a 20-million-page relation in under a millisecond (T4).
+A staged page needs a hash, a lock and a dirty mark, in at most 16 bytes, and the exclusive
+fence must find the dirty pages of a 20-million-page relation in under a millisecond.
 
 The rejected options below were reasoned about, not built, except where a change is described.
 

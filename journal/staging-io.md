@@ -31,7 +31,7 @@ path was not tested. *Unchecked* uses `memcpy`, as an upper bound.
 
 **Buffered stays, and the others have no switch.** Direct I/O won nothing, even beyond memory.
 Mappings give five times the write rate on one segment, but cost 16 bytes of page tables per page in
-each process: 19 GB for 150 GB and 64 processes, against T7's 0.6 GB. They are also four to six times
+each process: 19 GB for 150 GB and 64 processes, against a budget of 0.6 GB. They are also four to six times
 slower for sequential writes, and 1.7 times faster at best on a whole write phase that does no
 computation. A mapping of only the hottest ranges was reasoned about, not built.
 
@@ -80,7 +80,7 @@ A sweep used to start at a fixed age of 20 s. It now starts at two thirds of the
 age, or near its dirty threshold, in 256 KiB steps, so that a build that would have stayed in memory
 takes no disk time. The gain of this change was not measured by itself.
 
-## The 1 MiB index misses T3
+## The 1 MiB index is slower staged than logged
 
 It takes 14.3, 14.2, 13.8, 16.1 ms against 13.8, 12.9, 12.6, 13.1 ms logged. Both modes send the same
 128 images through the same log, which takes about 10 ms, and staging adds a file, two copies and

@@ -25,7 +25,7 @@ pub enum Replication {
 pub struct UploadConfig {
     /// Pages per extent.
     pub extent_page_count: u32,
-    /// Threads per publish. Each has one extent in memory, which bounds the publish's memory (T7).
+    /// Threads per publish. Each has one extent in memory, which bounds the publish's memory.
     pub worker_count: usize,
     /// Nice value of those threads, so that queries get the CPU first (R6).
     pub worker_nice: i32,
