@@ -56,6 +56,17 @@ when it ends, and parallel workers join the build before they scan. Under pgbenc
 transactions per second the same build waited 140 ms as a builder and 210 to 275 ms in its publish:
 it ends before the controllers can raise their rates.
 
+At this load the node's controller also lowers its rate on noise: a 213 MB B-tree published in 0.11 s
+idle, and in 4.5 s at 500 transactions per second. Medians of three 118 MB builds at that rate, with
+the four servers running at once:
+
+| Node's latency slack | Build, s | Publish, s | pgbench p99 before, in the build, in the publish, ms |
+|---|---|---|---|
+| 150 µs, the library's default | 2.41 | 1.01 | 5.6, 6.8, 8.3 |
+| 1 ms (chosen for the extension) | 1.89 | 0.57 | 5.9, 5.9, 6.5 |
+| 1 s, so only the store paces | 1.86 | 0.60 | 5.4, 6.5, 6.3 |
+| d4af706, where only the store paces | 1.85 | 0.47 | 6.1, 7.4, 5.3 |
+
 **Uploading before `finish`.** Commit 913922c uploaded full extents of an appending build while it was
 written. Milliseconds on an idle server, three alternating runs:
 

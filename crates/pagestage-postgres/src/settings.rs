@@ -1,6 +1,7 @@
 //! The `pagestage.*` configuration parameters.
 
 use std::ffi::{CStr, CString};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage::{NodeConfig, PublishMode};
@@ -40,6 +41,8 @@ static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
 static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
 static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
 static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
+/// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
+static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
 static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
 
 pub fn define_settings() {
@@ -117,6 +120,8 @@ fn define_integer_settings() {
         c"Shared memory for page writes that the store has not yet acknowledged.");
     define_integer(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, 0, GucFlags::UNIT_KB,
         c"Limit per second on each publish; 0 for none.");
+    define_integer(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, 0, GucFlags::empty(),
+        c"Microseconds that builds may add to queries' page reads before they are slowed.");
 }
 
 pub fn get_publish_mode() -> PublishMode {
@@ -156,6 +161,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
     config.publish.rate_cap =
         Some(ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB).into())).filter(|cap| cap.0 > 0);
+    config.pacing.latency_slack = Duration::from_micros(get_integer(&LATENCY_SLACK_MICROS).into());
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config
         .staging

@@ -48,6 +48,9 @@ pub struct BenchOptions {
     reindex: bool,
     #[arg(long, default_value = "32MB")]
     shared_buffers: String,
+    /// A line for postgresql.conf. Can be repeated.
+    #[arg(long)]
+    setting: Vec<String>,
     /// pgbench transactions per second; 0 for no pgbench. Each rate is measured.
     #[arg(long, default_value = "500", value_delimiter = ',')]
     rate: Vec<u32>,
@@ -121,8 +124,9 @@ fn format_value(value: impl ValueEnum) -> String {
 
 fn start_deployment(configuration: Configuration, options: &BenchOptions) -> Result<Deployment> {
     let settings = format!(
-        "shared_buffers = {}\nautovacuum = off\nlog_line_prefix = '%n '",
-        options.shared_buffers
+        "shared_buffers = {}\nautovacuum = off\nlog_line_prefix = '%n '\n{}",
+        options.shared_buffers,
+        options.setting.join("\n")
     );
     let (primary, directory) = match configuration {
         Configuration::Stock | Configuration::Standbys => {
