@@ -43,3 +43,27 @@ Both are needed. The file is preallocated in every variant.
 
 The guess that context switches at the 64 KiB default were the remaining limit was wrong, and the
 larger buffer was removed.
+
+## Small relations
+
+These and the following figures are from an idle 32-core machine, in alternating runs. `relation verify` ran at
+3.5 GB/s for 1 GiB and at 1.1 GB/s for 64 MiB. With an allocator that returns no memory, 64 MiB became four
+times faster (shared, loaded machine): each of twelve new connections faulted in several 2 MiB buffers on
+both ends. Requests now have 512 KiB. At 256 KiB or less, the store would count them as foreground reads.
+
+| `measure-commands`, ms | 2 MiB requests | 512 KiB requests |
+|---|---|---|
+| First verify, 64 MiB | 72, 87, 87 | 73, 91, 40 |
+| Second verify, 64 MiB | 61, 59, 52 | 31, 34, 31 |
+| Export, 64 MiB | 95, 96, 92 | 84, 73, 69 |
+| First verify, 1 GiB | 406, 409, 417 | 402, 364, 349 |
+| Second verify, 1 GiB | 312, 326, 300 | 246, 231, 206 |
+| Export, 1 GiB | 844, 700, 835 | 851, 652, 641 |
+
+## The source-table scan
+
+It was the slowest stage of a build through the library. The buffer pool never prefetched, so the scanner and
+the store's connection thread, which need about the same CPU time per page, took turns. The pool now uses the
+sequence detection that the PostgreSQL extension had, with eight 256 KiB requests in flight.
+`measure-staging scan` rose from 499, 465, 583 to 996, 1019, 1151 MB/s. The profile that remains is copies,
+checksums and the check of each page, on one core at each end.

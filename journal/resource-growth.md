@@ -57,5 +57,26 @@ uses tables and files that reach their limits in two cycles. `run.max_growth` co
 to 9 with that of 2 to 5. At 10% it finds a leak of about 2.5% per cycle, and misses a smaller one. It would
 have narrowly missed the service's growth (8%), most of which happens in the first three cycles.
 
-Not explained: query process memory rises from 119 to 135 MB, by 3 MB per cycle at first and by 1 MB
-(8 KB per process) at the end.
+## Query processes
+
+Their memory rose from 126 to 146 MB over ten cycles. It is not a leak. With 16 MiB indexes at 5,000 requests/s:
+
+| MB after cycle | 0 | 3 | 7 | 15 | 22 | 29 |
+|---|---|---|---|---|---|---|
+| Range reads of 8 pages | 120 | 124 | 128 | 132 | 135 | 136 |
+| `foreground.range_pages=1` | 106.0 | 106.2 | 106.4 | 106.4 | | |
+
+So builds contribute nothing. A connection's receive buffer, the read buffer and the heap each keep the size of
+the largest response so far. Range reads are 2% of the requests, and few reach a process's second or third
+store node, so 130 processes approach that limit slowly. Nothing was changed.
+
+## At the nightly size
+
+Four 1.5 GiB indexes per cycle, as in `nightly.toml`, without pacing and with pages that compress by about ten
+so that the store fits on tmpfs, verified 8,655,366 pages. Disk use and memory stayed within the limit, but **the
+run failed its check**: the two services' descriptors were 42, 42, 42, 42, 46, 49, 49, 49, 49, 50.
+
+An idle service had three connections, all to one store node. A client connects to another node when the first is
+slow, and keeps that connection, which would limit the count to 54. That fits a rise in steps on a machine whose
+load average exceeded 100, but the added descriptors were not listed. Forty cycles with 128 MiB indexes stayed
+at 44 or 45 from the fifth on. The check is unchanged.

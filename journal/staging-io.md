@@ -37,6 +37,28 @@ computation. A mapping of only the hottest ranges was reasoned about, not built.
 
 The original ratio was an effect of the loaded machine: on the idle one it is 1.09 to 1.17.
 
+## Under foreground load
+
+The same commit, which paces no builder, with 64 query processes at 10,000 requests/s and no adaptive credits.
+Each cell has two runs with spatial pages, then one with vector pages. Latencies are of the write interval.
+
+| | Buffered | Direct | Mapped |
+|---|---|---|---|
+| `loaded-append`, 1 GiB through the pool: write s | 1.53, 1.23; 1.23 | 12.5, 12.1; 12.4 | 2.52, 2.27; 2.36 |
+| Publish s | 0.65, 0.92; 1.23 | 1.05, 1.38; 1.91 | 0.81, 1.00; 1.48 |
+| Remote read p99, ms | 1.3, 1.1; 1.1 | 1.5, 1.5; 1.5 | 1.1, 1.1; 1.1 |
+| Durable write p99, ms | 4.1, 3.6; 4.6 | 4.0, 4.0; 3.8 | 3.6, 4.2; 4.1 |
+| `loaded-parallel`, 64 processes insert 256 MiB: write s | 0.73, 0.77; 0.77 | 3.17, 3.22; 3.45 | 0.35, 0.36; 0.39 |
+| Publish s | 0.21, 0.28; 0.41 | 0.60, 0.64; 0.79 | 0.27, 0.34; 0.45 |
+| Remote read p99, ms | 47, 41; 54 | 11, 11; 13 | 13, 12; 15 |
+| Durable write p99, ms | 45, 48; 62 | 21, 21; 24 | 31, 23; 22 |
+
+Content changes only the publish, and the order of the write times is that of the idle machine. The load shows
+one new cost of buffered staging: with 64 unpaced writers on one segment, its read p99 is 3.5 to 4 times the
+others', probably because an evicting query waits for the same inode lock. All three are far outside the
+foreground bound there, so the remedy is to pace the builders, and the choice stands. An index that exceeds
+memory was compared only without load.
+
 ## Folio size
 
 Unexpectedly, the cost of rewriting a page depends on the write that *created* its page cache
@@ -79,11 +101,3 @@ direct call (56fb58a) was expected to close the gap. It took 2.04, 2.24, 2.84 s 
 A sweep used to start at a fixed age of 20 s. It now starts at two thirds of the kernel's own expiry
 age, or near its dirty threshold, in 256 KiB steps, so that a build that would have stayed in memory
 takes no disk time. The gain of this change was not measured by itself.
-
-## The 1 MiB index is slower staged than logged
-
-It takes 14.3, 14.2, 13.8, 16.1 ms against 13.8, 12.9, 12.6, 13.1 ms logged. Both modes send the same
-128 images through the same log, which takes about 10 ms, and staging adds a file, two copies and
-the hand-offs of `finish`. Uploading it as one or four extents took 54 and 61 ms against 17 ms (shared,
-loaded machine). To be faster than logged mode, build pages would have to be compressed in the log,
-which changes the record format and was not built.
