@@ -4,16 +4,15 @@
 //! that empty generation (F5), which remains after an abort: a failed concurrent build leaves an
 //! invalid index whose storage must exist.
 
-use std::cell::{Cell, RefCell};
-
-use pagestage::{Build, BuildOptions, BuildWorker, Persistence, StorageManager};
-use pagestage_proto::{BuildId, RelationNumber, Visibility};
+use pagestage::{Build, BuildOptions, Persistence};
+use pagestage_proto::{RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
 
 use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::intent::IntentKind;
+use crate::participant::{BuilderGuard, is_participant};
 use crate::{admission, node, relation, service, settings, tablespace, transaction};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
@@ -22,20 +21,8 @@ struct StagedBuild {
     /// `None` once `finish` has consumed it.
     build: Option<Build>,
     owner: pg_sys::ResourceOwner,
+    _builder: BuilderGuard,
     _entry: EntryGuard<'static>,
-}
-
-thread_local! {
-    /// An index expression can start another build, so builds nest.
-    static BUILD_DEPTH: Cell<u32> = const { Cell::new(0) };
-    /// This parallel worker's membership in its leader's build.
-    static WORKER: RefCell<Option<BuildWorker>> = const { RefCell::new(None) };
-}
-
-impl Drop for StagedBuild {
-    fn drop(&mut self) {
-        BUILD_DEPTH.set(BUILD_DEPTH.get() - 1);
-    }
 }
 
 struct ResourceKind(pg_sys::ResourceOwnerDesc);
@@ -139,11 +126,11 @@ fn stage_index(
         index_oid,
     };
     let entry = node::get_node().builds.insert_entry(number, entry)?;
-    BUILD_DEPTH.set(BUILD_DEPTH.get() + 1);
     Ok(Some(StagedBuild {
         number,
         build: Some(build),
         owner,
+        _builder: BuilderGuard::new(),
         _entry: entry,
     }))
 }
@@ -212,48 +199,4 @@ unsafe extern "C-unwind" fn should_skip_wal(locator: *const RelFileLocator) -> b
     // SAFETY: the server passes a valid locator.
     let locator = unsafe { *locator };
     tablespace::is_owned(locator.spcOid) && is_participant(relation::get_number(locator))
-}
-
-/// Returns whether this process, or its parallel leader, is staging the relation.
-pub fn is_participant(number: RelationNumber) -> bool {
-    // SAFETY: reads a process-local variable.
-    let own_pid = (BUILD_DEPTH.get() > 0).then_some(unsafe { pg_sys::MyProcPid } as u32);
-    own_pid.or_else(get_leader_pid).is_some_and(|pid| {
-        node::get_node()
-            .builds
-            .find_entry(number)
-            .is_some_and(|entry| entry.builder_pid == pid)
-    })
-}
-
-/// Returns the pid of the leader if this process is a parallel worker.
-fn get_leader_pid() -> Option<u32> {
-    // SAFETY: a `PGPROC` is in shared memory, and a leader's is not reused while it has workers.
-    unsafe {
-        let leader = pg_sys::MyProc.as_ref()?.lockGroupLeader;
-        (!leader.is_null() && leader != pg_sys::MyProc).then(|| (*leader).pid as u32)
-    }
-}
-
-/// Joins the leader's build if this process is a parallel worker of a builder. Workers do not run
-/// the build hook, so they join at their first read or extension. That includes the table scan,
-/// which would otherwise count as a query's (R6).
-pub fn join_as_worker(manager: &StorageManager) -> Result<()> {
-    if let Some(leader_pid) = get_leader_pid()
-        && WORKER.with_borrow(Option::is_none)
-        && let Some(generation) = node::get_node().builds.find_innermost_build(leader_pid)
-    {
-        let build_id = BuildId {
-            database: manager.get_database(),
-            generation,
-        };
-        WORKER.set(Some(manager.join_build(build_id)?));
-        pagestage_fault::hit("postgres.build.worker_joined");
-    }
-    Ok(())
-}
-
-/// Returns this process's membership in a build. Dropping it without `leave` aborts the build.
-pub fn take_worker() -> Option<BuildWorker> {
-    WORKER.take()
 }

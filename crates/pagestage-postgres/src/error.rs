@@ -9,8 +9,6 @@ use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::prelude::*;
 
-use crate::interrupt;
-
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +81,7 @@ impl Error {
     /// Raises the error in the server, which aborts the transaction.
     pub fn raise(self) -> ! {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
-            interrupt::raise_pending_cancel();
+            raise_pending_cancel();
         }
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }
@@ -104,6 +102,20 @@ impl Error {
             | Self::WalTooShort { .. }
             | Self::MissingChecksums
             | Self::SequenceMismatch { .. } => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+        }
+    }
+}
+
+/// Raises the server's own error for a pending cancel request or statement timeout.
+///
+/// A pending termination is left to the server's next interrupt check, because it would exit the
+/// process without unwinding the Rust frames.
+fn raise_pending_cancel() {
+    // SAFETY: the caller raises an error in any case, and that also resets the holdoff count.
+    unsafe {
+        if pg_sys::QueryCancelPending != 0 && pg_sys::ProcDiePending == 0 {
+            pg_sys::InterruptHoldoffCount = 0;
+            pg_sys::ProcessInterrupts();
         }
     }
 }

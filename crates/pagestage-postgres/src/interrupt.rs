@@ -68,20 +68,6 @@ pub fn run_with_timeout<T>(
     })
 }
 
-/// Raises the server's own error for a pending cancel request or statement timeout.
-///
-/// A pending termination is left to the server's next interrupt check, because it would exit the
-/// process without unwinding the Rust frames.
-pub fn raise_pending_cancel() {
-    // SAFETY: the caller raises an error in any case, and that also resets the holdoff count.
-    unsafe {
-        if pg_sys::QueryCancelPending != 0 && pg_sys::ProcDiePending == 0 {
-            pg_sys::InterruptHoldoffCount = 0;
-            pg_sys::ProcessInterrupts();
-        }
-    }
-}
-
 /// Discards a cancel request after a commit, as synchronous replication does. Otherwise the client
 /// would receive an error for a transaction that has committed.
 pub fn discard_pending_cancel() {

@@ -6,12 +6,12 @@
 //! | Module | Job |
 //! |---|---|
 //! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
-//! | `build`, `build_table` | staging and publication of index builds |
+//! | `build`, `build_table`, `participant` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
 //! | `lifecycle`, `unlogged` | startup and checkpoints |
 //! | `pairing`, `wal_position`, `wal_end` | refusal of a data directory that does not match the store |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
-//! | `node`, `service` | shared memory, and the background worker that is the service process |
+//! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
 //!
 //! # Safety
 //!
@@ -28,11 +28,13 @@ mod interrupt;
 mod lifecycle;
 mod node;
 mod pairing;
+mod participant;
 mod readahead;
 mod relation;
 mod resolve;
 mod service;
 mod settings;
+mod shared_memory;
 mod smgr;
 mod state_file;
 mod tablespace;
@@ -71,7 +73,7 @@ pub extern "C-unwind" fn _PG_init() {
         Error::NotPreloaded.raise();
     }
     settings::define_settings();
-    node::install_hooks();
+    shared_memory::install_hooks();
     build::install_hooks();
     tablespace::install_hook();
     transaction::register_callback();

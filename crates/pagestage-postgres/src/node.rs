@@ -1,19 +1,15 @@
 //! The compute node in the server's shared memory, and each process's attachment to it.
 
 use std::cell::{Cell, RefCell};
-use std::ptr::NonNull;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use pagestage::{NodeConfig, StorageManager};
-use pagestage_shmem::{Layout, Placement, Region, Shared, shared_struct};
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pagestage_shmem::{Region, Shared, shared_struct};
 use pgrx::prelude::*;
 
-use crate::build_table::{BuildSlot, BuildTable};
-use crate::error::{Error, OrRaise, Result};
-use crate::{lifecycle, settings, tablespace, wal_end};
+use crate::build_table::BuildTable;
+use crate::error::{Error, Result};
 
 /// How often the startup process checks for a shutdown request while the service starts.
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -30,7 +26,7 @@ pub enum Flag {
 }
 
 shared_struct! {
-    struct Header {
+    pub struct Header {
         flags: AtomicU32,
         /// OID of the tablespace in the store, or 0.
         tablespace: AtomicU32,
@@ -39,7 +35,7 @@ shared_struct! {
 
 /// Views of the extension's shared memory.
 pub struct Node {
-    header: Shared<Header>,
+    pub header: Shared<Header>,
     pub builds: BuildTable,
     /// The storage manager's memory.
     pub region: Region,
@@ -68,90 +64,13 @@ impl Node {
     }
 }
 
-/// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
-struct MemoryLayout {
-    config: NodeConfig,
-    header: Placement<Shared<Header>>,
-    builds: Placement<Shared<[BuildSlot]>>,
-    region: Placement<Region>,
-    size: usize,
-}
-
-static LAYOUT: OnceLock<MemoryLayout> = OnceLock::new();
-static mut PREVIOUS_REQUEST_HOOK: pg_sys::shmem_request_hook_type = None;
-static mut PREVIOUS_STARTUP_HOOK: pg_sys::shmem_startup_hook_type = None;
-
 thread_local! {
     /// Set in the postmaster and inherited through `fork`.
     static NODE: Cell<Option<&'static Node>> = const { Cell::new(None) };
     static MANAGER: RefCell<Option<StorageManager>> = const { RefCell::new(None) };
 }
 
-pub fn install_hooks() {
-    // SAFETY: hooks are installed while the postmaster loads the library.
-    unsafe {
-        PREVIOUS_REQUEST_HOOK = pg_sys::shmem_request_hook;
-        pg_sys::shmem_request_hook = Some(request_memory);
-        PREVIOUS_STARTUP_HOOK = pg_sys::shmem_startup_hook;
-        pg_sys::shmem_startup_hook = Some(initialize_memory);
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn request_memory() {
-    lifecycle::prepare_data_directory().or_raise();
-    // SAFETY: `MaxBackends` is final, and requests are allowed, when the server runs this hook.
-    unsafe {
-        if let Some(previous_hook) = PREVIOUS_REQUEST_HOOK {
-            pg_guard_ffi_boundary(|| previous_hook());
-        }
-        let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
-        let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
-        pg_sys::RequestAddinShmemSpace(layout.size);
-    }
-}
-
-fn compute_layout(process_count: u32) -> Result<MemoryLayout> {
-    // The surplus covers processes that have released their `PGPROC` but have not yet detached.
-    let config = settings::load_node_config(process_count + 32)?;
-    let mut layout = Layout::new();
-    Ok(MemoryLayout {
-        header: layout.add(),
-        builds: layout.add_slice(config.limits.max_builds as usize),
-        region: layout.add_region(pagestage::compute_memory_size(&config)?),
-        size: layout.size(),
-        config,
-    })
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn initialize_memory() {
-    let layout = LAYOUT
-        .get()
-        .expect("the request hook runs before the startup hook");
-    // SAFETY: the allocation is cache-aligned, zero-filled because the segment is new, and private
-    // to this extension. The postmaster unmaps it only before it runs this hook again.
-    let memory = unsafe {
-        if let Some(previous_hook) = PREVIOUS_STARTUP_HOOK {
-            pg_guard_ffi_boundary(|| previous_hook());
-        }
-        let base = pg_sys::ShmemInitStruct(c"pagestage".as_ptr(), layout.size, &mut false);
-        Region::from_raw_parts(
-            NonNull::new(base.cast()).expect("ShmemInitStruct does not return null"),
-            layout.size,
-        )
-    };
-    let node = Node {
-        header: memory.view(layout.header),
-        builds: BuildTable::new(memory.view(layout.builds)),
-        region: memory.view(layout.region),
-        config: &layout.config,
-        initial_wal_end: wal_end::find_wal_end(),
-    };
-    pagestage::initialize_memory(&node.region, node.config).or_raise();
-    node.set_tablespace(tablespace::read_oid().or_raise());
-    tablespace::restore_link(node.get_tablespace()).or_raise();
-    lifecycle::check_data_checksums().or_raise();
+pub fn set_node(node: Node) {
     NODE.set(Some(Box::leak(Box::new(node))));
 }
 

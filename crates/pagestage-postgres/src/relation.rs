@@ -8,7 +8,7 @@ use pagestage_proto::{Fork, RelationId, RelationNumber};
 use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, Result};
-use crate::{build, node};
+use crate::{node, participant};
 
 /// Returns the database OID in the high 32 bits and the file number in the low 32 bits.
 ///
@@ -88,7 +88,7 @@ pub fn get_block_count(
     let block_count = descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0);
     // A participant of an aborted build must fail. With the empty generation's size, it would
     // allocate blocks that it already has in buffers.
-    if block_count == 0 && build::is_participant(number) {
+    if block_count == 0 && participant::is_participant(number) {
         return Ok(manager.get_block_count(descriptor.relation, fork)?);
     }
     Ok(block_count)

@@ -17,7 +17,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
 use crate::interrupt::{self, WaitEvent};
-use crate::{admission, build, ffi, node, readahead, relation, transaction, wal_position};
+use crate::{admission, ffi, node, participant, readahead, relation, transaction, wal_position};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
 /// store. The next checkpoint completes them.
@@ -59,7 +59,7 @@ fn resolve_handle(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) 
 /// Resolves `handle` for an operation that is reserved for the participants of a build (P4, S1).
 fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationDescriptor) {
     let (manager, descriptor) = resolve_handle(handle);
-    build::join_as_worker(&manager).or_raise();
+    participant::join_as_worker(&manager).or_raise();
     (manager, descriptor)
 }
 

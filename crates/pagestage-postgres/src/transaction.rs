@@ -15,7 +15,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::intent::{Intent, IntentKind};
-use crate::{admission, build, interrupt, node, relation, tablespace, wal};
+use crate::{admission, interrupt, node, participant, relation, tablespace, wal};
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits, each with the
@@ -90,11 +90,11 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
             PROVISIONAL.take();
         }
         XactEvent::XACT_EVENT_PARALLEL_PRE_COMMIT => {
-            if let Some(worker) = build::take_worker() {
+            if let Some(worker) = participant::take_worker() {
                 worker.leave().or_raise();
             }
         }
-        XactEvent::XACT_EVENT_PARALLEL_ABORT => drop(build::take_worker()),
+        XactEvent::XACT_EVENT_PARALLEL_ABORT => drop(participant::take_worker()),
         _ => {}
     }
 }
