@@ -60,6 +60,9 @@ both ends. Requests now have 512 KiB. At 256 KiB or less, the store would count 
 | Second verify, 1 GiB | 312, 326, 300 | 246, 231, 206 |
 | Export, 1 GiB | 844, 700, 835 | 851, 652, 641 |
 
+One export of 4 GiB took 8.0 s there. On a shared, loaded machine it took 4.0 and 4.1 s, against 4.0 and 3.6 s
+with 2 MiB requests and 4.4 s for a direct `dd`, so the disk limits it.
+
 ## The source-table scan
 
 It was the slowest stage of a build through the library. The buffer pool never prefetched, so the scanner and
