@@ -120,7 +120,7 @@ Each cluster of slow commits was matched with the disk's counters.
 
 One stall remains. These virtual machines return freed memory to their host about 2 s after it is freed, and
 all device I/O stops meanwhile, for 100 to 190 ms per pass. Deleting a 2 GiB tmpfs file reproduces it without
-pagestage ([replication-scheme.md](replication-scheme.md)). Deleting staged files frees their page cache, and the
+pagestage ([extent-reads.md](extent-reads.md)). Deleting staged files frees their page cache, and the
 failed quiet runs of `finish-together` had their stalls in the seconds after the first commits, so this is
 the likely cause. A deletion rate of 256 MiB/s did not shorten the stalls. Holding 150 GB of staged files for
 most of an hour to hide them was rejected.
