@@ -7,17 +7,15 @@
 //! A suspicion only starts a pre-vote, which fails unless a majority shares it. Safety never
 //! depends on it.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::StoreNodeId;
 use pagestage_transport::{Connection, TransportError};
-use parking_lot::Mutex;
 
-use crate::ReplicationConfig;
 use crate::consensus::PeerRequest;
 use crate::groups::Groups;
+use crate::peer_activity::PeerActivity;
 
 /// Echo requests per `failure_timeout` while the peer answers.
 const ECHOES_PER_TIMEOUT: u32 = 3;
@@ -25,64 +23,8 @@ const ECHOES_PER_TIMEOUT: u32 = 3;
 /// of this node or of its whole machine is not mistaken for the peer's.
 const POLLS_PER_TIMEOUT: u32 = 10;
 
-/// The timeout is at least this multiple of the longest recent silence of a live peer.
-const SILENCE_FACTOR: u32 = 2;
-const SILENCE_HALF_LIFE: Duration = Duration::from_secs(10);
-
 /// A monitor outlives the peer's leadership by this long, to measure a silence that deposed it.
 const MONITOR_LIFETIME: Duration = Duration::from_secs(5);
-
-/// The longest silence after which a peer answered, with exponential decay.
-#[derive(Default)]
-struct SilenceHistory(Option<(Duration, Instant)>);
-
-impl SilenceHistory {
-    fn get_peak(&self, now: Instant) -> Duration {
-        self.0.map_or(Duration::ZERO, |(silence, time)| {
-            silence.mul_f64((-(now - time).div_duration_f64(SILENCE_HALF_LIFE)).exp2())
-        })
-    }
-
-    fn record_silence(&mut self, silence: Duration, now: Instant) {
-        if silence > self.get_peak(now) {
-            self.0 = Some((silence, now));
-        }
-    }
-
-    fn compute_timeout(&self, config: &ReplicationConfig, now: Instant) -> Duration {
-        (SILENCE_FACTOR * self.get_peak(now)).max(config.failure_timeout)
-    }
-}
-
-/// What this node has observed of one peer.
-#[derive(Default)]
-pub(crate) struct PeerActivity(Mutex<ActivityState>);
-
-#[derive(Default)]
-struct ActivityState {
-    has_new_message: bool,
-    history: SilenceHistory,
-    /// When the monitor's thread ends, or `None` if there is no such thread.
-    monitor_deadline: Option<Instant>,
-}
-
-impl PeerActivity {
-    /// Any message shows that the peer runs, also while a lost packet delays an echo.
-    pub(crate) fn record_message(&self) {
-        self.0.lock().has_new_message = true;
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct FailureDetector {
-    peers: Mutex<HashMap<StoreNodeId, Arc<PeerActivity>>>,
-}
-
-impl FailureDetector {
-    pub(crate) fn get_activity(&self, peer: StoreNodeId) -> Arc<PeerActivity> {
-        self.peers.lock().entry(peer).or_default().clone()
-    }
-}
 
 /// Starts or extends the monitor of each node that a local voter follows.
 pub(crate) fn monitor_leaders(groups: &Arc<Groups>) {
@@ -94,10 +36,10 @@ pub(crate) fn monitor_leaders(groups: &Arc<Groups>) {
         let Some(peer) = group.get_followed_leader() else {
             continue;
         };
-        let activity = groups.failure_detector.get_activity(peer);
+        let activity = groups.peer_activities.get_activity(peer);
         let deadline = Instant::now() + MONITOR_LIFETIME;
         if activity
-            .0
+            .state
             .lock()
             .monitor_deadline
             .replace(deadline)
@@ -114,7 +56,7 @@ pub(crate) fn monitor_leaders(groups: &Arc<Groups>) {
         let lifecycle = &groups.context.lifecycle;
         if let Err(error) = lifecycle.spawn_thread("leader-monitor", || monitor.run()) {
             tracing::warn!(%peer, %error, "cannot start a monitor thread");
-            activity.0.lock().monitor_deadline = None;
+            activity.state.lock().monitor_deadline = None;
         }
     }
 }
@@ -157,7 +99,7 @@ impl Monitor {
 
     /// If this returns true the thread must exit, because another may start.
     fn end_if_expired(&self) -> bool {
-        let deadline = &mut self.activity.0.lock().monitor_deadline;
+        let deadline = &mut self.activity.state.lock().monitor_deadline;
         deadline.take_if(|time| *time <= Instant::now()).is_some()
     }
 
@@ -169,7 +111,7 @@ impl Monitor {
         loop {
             let silence = self.wait_for_echo(&mut connection)?;
             self.has_answered = true;
-            (self.activity.0.lock().history).record_silence(silence, Instant::now());
+            (self.activity.state.lock().history).record_silence(silence, Instant::now());
             if !context.lifecycle.sleep(echo_interval) || self.end_if_expired() {
                 return Ok(());
             }
@@ -183,7 +125,7 @@ impl Monitor {
         let (config, poll_interval) = (&context.config, self.get_poll_interval());
         let start_time = Instant::now();
         let timeout = {
-            let mut state = self.activity.0.lock();
+            let mut state = self.activity.state.lock();
             state.has_new_message = false;
             state.history.compute_timeout(config, start_time)
         };
@@ -197,7 +139,7 @@ impl Monitor {
                 result => return result.map(|()| longest_silence),
             }
             silence += poll_interval;
-            if std::mem::take(&mut self.activity.0.lock().has_new_message) {
+            if std::mem::take(&mut self.activity.state.lock().has_new_message) {
                 silence = Duration::ZERO;
             }
             if silence >= timeout && self.has_answered {
@@ -209,28 +151,5 @@ impl Monitor {
             }
             longest_silence = longest_silence.max(silence);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_timeout_follows_the_longest_silence_and_decays_to_the_configured_one() {
-        let config = ReplicationConfig::default();
-        let (mut history, start) = (SilenceHistory::default(), Instant::now());
-        assert_eq!(
-            history.compute_timeout(&config, start),
-            config.failure_timeout
-        );
-        history.record_silence(Duration::from_millis(200), start);
-        history.record_silence(Duration::from_millis(10), start);
-        let get_timeout_ms = |half_lives| {
-            history
-                .compute_timeout(&config, start + SILENCE_HALF_LIFE * half_lives)
-                .as_millis()
-        };
-        assert_eq!([0, 1, 2, 9].map(get_timeout_ms), [400, 200, 100, 50]);
     }
 }

@@ -16,10 +16,10 @@ use crate::data_directory::{open_or_replace, remove_directory};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
-use crate::failure_detector::FailureDetector;
 use crate::liveness::Liveness;
+use crate::metadata::REPLICA_COUNT;
 use crate::metadata::{Metadata, MetadataCommand, Placement};
-use crate::placement::REPLICA_COUNT;
+use crate::peer_activity::PeerActivities;
 use crate::{NodeError, StoreConfig};
 
 /// Replicas that replay their logs at the same time during startup.
@@ -36,7 +36,7 @@ pub(crate) struct Groups {
     pub(crate) metadata: Arc<Metadata>,
     pub(crate) metadata_group: Arc<Group>,
     pub(crate) liveness: Liveness,
-    pub(crate) failure_detector: FailureDetector,
+    pub(crate) peer_activities: PeerActivities,
     pub(crate) process_incarnation: u64,
     /// Only [`Self::reconcile_replicas`] writes it, from one thread.
     databases: ArcSwap<DatabaseMap>,
@@ -114,7 +114,7 @@ impl Groups {
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
             removed_replicas: Mutex::default(),
             liveness: Liveness::new(&config.replication),
-            failure_detector: FailureDetector::default(),
+            peer_activities: PeerActivities::default(),
             process_incarnation: rand::random(),
             config,
             context,

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `service` | Serves connections: requests, appends, peers and administration |
 //! | `consensus` | Raft groups, their shared log, restart quarantine and snapshots (R1, R7) |
-//! | `failure_detector`, `liveness` | Which peers are silent, slow or full |
+//! | `failure_detector`, `peer_activity`, `liveness` | Which peers are silent, slow or full |
 //! | [`database`] | The state machine of one database |
 //! | `metadata`, `placement` | The state machine of membership and placement, and its policy (R8) |
 //! | [`bulk`] | Extents and admission control (R2, R6) |
@@ -29,6 +29,7 @@ mod maintenance;
 mod metadata;
 mod metrics;
 mod node;
+mod peer_activity;
 mod placement;
 mod service;
 pub mod testing;

@@ -17,8 +17,10 @@ use crate::NodeError;
 use crate::consensus::{SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
-use crate::placement::{REPLICA_COUNT, choose_replicas};
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
+
+/// Replicas of each group, in a cluster that has as many members.
+pub(crate) const REPLICA_COUNT: usize = 3;
 
 const MAX_SNAPSHOT_BYTES: u64 = 64 << 20;
 const MAX_GROUP_COUNT: usize = 4096;
@@ -211,6 +213,32 @@ impl ClusterState {
                 .collect(),
         }
     }
+}
+
+pub(crate) fn count_replicas(state: &ClusterState, node: StoreNodeId) -> usize {
+    state
+        .iterate_databases()
+        .filter(|(_, placement)| placement.replicas.contains(&node))
+        .count()
+}
+
+pub(crate) fn count_preferred_leaders(state: &ClusterState, node: StoreNodeId) -> usize {
+    state
+        .iterate_databases()
+        .filter(|(_, placement)| placement.replicas.first() == Some(&node))
+        .count()
+}
+
+/// Returns the least loaded members for a new database, with its preferred leader first.
+fn choose_replicas(
+    state: &ClusterState,
+    is_live: impl Fn(StoreNodeId) -> bool,
+) -> Vec<StoreNodeId> {
+    let mut nodes: Vec<_> = state.iterate_active_nodes().collect();
+    nodes.sort_by_cached_key(|node| (!is_live(*node), count_replicas(state, *node)));
+    nodes.truncate(REPLICA_COUNT);
+    nodes.sort_by_cached_key(|node| count_preferred_leaders(state, *node));
+    nodes
 }
 
 /// This node's copy of the state. It is small and rarely changes, so each entry rewrites its file.

@@ -1,42 +1,15 @@
-//! Which nodes hold each group (R7, R8). These functions only decide; they change nothing.
+//! Moves of replicas between nodes (R7, R8). These functions only decide; they change nothing.
 
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 
 use crate::liveness::Health;
-use crate::metadata::{ClusterState, MetadataCommand};
-
-/// Replicas of each group, in a cluster that has as many members.
-pub(crate) const REPLICA_COUNT: usize = 3;
+use crate::metadata::{
+    ClusterState, MetadataCommand, REPLICA_COUNT, count_preferred_leaders, count_replicas,
+};
 
 /// Groups that may be moving at once. Each move sends a snapshot.
 const MAX_CONCURRENT_MOVES: usize = 4;
-
-fn count_replicas(state: &ClusterState, node: StoreNodeId) -> usize {
-    state
-        .iterate_databases()
-        .filter(|(_, placement)| placement.replicas.contains(&node))
-        .count()
-}
-
-fn count_preferred_leaders(state: &ClusterState, node: StoreNodeId) -> usize {
-    state
-        .iterate_databases()
-        .filter(|(_, placement)| placement.replicas.first() == Some(&node))
-        .count()
-}
-
-/// Returns the least loaded members for a new database, with its preferred leader first.
-pub(crate) fn choose_replicas(
-    state: &ClusterState,
-    is_live: impl Fn(StoreNodeId) -> bool,
-) -> Vec<StoreNodeId> {
-    let mut nodes: Vec<_> = state.iterate_active_nodes().collect();
-    nodes.sort_by_cached_key(|node| (!is_live(*node), count_replicas(state, *node)));
-    nodes.truncate(REPLICA_COUNT);
-    nodes.sort_by_cached_key(|node| count_preferred_leaders(state, *node));
-    nodes
-}
 
 /// Returns the next change of a placement: first to restore lost copies and to drain nodes, then to
 /// even out the load. `get_voters` returns a group's sorted voters, if it has a leader.

@@ -73,7 +73,7 @@ impl Service {
         sender: StoreNodeId,
     ) -> Result<(), NodeError> {
         let mut carries_reports = false;
-        let activity = self.groups.failure_detector.get_activity(sender);
+        let activity = self.groups.peer_activities.get_activity(sender);
         while !self.is_stopping() {
             let message = connection.receive(Instant::now() + IDLE_TIMEOUT);
             match message.inspect(|_| activity.record_message()) {
