@@ -2,9 +2,10 @@
 //!
 //! One [`RateController`] per kind of foreground request finds the bulk rate that keeps its latency
 //! in bounds. The [`CreditScheduler`] shares the lowest rate between builds, and disk writes are
-//! spread evenly at that rate.
+//! spread evenly at that rate. The [`DiskLimitEstimator`] keeps it below the limit of a throttled disk.
 
 mod credits;
+mod disk_limit;
 
 use std::io;
 use std::thread;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use super::BulkConfig;
 use super::metrics::BulkMetrics;
 pub(super) use credits::{Claim, Claimant, Credit, CreditScheduler};
+use disk_limit::DiskLimitEstimator;
 
 /// A write of the log is one part of a commit, and may slow down by this multiple of what a whole
 /// request may. It is the only latency that a follower without readers can observe.
@@ -34,8 +36,8 @@ const WRITE_RATE_HEADROOM: f64 = 1.25;
 /// Paced writes that the disk has at once. A foreground fsync waits behind all of them.
 const MAX_CONCURRENT_WRITES: usize = 2;
 
-/// An extent that has waited this long is written without pauses. That bounds the time to its
-/// acknowledgement when the rate falls after its credit was granted.
+/// An extent that has waited this long is written as fast as the disk's limit allows. That bounds
+/// the time to its acknowledgement when the rate falls after its credit was granted.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
 
 /// A class of foreground requests whose latencies are comparable.
@@ -47,12 +49,16 @@ pub enum ForegroundKind {
 
 pub(super) struct Admission {
     pub credits: CreditScheduler,
+    min_rate: f64,
     max_rate: Option<f64>,
+    disk_limit: Mutex<DiskLimitEstimator>,
     latencies: [LatencyAccumulator; 2],
     /// One for each [`ForegroundKind`], and one for writes of the log.
     controllers: Mutex<[RateController; 3]>,
     /// When the next chunk of any extent may be written.
     next_write_time: Mutex<Instant>,
+    /// The same for the disk's limit, which also applies after [`MAX_WRITE_DELAY`].
+    next_disk_time: Mutex<Instant>,
     /// A semaphore: each paced write in progress has one message in the channel.
     write_slots: (Sender<()>, Receiver<()>),
     metrics: BulkMetrics,
@@ -65,7 +71,9 @@ impl Admission {
         let log_pacing = pacing.scale_allowance(LOG_WRITE_ALLOWANCE_FACTOR);
         Self {
             credits: CreditScheduler::new(config, max_rate),
+            min_rate: pacing.min_rate.0 as f64,
             max_rate,
+            disk_limit: Mutex::default(),
             latencies: std::array::from_fn(|_| LatencySamples::create_accumulator()),
             controllers: Mutex::new([
                 RateController::new("reads", pacing),
@@ -73,6 +81,7 @@ impl Admission {
                 RateController::new("log writes", log_pacing),
             ]),
             next_write_time: Mutex::new(Instant::now()),
+            next_disk_time: Mutex::new(Instant::now()),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
             metrics,
         }
@@ -92,8 +101,16 @@ impl Admission {
             .iter_mut()
             .zip([reads, appends, log_writes]))
         .filter_map(|(controller, samples)| controller.advance(tick, &samples, usage))
-        .chain(self.max_rate)
         .reduce(f64::min);
+        if usage.is_active && rate.is_some() {
+            self.disk_limit.lock().raise_ceiling(Tick::INTERVAL);
+        }
+        // Without foreground requests, a stall of the disk delays nothing but bulk work.
+        let ceiling = rate.and(self.get_disk_ceiling());
+        let rate = [rate, ceiling, self.max_rate]
+            .into_iter()
+            .flatten()
+            .reduce(f64::min);
         self.credits.set_rate(rate);
         (self.metrics.credit_rate_bytes).set(rate.unwrap_or(0.0) as i64);
         self.metrics.granted_bytes.inc_by(usage.byte_count);
@@ -121,9 +138,12 @@ impl Admission {
                     self.reserve_write_time(Duration::from_secs_f64(seconds), deadline);
                 thread::sleep(write_time - Instant::now());
                 self.write_slots.0.send(()).expect("self owns the receiver");
+                self.wait_for_disk_limit(chunk_bytes);
             }
+            let start = Instant::now();
             let result = write_chunk(&data[offset..][..chunk_bytes], offset as u64);
-            if rate.is_some() {
+            if let Some(rate) = rate {
+                (self.disk_limit.lock()).record_write(start..Instant::now(), chunk_bytes, rate);
                 self.write_slots.1.recv().expect("self owns the sender");
             }
             result?;
@@ -132,11 +152,48 @@ impl Admission {
         Ok(())
     }
 
+    fn get_disk_ceiling(&self) -> Option<f64> {
+        Some(self.disk_limit.lock().get_ceiling()?.max(self.min_rate))
+    }
+
+    fn wait_for_disk_limit(&self, byte_count: usize) {
+        let Some(ceiling) = self.get_disk_ceiling() else {
+            return;
+        };
+        let seconds = byte_count as f64 / (ceiling * WRITE_RATE_HEADROOM);
+        let mut next_disk_time = self.next_disk_time.lock();
+        let start = Instant::now().max(*next_disk_time);
+        *next_disk_time = start + Duration::from_secs_f64(seconds);
+        drop(next_disk_time);
+        thread::sleep(start - Instant::now());
+    }
+
     /// Returns the start of the next free interval of `duration`, or `deadline` if that is sooner.
     fn reserve_write_time(&self, duration: Duration, deadline: Instant) -> Instant {
         let mut next_write_time = self.next_write_time.lock();
         let start = Instant::now().max(*next_write_time);
         *next_write_time = start.max(deadline.min(start + duration));
         start.min(deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_limit_caps_credits_only_under_foreground_load() {
+        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default());
+        let (start, stall) = (Instant::now(), Duration::from_millis(100));
+        for span in [start..start + stall, start + stall..start + 2 * stall] {
+            (admission.disk_limit.lock()).record_write(span, 4_000_000, 100e6);
+        }
+        let (tick, _) = Tick::get_current();
+        admission.update_rate(tick, LatencySamples::default());
+        assert_eq!(admission.credits.get_rate(), None);
+
+        (0..100).for_each(|_| admission.record_latency(ForegroundKind::Append, stall));
+        admission.update_rate(tick, LatencySamples::default());
+        assert_eq!(admission.credits.get_rate().map(f64::round), Some(28e6));
     }
 }
