@@ -33,6 +33,7 @@ both with the new benchmark code; the host was contended in the first three of t
 |---|---|---|---|---|
 | d4af706 | 221, 180, 233 | 3269, 500, 646 | 652, 641, 645 | 892, 700, 715 |
 | 01634c3: detector, election, clients | 87, 74, 80 | 509, 613, 596 | 71, 61, 99 | 140, 1089, 1203 |
+| befbd09: also the apply condition | 50, 100, 78 | 519, 2070, 539 | under 50, 121, 78 | 71, 145, 120 |
 
 "Onset" is the highest p99 of remote reads, in ms, in the 100 ms slots right after the signal.
 "Longest" is the slowest remote read until 5 s after the node's return.
@@ -44,8 +45,14 @@ both with the new benchmark code; the host was contended in the first three of t
   A replica with more than 128 entries to apply is now ineligible (6c22165). The cause was inferred
   from the timeline; a test with a stalled apply thread fails without the change.
 - Three to five seconds after a restart, all databases were slow for about a second, in both versions.
-  That is when the nodes purge the log that they kept for the dead one. 40cb110 frees those files in
-  small steps.
+  **This is not fixed, and its cause is unknown.** The guess was the purge of the log that was kept for the
+  dead node. But the stall remained after 40cb110 freed those files in small steps, and it was as long at
+  14,000 requests/s, where little log is kept. Untested candidates: the repair of extents onto the restarted
+  node, and the deletion of the first cycle's staged files, which falls into the same seconds. Moving the
+  kill to the second cycle would separate the two.
+
+The last row is three later runs at 14,000 (contended host), 98,000 and 86,000 requests/s, and includes
+unrelated changes to pacing. No run of either new version logged a suspicion without a fault.
 
 ## Cost
 
