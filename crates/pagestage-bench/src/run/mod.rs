@@ -27,7 +27,7 @@ use self::load::ForegroundLoad;
 use self::monitor::Monitor;
 use self::summary::Observations;
 use self::verify::{Expectation, verify_relations};
-use crate::clock::Timestamp;
+use crate::clock::{Timestamp, sleep_until};
 use crate::latency::{Interval, IntervalKind};
 use crate::model::{IndexStage, Model, Promise};
 use crate::parallel::{join_thread, map_in_threads};
@@ -228,7 +228,7 @@ pub struct Run<'a> {
     address: ModelAddress,
     monitor: Monitor,
     roofline: Roofline,
-    /// Time 0 of the report: the end of the warm-up.
+    /// Time 0 of the report: the end of the warm-up, or its scheduled end with `--start-at`.
     origin: Timestamp,
 }
 
@@ -287,15 +287,21 @@ impl<'a> Run<'a> {
             load: load.start_requests()?,
             ..Observations::default()
         };
+        self.origin = Timestamp::now();
         if load.has_queries() {
             eprintln!(
                 "warm-up and control interval at {:.0} requests/s",
                 observations.load.requests_per_second
             );
             load.wait_for_steady_state();
+            // With `start_at`, a longer warm-up shortens the control interval, so that all machines
+            // still start their builds together and share time 0.
+            self.origin = match start_at {
+                Some(_) => self.origin + self.model.plan.workload.run.warm_up,
+                None => Timestamp::now(),
+            };
         }
 
-        self.origin = Timestamp::now();
         observations.initial_counters = self.monitor.read_counters();
         observations.traffic = thread::scope(|scope| {
             let (stop_sender, stop_receiver) = mpsc::channel();
@@ -314,11 +320,12 @@ impl<'a> Run<'a> {
     ) -> Result<()> {
         let schedule = &self.model.plan.workload.run;
         if load.has_queries() {
-            thread::sleep(schedule.control);
+            let start = Timestamp::now();
+            sleep_until(self.origin + schedule.control);
             observations.intervals.push(Interval {
                 kind: IntervalKind::Control,
                 cycle: 0,
-                span: self.origin..Timestamp::now(),
+                span: start..Timestamp::now(),
             });
         }
         for cycle in 0..schedule.cycles {
