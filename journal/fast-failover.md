@@ -45,11 +45,11 @@ both with the new benchmark code; the host was contended in the first three of t
   A replica with more than 128 entries to apply is now ineligible (6c22165). The cause was inferred
   from the timeline; a test with a stalled apply thread fails without the change.
 - Three to five seconds after a restart, all databases were slow for about a second, in both versions.
-  **This is not fixed, and its cause is unknown.** The guess was the purge of the log that was kept for the
-  dead node. But the stall remained after 40cb110 freed those files in small steps, and it was as long at
-  14,000 requests/s, where little log is kept. Untested candidates: the repair of extents onto the restarted
-  node, and the deletion of the first cycle's staged files, which falls into the same seconds. Moving the
-  kill to the second cycle would separate the two.
+  The guesses were the purge of the log that was kept for the dead node, extent repair, and the deletion of
+  staged files. It was the benchmark: with the shortened post-commit interval, its full-speed verification
+  of the first cycle began inside the measured span. In a run at 20,000 requests/s the stall (405 ms) began
+  with the verification; the same kill without a verification under load gave 127 ms. The workload's
+  post-commit interval now covers the span. No sample is excluded.
 
 The last row is three later runs at 14,000 (contended host), 98,000 and 86,000 requests/s, and includes
 unrelated changes to pacing. No run of either new version logged a suspicion without a fault.

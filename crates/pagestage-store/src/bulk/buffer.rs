@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A buffer that has not been used for this long is freed.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An aligned buffer of [`MAX_EXTENT_BYTES`].
 pub(super) struct ExtentBuffer {
