@@ -19,7 +19,7 @@ const MIN_WINDOW_SAMPLES: u32 = 8;
 const BASELINE_PERIOD_COUNT: usize = 15;
 
 /// When all of this many latest periods were slower, or faster, the baseline follows at once.
-const RISE_PERIOD_COUNT: usize = 2;
+const RISE_PERIOD_COUNT: usize = 3;
 const FALL_PERIOD_COUNT: usize = 4;
 
 /// Rate at the start of the first bulk work. Later work starts where the last one ended.

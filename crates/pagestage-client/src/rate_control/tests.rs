@@ -70,9 +70,9 @@ impl Simulation {
     }
 }
 
-/// `base_ms` without bulk work; reaches the default ratio of 1.25 at `limit_rate`.
+/// `base_ms` without bulk work; reaches the default ratio of 1.2 at `limit_rate`.
 fn create_latency_model(base_ms: u64, limit_rate: f64) -> impl Fn(f64) -> Duration {
-    move |rate| Duration::from_millis(base_ms).mul_f64(1.0 + 0.25 * rate / limit_rate)
+    move |rate| Duration::from_millis(base_ms).mul_f64(1.0 + 0.2 * rate / limit_rate)
 }
 
 #[track_caller]

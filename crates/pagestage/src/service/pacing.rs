@@ -7,7 +7,7 @@ use crate::Result;
 
 /// Builders may cause this multiple of the configured increase of latency. They also evict the pages
 /// of queries from the host's buffers, which the storage manager cannot time.
-const BUILDER_ALLOWANCE_FACTOR: f64 = 0.7;
+const BUILDER_ALLOWANCE_FACTOR: f64 = 0.6;
 
 /// The same for publishers. The store's credits then
 /// limit a publish first where the store is the bottleneck, and they are fair between nodes.
