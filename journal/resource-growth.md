@@ -80,3 +80,16 @@ An idle service had three connections, all to one store node. A client connects 
 slow, and keeps that connection, which would limit the count to 54. That fits a rise in steps on a machine whose
 load average exceeded 100, but the added descriptors were not listed. Forty cycles with 128 MiB indexes stayed
 at 44 or 45 from the fifth on. The check is unchanged.
+
+Later runs used four 1 GiB indexes of the usual content, with default pacing, on disk. Between publishes a service
+had two or three connections per store node, and the descriptors of both settled at 50 by the fourth cycle. But
+the store's memory failed the check twice:
+
+| Memory of three store nodes, MB, after cycle | 0 | 2 | 4 | 6 | 9 | Check |
+|---|---|---|---|---|---|---|
+| Extent buffers kept for 60 s | 375 | 724 | 748 | 926 | 962 | failed |
+| Kept for 4 s | 121 | 322 | 383 | 497 | 522 | failed |
+| Also one glibc arena per core instead of eight, set through the environment | 109 | 222 | 240 | 252 | 261 | passed |
+
+Each publish starts about a hundred connection threads, which slowly visit all 256 arenas. A store node now sets
+that limit itself.

@@ -14,3 +14,18 @@ pub fn limit_retained_heap() {
         unsafe { libc::mallopt(parameter, THRESHOLD_BYTES) };
     }
 }
+
+/// Limits the allocator of this process to one arena per core. Call it before the process starts a
+/// thread. It does nothing with a C library other than glibc.
+///
+/// It bounds retained memory like [`limit_retained_heap`], for a process that must reuse large
+/// buffers without a page fault. See journal/resource-growth.md.
+pub fn limit_heap_arenas() {
+    #[cfg(target_env = "gnu")]
+    if let Ok(core_count) = std::thread::available_parallelism() {
+        const MIN_ARENA_COUNT: usize = 8;
+        let arena_count = core_count.get().max(MIN_ARENA_COUNT);
+        // SAFETY: the call takes no pointers, and existing allocations do not depend on the value.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, arena_count as libc::c_int) };
+    }
+}

@@ -77,6 +77,7 @@ impl RunningNode for ComputeNode {
 }
 
 pub fn run_store_node(config_path: &Path) -> Result<Report> {
+    pagestage_shmem::limit_heap_arenas();
     let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(node_id = %config.node_id, listen_address = %config.listen_address, "store node is starting");
