@@ -19,6 +19,7 @@ const MAX_DELAY: Duration = Duration::from_millis(10);
 
 shared_struct! {
     /// A token bucket. An admission needs a balance of at least zero, and may leave a debt.
+    #[derive(Default)]
     pub(crate) struct RateLimiter {
         /// Bytes per second; zero is unlimited.
         rate: AtomicU64,
@@ -32,7 +33,7 @@ shared_struct! {
         latencies: CacheAligned<[LatencyAccumulator; REQUEST_KIND_COUNT]>,
         /// Limits the pages that builders add to their relations and read back.
         pub builders: CacheAligned<RateLimiter>,
-        /// Limits the pages that are published, and the deletion of staged files.
+        /// Limits the pages that are published.
         pub publishers: CacheAligned<RateLimiter>,
     }
 }
@@ -131,11 +132,7 @@ mod tests {
 
     #[test]
     fn limiter_admits_a_burst_and_repays_debt_at_the_current_rate() {
-        let limiter = RateLimiter {
-            rate: 0.into(),
-            zero_time: 0.into(),
-            admitted_bytes: 0.into(),
-        };
+        let limiter = RateLimiter::default();
         let now = 60_000 * MILLISECOND;
         assert_eq!(limiter.try_admit_at(1 << 30, now), Ok(()));
 

@@ -81,6 +81,8 @@ impl Window {
 struct Period {
     index: u64,
     has_bulk_work: bool,
+    /// Set only if the node had no bulk work until the end of the pause.
+    pause_latency: Option<f64>,
     work_latencies: Vec<f64>,
 }
 
@@ -144,13 +146,12 @@ impl RateController {
         }
         self.period.has_bulk_work |= usage.is_active;
         match tick.get_phase() {
-            // Without bulk work, the rest of the period gives a more precise baseline.
-            Phase::Baseline if self.period.has_bulk_work => {
-                if let Some(latency) = self.pause_window.add_tick(samples) {
-                    self.record_baseline(latency);
-                }
-            }
-            Phase::Drain | Phase::Baseline => {}
+            Phase::Drain => {}
+            Phase::Baseline => match self.pause_window.add_tick(samples) {
+                Some(latency) if self.period.has_bulk_work => self.record_baseline(latency),
+                Some(latency) => self.period.pause_latency = Some(latency),
+                None => {}
+            },
             Phase::Work => {
                 let tick_rate = usage.byte_count as f64 * TICKS_PER_SECOND as f64;
                 self.used_rate += USAGE_SMOOTHING * (tick_rate - self.used_rate);
@@ -176,7 +177,8 @@ impl RateController {
         if !ended.has_bulk_work
             && let Some(latency) = compute_median(ended.work_latencies)
         {
-            self.record_baseline(latency);
+            // The whole period is more precise than its pause, but includes other nodes' bulk work.
+            self.record_baseline(latency.min(ended.pause_latency.unwrap_or(latency)));
         }
     }
 
@@ -209,7 +211,9 @@ impl RateController {
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
         let factor = factor * (self.average_rate / self.rate).max(1.0).powf(RECOVERY_GAIN);
         let max_rate = self.rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
-        let ceiling = self.saturation.advance(latency / threshold, self.used_rate);
+        // Near the floor a stall cannot lower the rate, so stalls of any cause have similar rates.
+        let ceiling = (self.saturation.advance(latency / threshold, self.used_rate))
+            .filter(|ceiling| ceiling * MIN_RATE_FACTOR > self.get_min_rate());
         self.rate = (self.rate * factor + RATE_INCREMENT)
             .min(max_rate)
             .min(ceiling.unwrap_or(f64::MAX))

@@ -211,3 +211,28 @@ fn rate_rarely_exceeds_a_hard_limit() {
     );
     assert!(simulation.run_load(40, 1, |_| Duration::from_millis(2)) > 1000.0 * MIB);
 }
+
+#[test]
+fn occasional_stalls_do_not_set_a_ceiling() {
+    let mut simulation = Simulation::new(1, 1);
+    let get_latency = create_latency_model(2, 200.0 * MIB);
+    let steady_rate = simulation.run_load(20, 1, &get_latency);
+    let tick_index = Cell::new(simulation.tick.0);
+    simulation.run_load(40, 1, |rate| {
+        let phase = tick_index.replace(tick_index.get() + 1) % (4 * PERIOD_TICKS);
+        get_latency(rate) * if phase == PERIOD_TICKS / 2 { 20 } else { 1 }
+    });
+    assert!(simulation.run_load(3, 1, |_| Duration::from_millis(2)) > 2.0 * steady_rate);
+}
+
+#[test]
+fn latency_that_another_node_causes_does_not_become_the_baseline() {
+    let mut simulation = Simulation::new(1, 2);
+    let get_latency = create_latency_model(2, 400.0 * MIB);
+    let single_rate = simulation.run_load(40, 1, &get_latency);
+    let total_rate = simulation.run_load(5, 2, &get_latency);
+    assert!(
+        total_rate < 1.15 * single_rate,
+        "{total_rate} {single_rate}"
+    );
+}

@@ -83,7 +83,9 @@ impl Attachment {
                 Growth::Done { old_block_count } => {
                     let added_count =
                         compute_target(old_block_count).saturating_sub(old_block_count.into());
-                    self.pace_builder(relation, (added_count as usize).min(MAX_PACED_BLOCKS));
+                    let paced_count = (added_count as usize).min(MAX_PACED_BLOCKS);
+                    self.builder_batch.record_added_pages(paced_count);
+                    self.pace_builder(relation, paced_count);
                     return Ok(old_block_count);
                 }
                 Growth::NeedsGrant { block_count } => Request::GrantBlocks {

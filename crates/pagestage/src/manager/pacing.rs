@@ -14,8 +14,11 @@ use crate::statistics::Statistic;
 /// Pages that a builder processes between two waits.
 const BATCH_PAGES: usize = 32;
 
-/// A builder waits at most this multiple of the time that its last batch took. A rate in bytes would
-/// otherwise stop a builder that reads each page hundreds of times.
+/// Each added page lets this many processed pages wait for the node's rate in full.
+const FULLY_PACED_PAGES_PER_ADDED_PAGE: usize = 3;
+
+/// For further pages, a builder waits at most this multiple of the time that its last batch took. A
+/// rate in bytes would otherwise stop a builder that reads each page hundreds of times.
 const MAX_WAIT_TO_RUN_RATIO: u32 = 7;
 
 /// Limit of one wait, which no interrupt ends.
@@ -24,6 +27,7 @@ const MAX_WAIT: Duration = Duration::from_millis(50);
 /// What an attachment has done since its last wait.
 pub(super) struct BuilderBatch {
     page_count: AtomicUsize,
+    fully_paced_page_count: AtomicUsize,
     start_time: Mutex<Instant>,
 }
 
@@ -31,8 +35,33 @@ impl Default for BuilderBatch {
     fn default() -> Self {
         Self {
             page_count: AtomicUsize::new(0),
+            fully_paced_page_count: AtomicUsize::new(0),
             start_time: Mutex::new(Instant::now()),
         }
+    }
+}
+
+impl BuilderBatch {
+    /// Returns the longest wait after processing `page_count` pages took `run_time`.
+    fn take_max_wait(&self, page_count: usize, run_time: Duration) -> Duration {
+        let remaining_count = self.fully_paced_page_count.load(Relaxed);
+        (self.fully_paced_page_count).store(remaining_count.saturating_sub(page_count), Relaxed);
+        if remaining_count >= page_count {
+            MAX_WAIT
+        } else {
+            (run_time * MAX_WAIT_TO_RUN_RATIO).min(MAX_WAIT)
+        }
+    }
+
+    pub(super) fn clear_added_pages(&self) {
+        self.fully_paced_page_count.store(0, Relaxed);
+    }
+
+    #[inline]
+    pub(super) fn record_added_pages(&self, page_count: usize) {
+        let total_count = self.fully_paced_page_count.load(Relaxed)
+            + page_count * FULLY_PACED_PAGES_PER_ADDED_PAGE;
+        self.fully_paced_page_count.store(total_count, Relaxed);
     }
 }
 
@@ -62,7 +91,10 @@ impl Attachment {
     fn wait_for_builder_rate(&self, page_count: usize) {
         let mut start_time = self.builder_batch.start_time.lock();
         let mut now = Instant::now();
-        let deadline = now + ((now - *start_time) * MAX_WAIT_TO_RUN_RATIO).min(MAX_WAIT);
+        let deadline = now
+            + self
+                .builder_batch
+                .take_max_wait(page_count, now - *start_time);
         while let Err(delay) = self
             .node
             .pacing
@@ -76,5 +108,18 @@ impl Attachment {
             now += wait_time;
         }
         *start_time = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_builder_that_rereads_its_pages_has_a_bounded_share_of_waiting() {
+        let (batch, run_time) = (BuilderBatch::default(), Duration::from_micros(100));
+        batch.record_added_pages(BATCH_PAGES);
+        let waits = [(); 4].map(|()| batch.take_max_wait(BATCH_PAGES, run_time));
+        assert_eq!(waits, [MAX_WAIT, MAX_WAIT, MAX_WAIT, 7 * run_time]);
     }
 }

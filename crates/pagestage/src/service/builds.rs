@@ -161,7 +161,7 @@ impl Core {
             let relation = descriptor.relation;
             registry
                 .space
-                .open_account(node, relation, options.declared_bytes);
+                .open_account(node, relation, Some(options.declared_bytes));
             let begin_lsn = reservation.append(&Record::BeginBuild { relation });
             // C2: pinned before any process can find the relation.
             node.cache.pin_relation(relation, index);

@@ -14,16 +14,13 @@ use super::Core;
 use crate::Result;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
-use crate::node::Node;
 use crate::staging::segment::Run;
 
 /// Bytes that one truncation frees.
 const DELETION_STEP_BYTES: u64 = 2 << 20;
 
-/// Freed bytes that count as one published byte against the node's rate (R6).
-const FREED_BYTES_PER_PUBLISHED_BYTE: u64 = 4;
-
-/// Longest wait of one step for that rate, so that publishers cannot starve the deletion.
+/// Longest wait of one step for the adaptive rate. Queries create local-only relations unpaced, so
+/// their deletion must not fall behind. A build's step also waits in [`find_next_deletion`].
 const MAX_DELETION_DELAY: Duration = Duration::from_millis(10);
 
 /// Only a backstop: a new deletion and the node's stop both end the wait.
@@ -98,6 +95,7 @@ impl Core {
 
 struct Deletion {
     relation: RelationId,
+    is_build: bool,
     remaining_segments: VecDeque<Run>,
     tree_nodes: Vec<u32>,
 }
@@ -115,7 +113,7 @@ pub(super) fn delete_segments(core: &Core) -> Result<()> {
         let path = node.segments.get_path(deletion.relation, segment);
         // An unlink alone would free nothing while an idle process holds a handle, and everything
         // at once when that process closes it.
-        if shrink_segment(node, &path, 0) {
+        if shrink_segment(core, &path, 0) {
             unlink_segment(&path);
             deletion.remaining_segments.pop_front();
         }
@@ -132,21 +130,32 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
             let remaining_segments = files.list_runs(&core.node, usize::MAX).collect();
             deletions.push_back(Deletion {
                 relation: files.relation,
+                is_build: files.is_build,
                 remaining_segments,
                 tree_nodes,
             });
         }
-        if !deletions.is_empty() {
-            return deletions.pop_front();
+        // The space of a build is not needed until a request lacks it.
+        let delay =
+            (core.deletion_limiter.try_admit(0).err()).filter(|_| registry.space_waiter_count == 0);
+        if let Some(index) = find_next_deletion(deletions, delay.is_some()) {
+            return deletions.remove(index);
         }
-        core.registry_changed.wait_for(&mut registry, IDLE_TIMEOUT);
+        (core.registry_changed).wait_for(&mut registry, delay.unwrap_or(IDLE_TIMEOUT));
     }
     None
 }
 
+fn find_next_deletion(deletions: &VecDeque<Deletion>, defers_builds: bool) -> Option<usize> {
+    deletions.iter().position(|deletion| {
+        !(defers_builds && deletion.is_build) || deletion.remaining_segments.is_empty()
+    })
+}
+
 /// Frees one paced step at the end of the file. Returns whether no further step is possible: the
 /// file has reached `target_size`, or it cannot be truncated.
-pub(super) fn shrink_segment(node: &Node, path: &Path, target_size: u64) -> bool {
+pub(super) fn shrink_segment(core: &Core, path: &Path, target_size: u64) -> bool {
+    let node = &core.node;
     let start_time = Instant::now();
     let truncate_file = || {
         let file = OpenOptions::new().write(true).open(path)?;
@@ -158,8 +167,7 @@ pub(super) fn shrink_segment(node: &Node, path: &Path, target_size: u64) -> bool
     let (new_size, freed_bytes) = truncate_file().unwrap_or_default();
     // The last step does not wait, or small relations could be dropped faster than they are deleted.
     while new_size > target_size
-        && let Err(delay) =
-            (node.pacing.publishers).try_admit(freed_bytes / FREED_BYTES_PER_PUBLISHED_BYTE)
+        && let Err(delay) = core.deletion_limiter.try_admit(freed_bytes)
         && start_time.elapsed() < MAX_DELETION_DELAY
         && !node.wait_for_stop(delay)
     {}

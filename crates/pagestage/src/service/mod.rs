@@ -38,6 +38,7 @@ use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
 use crate::log::{LogClass, LogWriter, Reservation};
 use crate::node::Node;
+use crate::pacing::RateLimiter;
 use crate::{Error, NodeConfig, Result};
 
 /// How long [`Service::shutdown`] waits for the store to acknowledge the log.
@@ -58,6 +59,8 @@ pub(crate) struct Core {
     registry: Mutex<Registry>,
     registry_changed: Condvar,
     directories: NodeDirectories,
+    /// Limits the bytes that are freed from segment files (R6).
+    deletion_limiter: RateLimiter,
     log_writer: LogWriter,
     /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
     client: Mutex<StoreClient>,
@@ -201,6 +204,7 @@ impl Core {
                 process,
                 registry,
                 registry_changed: Condvar::new(),
+                deletion_limiter: RateLimiter::default(),
                 directories,
                 log_writer,
                 client: Mutex::new(client.clone()),

@@ -1,4 +1,4 @@
-//! Adapts the rates of builders and publishers to the latency of the node's queries (R6).
+//! Adapts the rates of builders, publishers and deletion to the latency of the node's queries (R6).
 
 use pagestage_client::rate_control::{BulkUsage, RateController, Tick};
 
@@ -15,7 +15,11 @@ const PUBLISHER_ALLOWANCE_FACTOR: f64 = 1.25;
 
 pub(super) fn adapt_rates(core: &Core) -> Result<()> {
     let (node, config) = (&core.node, core.node.config.pacing);
-    let limiters = [&node.pacing.builders, &node.pacing.publishers];
+    let limiters = [
+        &node.pacing.builders,
+        &node.pacing.publishers,
+        &core.deletion_limiter,
+    ];
     let builder_config = config.scale_allowance(BUILDER_ALLOWANCE_FACTOR);
     let publisher_config = config.scale_allowance(PUBLISHER_ALLOWANCE_FACTOR);
     let mut controllers = [
@@ -23,6 +27,9 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
             .map(|name| RateController::new(name, builder_config)),
         ["publishers by reads", "publishers by flushes"]
             .map(|name| RateController::new(name, publisher_config)),
+        // With the lower allowance, deletion yields to the publishes of all nodes.
+        ["deletion by reads", "deletion by flushes"]
+            .map(|name| RateController::new(name, builder_config)),
     ];
     loop {
         let (tick, remaining_time) = Tick::get_current();

@@ -23,6 +23,8 @@ pub(super) struct Registry {
     pub deferred_steps: Vec<CleanupStep>,
     /// Threads that have ended a build and not yet run or deferred its cleanup.
     pub starting_cleanup_count: usize,
+    /// Requests that wait for a deletion to free space.
+    pub space_waiter_count: usize,
 }
 
 impl Registry {
@@ -37,6 +39,7 @@ impl Registry {
             space: StagingSpace::new(node),
             deferred_steps: Vec::new(),
             starting_cleanup_count: 0,
+            space_waiter_count: 0,
         };
         for &RelationInfo {
             relation,

@@ -45,7 +45,7 @@ impl Core {
                 visibility,
             }),
             None => {
-                registry.space.open_account(&self.node, relation, 0);
+                registry.space.open_account(&self.node, relation, None);
                 Lsn(0)
             }
         };
@@ -214,7 +214,9 @@ impl Core {
             if !lacks_space || !(is_measurement_stale || expects_space) {
                 return result;
             }
+            registry.space_waiter_count += 1;
             self.registry_changed.wait_for(&mut registry, WAIT_SLICE);
+            registry.space_waiter_count -= 1;
             drop(registry);
             caller.check_wait()?;
         }

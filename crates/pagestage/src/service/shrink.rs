@@ -77,7 +77,7 @@ impl<'a> ForkShrink<'a> {
             .split_blocks(self.fork, self.revoked_blocks.clone(), usize::MAX)
         {
             let path = node.segments.get_path(self.relation, &run);
-            while !shrink_segment(node, &path, run.file_offset) && !node.is_stopped() {}
+            while !shrink_segment(self.core, &path, run.file_offset) && !node.is_stopped() {}
         }
     }
 }

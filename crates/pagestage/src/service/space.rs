@@ -43,6 +43,7 @@ pub(super) struct StagingSpace {
 
 /// The space of one staged relation, until its files are deleted.
 struct Account {
+    is_build: bool,
     declared_bytes: u64,
     granted_counts: [u32; FORK_COUNT],
     /// The largest `granted_counts` so far. A truncation leaves their files, empty.
@@ -64,6 +65,7 @@ impl Account {
 #[derive(Clone, Copy)]
 pub(super) struct StagedFiles {
     pub relation: RelationId,
+    pub is_build: bool,
     block_counts: [u32; FORK_COUNT],
 }
 
@@ -120,16 +122,17 @@ impl StagingSpace {
         Ok(())
     }
 
-    /// Charges `declared_bytes`, which the caller has checked.
-    pub fn open_account(&mut self, node: &Node, relation: RelationId, declared_bytes: u64) {
+    /// Charges `declared_bytes`, which the caller has checked. It is `None` for a local-only relation.
+    pub fn open_account(&mut self, node: &Node, relation: RelationId, declared_bytes: Option<u64>) {
         let account = Account {
-            declared_bytes,
+            is_build: declared_bytes.is_some(),
+            declared_bytes: declared_bytes.unwrap_or(0),
             granted_counts: [0; FORK_COUNT],
             peak_counts: [0; FORK_COUNT],
             tree_nodes: Vec::new(),
         };
         self.accounts.insert(relation, account);
-        self.charged_bytes += declared_bytes;
+        self.charged_bytes += declared_bytes.unwrap_or(0);
         self.publish_gauges(node);
     }
 
@@ -289,14 +292,13 @@ impl StagingSpace {
                     if is_due {
                         *time = Instant::now();
                     }
-                    let block_counts = self.accounts[&relation].granted_counts;
-                    (
-                        StagedFiles {
-                            relation,
-                            block_counts,
-                        },
-                        is_due,
-                    )
+                    let account = &self.accounts[&relation];
+                    let files = StagedFiles {
+                        relation,
+                        is_build: account.is_build,
+                        block_counts: account.granted_counts,
+                    };
+                    (files, is_due)
                 }),
         )
     }
@@ -323,6 +325,7 @@ impl StagingSpace {
         Some((
             StagedFiles {
                 relation,
+                is_build: account.is_build,
                 block_counts: account.peak_counts,
             },
             std::mem::take(&mut account.tree_nodes),
