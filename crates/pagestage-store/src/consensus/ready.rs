@@ -5,7 +5,7 @@ use std::ops::Range;
 use pagestage_proto::{StoreNodeId, decode};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
-use raft::{GetEntriesContext, ReadState, Ready};
+use raft::{GetEntriesContext, ProgressState, ReadState, Ready};
 use serde::{Deserialize, Serialize};
 
 use super::log_store::{LogWrite, Removal, StoredReplica};
@@ -169,6 +169,7 @@ impl Replica {
             };
             match message.msg_type {
                 MessageType::MsgSnapshot => start_snapshot_transfer(self, receiver),
+                MessageType::MsgAppend if !self.admit_append(receiver, &message) => {}
                 // These claim nothing about the log, so a slow disk causes no election and delays
                 // no linearizable read.
                 MessageType::MsgHeartbeatResponse
@@ -188,6 +189,19 @@ impl Replica {
                     }
                 }
             }
+        }
+    }
+
+    /// Returns false for an append that `receiver` was already sent in this tick. Until Raft knows
+    /// a follower's match index, it repeats an append of up to [`MAX_MESSAGE_BYTES`] for each
+    /// heartbeat response, and a resumed node answers all its queued heartbeats at once.
+    fn admit_append(&mut self, receiver: StoreNodeId, append: &Message) -> bool {
+        let progress = self.node.raft.prs().get(append.to);
+        let is_probing = progress.is_some_and(|progress| progress.state == ProgressState::Probe);
+        let key = (append.index, self.tick_count);
+        match self.peers.get_mut(&receiver) {
+            Some(peer) if is_probing => peer.last_probing_append.replace(key) != Some(key),
+            _ => true,
         }
     }
 
