@@ -183,12 +183,35 @@ fn leadership_returns_only_after_the_preferred_leader_has_applied_its_backlog() 
     let stalled_apply = store.arm_point(LEADER, "store.apply.before", Rule::always(Action::Pause));
     store.cluster.resume_node(LEADER).unwrap();
     stalled_apply.wait_for_hit(TIMEOUT).unwrap();
-    // Several rounds of placement. As the leader, the node would acknowledge nothing.
-    for _ in 0..20 {
+    // Longer than the stabilization period. As the leader, the node would acknowledge nothing.
+    for _ in 0..40 {
         std::thread::sleep(Duration::from_millis(100));
         store.append_records();
     }
     drop(stalled_apply);
+    store.wait_for_preferred_leader();
+    store.verify_replicas();
+}
+
+#[test]
+fn leadership_returns_only_after_the_preferred_leader_acknowledges_promptly() {
+    let mut store = Store::start(None);
+    store.cluster.pause_node(LEADER).unwrap();
+    store.append_records();
+    // The node stays within a few entries of the leader, and its reported fsync latency stays low.
+    let delayed_acknowledgements = store.arm_point(
+        LEADER,
+        "store.log.after_fsync",
+        Rule::always(Action::Delay(Duration::from_millis(200))),
+    );
+    store.append_records();
+    store.cluster.resume_node(LEADER).unwrap();
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(200));
+        store.append_records();
+        assert_ne!(store.client.find_leader(DATABASE).unwrap(), StoreNodeId(0));
+    }
+    drop(delayed_acknowledgements);
     store.wait_for_preferred_leader();
     store.verify_replicas();
 }

@@ -17,6 +17,20 @@ const MAX_CAUGHT_UP_LAG: u64 = 64;
 /// Ticks between leadership transfers. Appends are refused while one runs.
 const TRANSFER_INTERVAL_TICKS: u64 = 8 * ELECTION_TICKS as u64;
 
+/// Consecutive ticks for which the preferred leader must keep up with the log before leadership
+/// returns to it. A node that has caught up in one group can still be busy with the others, and a
+/// transfer holds back appends until the successor has synced the log and its vote.
+const STABILIZATION_TICKS: u64 = 3 * ELECTION_TICKS as u64;
+
+/// A leader's observation of the preferred leader.
+#[derive(Debug, Default)]
+pub(super) struct PreferredProgress {
+    /// The group's commit index at the previous tick.
+    previous_commit_index: u64,
+    /// Consecutive ticks at which the node had acknowledged the previous tick's commit index.
+    stable_tick_count: u64,
+}
+
 /// The state that a group should reach.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub(crate) struct Target {
@@ -93,9 +107,30 @@ impl Replica {
         }
     }
 
+    /// Must be called at every tick.
+    pub(super) fn observe_preferred_leader(&mut self) {
+        let (raft, previous) = (&self.node.raft, &self.preferred_progress);
+        let is_keeping_up = |node: &StoreNodeId| {
+            let progress = raft.prs().get(to_raft_id(*node));
+            self.is_caught_up(*node)
+                && progress
+                    .is_some_and(|progress| progress.matched >= previous.previous_commit_index)
+        };
+        let is_stable = self.is_leader() && self.target.voters.first().is_some_and(is_keeping_up);
+        self.preferred_progress = PreferredProgress {
+            previous_commit_index: raft.raft_log.committed,
+            stable_tick_count: if is_stable {
+                previous.stable_tick_count + 1
+            } else {
+                0
+            },
+        };
+    }
+
     /// Transfers leadership to the preferred leader, or to any suitable voter if `must_resign`.
     fn balance_leadership(&mut self, must_resign: bool) {
-        if self.tick_count >= self.next_transfer_tick {
+        let is_stable = self.preferred_progress.stable_tick_count >= STABILIZATION_TICKS;
+        if self.tick_count >= self.next_transfer_tick && (must_resign || is_stable) {
             self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
         }
     }

@@ -12,7 +12,7 @@ use raft::{INVALID_ID, RawNode, StateRole};
 
 use super::election::Suspicion;
 use super::log_store::Removal;
-use super::membership::Target;
+use super::membership::{PreferredProgress, Target};
 use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
 use super::quarantine::{PeerState, Quarantine};
 use super::ready::{PendingWrite, ReadPurpose};
@@ -70,6 +70,7 @@ pub(super) struct Replica {
     pub(super) last_leader_term: u64,
     pub(super) suspicion: Option<Suspicion>,
     pub(super) next_transfer_tick: u64,
+    pub(super) preferred_progress: PreferredProgress,
     /// The node is shutting down.
     pub(super) is_resigning: bool,
 }
@@ -117,6 +118,7 @@ impl Replica {
             last_leader_term: 0,
             suspicion: None,
             next_transfer_tick: 0,
+            preferred_progress: PreferredProgress::default(),
             is_resigning: false,
         })
     }
@@ -174,6 +176,7 @@ impl Replica {
 
     pub(super) fn tick(&mut self) {
         self.tick_count += 1;
+        self.observe_preferred_leader();
         if self.can_campaign() {
             if self.is_leader() || !pagestage_fault::is_triggered("store.election.skip_tick") {
                 self.node.tick();
