@@ -73,6 +73,11 @@ impl LogAppender {
         self.durable_lsn
     }
 
+    /// Returns the node to which the appender is connected.
+    pub fn get_leader(&self) -> Option<StoreNodeId> {
+        self.leader.as_ref().map(|(node, _)| *node)
+    }
+
     /// Returns the size of the unacknowledged records. The caller bounds it.
     pub fn get_in_flight_bytes(&self) -> usize {
         self.in_flight_bytes

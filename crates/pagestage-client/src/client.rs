@@ -128,6 +128,11 @@ impl StoreClient {
         self.pool.routing.update_map(map);
     }
 
+    /// Sends requests for `database` first to `leader`, which another client found.
+    pub fn set_leader_hint(&mut self, database: DatabaseId, leader: StoreNodeId) {
+        self.pool.routing.leaders.insert(database, leader);
+    }
+
     /// Becomes the writer of `database`, creating it if needed. Returns the new epoch and the last
     /// LSN of the log. `force` fences another writer whose lease is still live.
     pub fn attach_writer(

@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagestage_proto::{
-    BlockNumber, Fork, Lsn, MAX_APPEND_BYTES, Page, PageImage, Record, RelationId, hash_page,
+    BlockNumber, Fork, Lsn, MAX_APPEND_BYTES, Page, PageImage, Record, RelationId, StoreNodeId,
+    hash_page,
 };
 use pagestage_shmem::{
     CacheAligned, DeadProcess, Event, Layout, Placement, ProcessHandle, Region, Shared,
@@ -72,6 +73,8 @@ shared_struct! {
         is_closed: AtomicU32,
         /// Nonzero while the store refuses pages for lack of space.
         is_store_full: AtomicU32,
+        /// The id of the store node that sent the last acknowledgement plus one, or zero.
+        leader: AtomicU64,
         record_appended: CacheAligned<Event>,
         /// The first position that the log writer has not read.
         read_position: AtomicU64,
@@ -193,6 +196,19 @@ impl NodeLog {
 
     pub(crate) fn is_store_full(&self) -> bool {
         self.state.is_store_full.load(Acquire) != 0
+    }
+
+    /// Returns the store node that sent the last acknowledgement.
+    pub(crate) fn get_leader(&self) -> Option<StoreNodeId> {
+        let id = self.state.leader.load(Acquire).checked_sub(1)?;
+        Some(StoreNodeId(id as u32))
+    }
+
+    fn set_leader(&self, leader: StoreNodeId) {
+        // Every append reads this cache line, so it is written only after a change.
+        if self.get_leader() != Some(leader) {
+            self.state.leader.store(u64::from(leader.0) + 1, Release);
+        }
     }
 
     /// Reserves one chunk for a drop or an abort. On a full store, refused pages

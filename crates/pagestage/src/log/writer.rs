@@ -137,6 +137,9 @@ fn send_records(
             log.state.is_store_full.store(is_store_full, SeqCst);
         }
         if durable_lsn > log.get_durable_lsn() {
+            if let Some(leader) = appender.get_leader() {
+                log.set_leader(leader);
+            }
             pagestage_fault::hit("log.writer.before_acknowledge");
             reader.acknowledge(durable_lsn);
         }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
-    PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
+    PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError, StoreNodeId,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -23,6 +23,8 @@ const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
 pub(super) struct RemoteReader {
     client: StoreClient,
     map_stamp: u64,
+    /// The log writer's leader when `client` last received it as a hint.
+    hinted_leader: Option<StoreNodeId>,
     buffer: Vec<Page>,
     prefetches: PrefetchBuffer,
 }
@@ -44,6 +46,7 @@ impl RemoteReader {
         Ok(Self {
             client,
             map_stamp: 0,
+            hinted_leader: None,
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
         })
@@ -158,11 +161,17 @@ impl StorageManager {
 }
 
 impl Attachment {
-    /// Returns the reader, with any cluster map that the service has received since its last use.
+    /// Returns the reader, with any cluster map or leader that the service has found since its
+    /// last use. Without the latter, each process would wait for a paused leader itself.
     fn lock_remote(&self) -> MutexGuard<'_, RemoteReader> {
         let mut remote = self.remote.lock();
         if let Some(map) = self.node.store_map.read_if_changed(&mut remote.map_stamp) {
             remote.client.update_cluster_map(&map);
+        }
+        if let Some(leader) = self.node.log.get_leader()
+            && remote.hinted_leader.replace(leader) != Some(leader)
+        {
+            (remote.client).set_leader_hint(self.node.config.database, leader);
         }
         remote
     }
