@@ -300,3 +300,56 @@ impl Group {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagestage_proto::admin::GroupId;
+
+    use super::*;
+    use crate::consensus::quarantine::{PeerState, Quarantine};
+    use crate::consensus::storage::ReplicaStorage;
+    use crate::consensus::{Context, to_raft_id};
+    use crate::lifecycle::Lifecycle;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_burst_of_heartbeat_responses_causes_one_probing_append_per_tick() {
+        const FOLLOWER: StoreNodeId = StoreNodeId(1);
+        let mut cluster = TestCluster::start(1);
+        cluster.stop_node(0);
+        let lifecycle = Lifecycle::new();
+        let context = Context::open(cluster.get_config_mut(0), lifecycle.clone()).unwrap();
+        let mut storage = ReplicaStorage::default();
+        storage.state.configuration.voters = vec![context.node_id, FOLLOWER];
+        let (apply_queue, _batches) = crossbeam_channel::unbounded();
+        let mut replica = Replica::new(
+            GroupId::Metadata,
+            context,
+            storage,
+            Quarantine::Released,
+            apply_queue,
+        )
+        .unwrap();
+        replica.peers.insert(FOLLOWER, PeerState::default());
+        replica.node.raft.become_candidate();
+        replica.node.raft.become_leader();
+
+        let append_counts = [1, 2].map(|tick_count| {
+            replica.tick_count = tick_count;
+            for _ in 0..50 {
+                let response = Message {
+                    msg_type: MessageType::MsgHeartbeatResponse,
+                    from: to_raft_id(FOLLOWER),
+                    term: replica.node.raft.term,
+                    ..Message::default()
+                };
+                replica.node.step(response).unwrap();
+                replica.process_ready();
+            }
+            // Without a `Group`, the write of the term never completes, so it holds every message.
+            replica.pending_writes[0].messages.len()
+        });
+        lifecycle.join_threads();
+        assert_eq!(append_counts, [1, 2]);
+    }
+}

@@ -118,3 +118,35 @@ fn an_idle_node_stops_after_another_writer_has_replaced_it() {
     wait_until(|| get_size().map_or(Ok(()), Err));
     assert_error!(get_size(), Error::NodeStopped { .. });
 }
+
+#[test]
+fn reads_go_to_the_leader_that_acknowledged_the_log() {
+    // The preferred leader serves reads, and gives up its leadership because it is low on space.
+    let mut cluster = TestCluster::start(3);
+    cluster.stop_node(0);
+    cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    let node = TestNode::start_with_cluster(cluster, |_| {});
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    wait_until(|| match client.find_leader(node.config.database) {
+        Ok(leader) if leader.0 != 0 => Ok(()),
+        other => Err(other),
+    });
+    let report = node.stage_build(NUMBER, 1).finish(|_| Ok(())).unwrap();
+    read_versions(&node.attach(), report.relation, 0..1).unwrap();
+
+    let mut registry = prometheus_client::registry::Registry::default();
+    let leader = client.find_leader(node.config.database).unwrap();
+    node.cluster
+        .get_node(leader.0 as usize)
+        .register_metrics(&mut registry);
+    wait_until(|| {
+        let mut metrics = String::new();
+        prometheus_client::encoding::text::encode(&mut metrics, &registry).unwrap();
+        metrics
+            .contains("store_read_seconds_count 1\n")
+            .then_some(())
+            .ok_or(metrics)
+    });
+}
