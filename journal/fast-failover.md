@@ -54,6 +54,47 @@ both with the new benchmark code; the host was contended in the first three of t
 The last row is three later runs at 14,000 (contended host), 98,000 and 86,000 requests/s, and includes
 unrelated changes to pacing. No run of either new version logged a suspicion without a fault.
 
+## The return on separate machines
+
+With 40 compute and 12 store machines, an earlier run stalled reads for 229 ms at a pause, and for 660 ms
+when a restarted node took its leaderships back. Twelve compute and four store machines, with the setup of
+[docs/scaling.md](../docs/scaling.md#method), reproduced it. The guesses were a cold page cache, a disk busy
+with repair, and 64 TLS handshakes per database. The node logs, merged with the latency timeline and with
+disk counters at 100 ms intervals, showed other causes.
+
+1. **Duplicate appends.** The stalls of 600 ms were leadership transfers that reached their timeout. The
+   resumed node lacked fewer than 64 entries and its disk was nearly idle, yet it did not receive them. A new
+   leader does not know that node's match index, and in that state `raft` repeats an append of up to 1 MiB
+   for each heartbeat response. The node answered all its queued heartbeats at once, and the appends of all
+   groups share one connection. This was inferred from the code; a unit test counts 50 appends for 50
+   responses. Such an append is now sent once per tick. The last group's transfer began 0.3 to 0.5 s after the
+   resume, instead of 2.6 and 1.5 s in the two slow runs.
+2. **An early transfer.** After a restart, one group caught up while the others still saturated the
+   node's disk. Its transfer then held back appends for 150 ms. The preferred node must now have acknowledged
+   the previous tick's commit index at 36 consecutive ticks (1.8 s).
+3. **Two waits in a row.** A process waited about 170 ms for its commit, sent its queued read to the paused
+   node, and waited 40 ms more for the hedge. The log writer now shares its leader in shared memory.
+
+The table has the slowest remote read of the publish interval in ms. The fault lasted 6 s. The first row ran
+first, and the others alternated. Each row includes the changes above it.
+
+| Version | Pause | Kill and restart |
+|---|---|---|
+| 87a4d55 | 513, 603, 161 | 244, 126, 72 (and 143 in the warm-up run) |
+| 4f5e915: one probing append per tick | 144, 74, 136 | not run |
+| 14911c8: stabilization period | 141, 132, 103 | not run |
+| bb6cb47: shared leader | 61, 84, 84 | 130, 76, 56 |
+
+The stabilization period gains nothing measurable after a pause. It addresses the restart, where it was not
+measured alone. With it, no transfer raised a latency above 70 ms. The 144 and the 130 were on compute nodes
+whose leader had not failed, seconds away from any election.
+
+| Option that was not built | Reason |
+|---|---|
+| Resume appends when a transfer takes over 50 ms | The successor may still campaign. With a log that is then too short, it deposes the leader and loses. |
+| A node reports when all its groups have caught up | It changes the peer protocol. The leader can observe the effect, slow acknowledgements, by itself. |
+| Idle connections to the followers | They would triple a store node's connection threads to save one handshake. |
+
 ## Cost
 
 Shared, loaded machine.
