@@ -19,6 +19,10 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// Silence after which the connection of an abandoned request is closed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Time without a request after which a connection is closed. Every process would otherwise keep one
+/// to each node that it ever sent a hedged read to.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Identifies one sent request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Ticket {
@@ -32,6 +36,7 @@ struct NodeConnection {
     pending: VecDeque<Ticket>,
     /// When a request was abandoned, if the node has been silent since.
     silent_since: Option<Instant>,
+    last_request_time: Instant,
 }
 
 struct Prefetch {
@@ -99,6 +104,8 @@ impl ConnectionPool {
         node: StoreNodeId,
         request: &Request,
     ) -> Result<Ticket, TransportError> {
+        let now = Instant::now();
+        self.close_idle_connections(node, now);
         if !self.connections.contains_key(&node) {
             let connection = self.open_connection(node, Channel::Foreground)?;
             self.connections.insert(
@@ -107,6 +114,7 @@ impl ConnectionPool {
                     connection,
                     pending: VecDeque::new(),
                     silent_since: None,
+                    last_request_time: now,
                 },
             );
         }
@@ -124,6 +132,7 @@ impl ConnectionPool {
             .expect("the connection was opened above");
         entry.connection.enqueue(request)?;
         entry.pending.push_back(ticket);
+        entry.last_request_time = now;
         // The receive reports a failed write, or the refusal that caused it.
         match entry.connection.try_flush() {
             Err(error) if error.is_permanent() => Err(error),
@@ -194,11 +203,23 @@ impl ConnectionPool {
         }
     }
 
+    fn close_idle_connections(&mut self, active_node: StoreNodeId, now: Instant) {
+        while let Some((&node, _)) = self.connections.iter().find(|(node, entry)| {
+            **node != active_node && now - entry.last_request_time > IDLE_TIMEOUT
+        }) {
+            self.remove_connection(node);
+        }
+    }
+
     pub(crate) fn close_connection(&mut self, node: StoreNodeId) {
+        self.remove_connection(node);
+        self.penalize_node(node);
+    }
+
+    fn remove_connection(&mut self, node: StoreNodeId) {
         self.connections.remove(&node);
         self.prefetches
             .retain(|prefetch| prefetch.ticket.node != node || prefetch.response.is_some());
-        self.penalize_node(node);
     }
 
     pub(crate) fn penalize_node(&mut self, node: StoreNodeId) {
@@ -305,5 +326,38 @@ impl ConnectionPool {
         self.prefetches
             .remove(index)
             .map(|prefetch| (prefetch.ticket, prefetch.response))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use pagestage_proto::{ClusterId, StoreAddress};
+
+    use super::*;
+    use crate::{ClientConfig, StoreClient};
+
+    #[test]
+    fn idle_connection_is_closed_without_a_penalty_when_another_node_is_used() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let nodes = [StoreNodeId(1), StoreNodeId(2)];
+        let addresses = nodes.map(|id| StoreAddress {
+            id,
+            address: listener.local_addr().unwrap().to_string(),
+        });
+        let config = ClientConfig::new(ClusterId(1), addresses.into());
+        let mut pool = StoreClient::new(&config).unwrap().pool;
+        pool.send_request(nodes[0], &Request::GetClusterMap)
+            .unwrap();
+        pool.start_prefetch(&nodes[1..], Request::GetClusterMap);
+
+        pool.close_idle_connections(nodes[0], Instant::now());
+        assert_eq!((pool.connections.len(), pool.prefetches.len()), (2, 1));
+
+        pool.close_idle_connections(nodes[0], Instant::now() + 2 * IDLE_TIMEOUT);
+        assert!(pool.connections.keys().eq(&nodes[..1]));
+        assert!(pool.prefetches.is_empty());
+        assert!(!pool.is_suspect(nodes[1]));
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 
 use super::controller::INITIAL_RATE;
+use super::saturation::SaturationDetector;
 use super::tick::{PERIOD_TICKS, Phase, TICKS_PER_SECOND};
 use super::*;
 
@@ -213,16 +214,20 @@ fn rate_rarely_exceeds_a_hard_limit() {
 }
 
 #[test]
-fn occasional_stalls_do_not_set_a_ceiling() {
-    let mut simulation = Simulation::new(1, 1);
-    let get_latency = create_latency_model(2, 200.0 * MIB);
-    let steady_rate = simulation.run_load(20, 1, &get_latency);
-    let tick_index = Cell::new(simulation.tick.0);
-    simulation.run_load(40, 1, |rate| {
-        let phase = tick_index.replace(tick_index.get() + 1) % (4 * PERIOD_TICKS);
-        get_latency(rate) * if phase == PERIOD_TICKS / 2 { 20 } else { 1 }
-    });
-    assert!(simulation.run_load(3, 1, |_| Duration::from_millis(2)) > 2.0 * steady_rate);
+fn only_frequent_stalls_set_a_ceiling() {
+    let find_ceiling = |stall_interval: usize| {
+        let mut detector = SaturationDetector::default();
+        (0..10 * stall_interval).find_map(|index| {
+            let excess = if index % stall_interval == 0 {
+                10.0
+            } else {
+                0.9
+            };
+            detector.advance(excess, 200.0 * MIB)
+        })
+    };
+    assert_near(find_ceiling(5).unwrap(), 140.0 * MIB);
+    assert_eq!(find_ceiling(30), None);
 }
 
 #[test]
