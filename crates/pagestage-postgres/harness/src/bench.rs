@@ -290,7 +290,7 @@ fn print_report(samples: &BTreeMap<(IndexKind, u32, Configuration), Vec<Sample>>
         let (p99, worst_p99) = summarize_field(|sample| sample.build_p99_ms);
         let (publish_seconds, _) = summarize_field(|sample| sample.publish_seconds);
         let (publish_p99, worst_publish_p99) = summarize_field(|sample| sample.publish_p99_ms);
-        println!(
+        let row = format!(
             "| {} | {rate} | {} | {:.0} | {seconds:.3} ({worst_seconds:.3}) | {publish_seconds:.3} | {:.1} | {p99:.1} ({worst_p99:.1}) | {publish_p99:.1} ({worst_publish_p99:.1}) | {:.0} |",
             format_value(index),
             format_value(configuration),
@@ -298,5 +298,6 @@ fn print_report(samples: &BTreeMap<(IndexKind, u32, Configuration), Vec<Sample>>
             summarize_field(|sample| sample.control_p99_ms).0,
             summarize_field(|sample| sample.wal_megabytes).0,
         );
+        println!("{}", row.replace(" (NaN)", "").replace("NaN", "-"));
     }
 }
