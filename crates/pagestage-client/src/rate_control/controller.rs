@@ -25,6 +25,10 @@ const FALL_PERIOD_COUNT: usize = 4;
 /// Rate at the start of the first bulk work. Later work starts where the last one ended.
 pub(super) const INITIAL_RATE: f64 = (96 << 20) as f64;
 
+/// Fraction of the floor that applies in a pause. At the floor itself, the nodes together would do
+/// enough work to raise the baseline.
+const PAUSE_RATE_FRACTION: f64 = 1.0 / 16.0;
+
 /// A window multiplies the rate by (threshold / latency) to this power, within the bounds below.
 const GAIN: f64 = 0.5;
 const MIN_RATE_FACTOR: f64 = 0.7;
@@ -161,9 +165,9 @@ impl RateController {
                 }
             }
         }
-        Some(match Tick(tick.0 + 1).get_phase() {
+        Some(match tick.get_next().get_phase() {
             Phase::Work => self.rate,
-            Phase::Drain | Phase::Baseline => self.get_min_rate(),
+            Phase::Drain | Phase::Baseline => (PAUSE_RATE_FRACTION * self.get_min_rate()).max(1.0),
         })
     }
 

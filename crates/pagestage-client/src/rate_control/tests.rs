@@ -241,3 +241,10 @@ fn latency_that_another_node_causes_does_not_become_the_baseline() {
         "{total_rate} {single_rate}"
     );
 }
+
+#[test]
+fn floor_of_many_nodes_does_not_raise_the_baseline() {
+    let mut simulation = Simulation::new(16, 8);
+    let total_rate = simulation.run_load(120, 8, create_latency_model(2, 160.0 * MIB));
+    assert!(total_rate < 270.0 * MIB, "{} MiB/s", total_rate / MIB);
+}

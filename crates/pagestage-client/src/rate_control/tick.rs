@@ -46,6 +46,12 @@ impl Tick {
         )
     }
 
+    /// Returns the tick that follows this one.
+    #[must_use]
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     pub(super) fn get_period(self) -> u64 {
         self.0 / PERIOD_TICKS
     }

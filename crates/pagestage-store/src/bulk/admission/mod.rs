@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use pagestage_client::rate_control::{LatencyAccumulator, LatencySamples, RateController, Tick};
 use pagestage_proto::extent_format::EXTENT_ALIGNMENT;
-use parking_lot::Mutex;
+use parking_lot::{FairMutex, Mutex};
 
 use super::BulkConfig;
 use super::metrics::BulkMetrics;
@@ -32,6 +32,12 @@ const MAX_WRITE_CHUNK_BYTES: usize = 1 << 20;
 
 /// Paced writes run this much faster than credits are granted, so that they do not queue.
 const WRITE_RATE_HEADROOM: f64 = 1.25;
+
+/// A waiting write reads the rate again after this long.
+const RATE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Later writes make up for a wake-up that is late by at most this much.
+const MAX_WRITE_LAG: Duration = Duration::from_micros(500);
 
 /// Paced writes that the disk has at once. A foreground fsync waits behind all of them.
 const MAX_CONCURRENT_WRITES: usize = 2;
@@ -55,9 +61,9 @@ pub(super) struct Admission {
     latencies: [LatencyAccumulator; 2],
     /// One for each [`ForegroundKind`], and one for writes of the log.
     controllers: Mutex<[RateController; 3]>,
-    /// When the next chunk of any extent may be written.
-    next_write_time: Mutex<Instant>,
-    /// The same for the disk's limit, which also applies after [`MAX_WRITE_DELAY`].
+    /// When the last chunk of any extent was due. The next writer holds the lock while it waits.
+    last_write_time: FairMutex<Instant>,
+    /// When the disk's limit permits the next chunk. It also applies after [`MAX_WRITE_DELAY`].
     next_disk_time: Mutex<Instant>,
     /// A semaphore: each paced write in progress has one message in the channel.
     write_slots: (Sender<()>, Receiver<()>),
@@ -80,7 +86,7 @@ impl Admission {
                 RateController::new("appends", pacing),
                 RateController::new("log writes", log_pacing),
             ]),
-            next_write_time: Mutex::new(Instant::now()),
+            last_write_time: FairMutex::new(Instant::now()),
             next_disk_time: Mutex::new(Instant::now()),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
             metrics,
@@ -133,10 +139,7 @@ impl Admission {
                     .clamp(MIN_WRITE_CHUNK_BYTES, MAX_WRITE_CHUNK_BYTES)
                     .next_multiple_of(EXTENT_ALIGNMENT)
                     .min(chunk_bytes);
-                let seconds = chunk_bytes as f64 / (rate * WRITE_RATE_HEADROOM);
-                let write_time =
-                    self.reserve_write_time(Duration::from_secs_f64(seconds), deadline);
-                thread::sleep(write_time - Instant::now());
+                self.wait_for_write_turn(chunk_bytes, deadline);
                 self.write_slots.0.send(()).expect("self owns the receiver");
                 self.wait_for_disk_limit(chunk_bytes);
             }
@@ -168,12 +171,21 @@ impl Admission {
         thread::sleep(start - Instant::now());
     }
 
-    /// Returns the start of the next free interval of `duration`, or `deadline` if that is sooner.
-    fn reserve_write_time(&self, duration: Duration, deadline: Instant) -> Instant {
-        let mut next_write_time = self.next_write_time.lock();
-        let start = Instant::now().max(*next_write_time);
-        *next_write_time = start.max(deadline.min(start + duration));
-        start.min(deadline)
+    /// Waits until the current rate permits `byte_count` more bytes, or until `deadline`.
+    fn wait_for_write_turn(&self, byte_count: usize, deadline: Instant) {
+        let Some(mut last_write_time) = self.last_write_time.try_lock_until(deadline) else {
+            return;
+        };
+        while let Some(rate) = self.credits.get_rate() {
+            let seconds = byte_count as f64 / (rate * WRITE_RATE_HEADROOM);
+            let due_time = deadline.min(*last_write_time + Duration::from_secs_f64(seconds));
+            let now = Instant::now();
+            if due_time <= now {
+                *last_write_time = due_time.max(now - MAX_WRITE_LAG);
+                return;
+            }
+            thread::sleep(RATE_POLL_INTERVAL.min(due_time - now));
+        }
     }
 }
 
@@ -192,8 +204,28 @@ mod tests {
         admission.update_rate(tick, LatencySamples::default());
         assert_eq!(admission.credits.get_rate(), None);
 
-        (0..100).for_each(|_| admission.record_latency(ForegroundKind::Append, stall));
-        admission.update_rate(tick, LatencySamples::default());
-        assert_eq!(admission.credits.get_rate().map(f64::round), Some(28e6));
+        // Ten ticks outlast a pause.
+        let ticks = std::iter::successors(Some(tick), |tick| Some(tick.get_next()));
+        let rates = ticks.take(10).filter_map(|tick| {
+            (0..100).for_each(|_| admission.record_latency(ForegroundKind::Append, stall));
+            admission.update_rate(tick, LatencySamples::default());
+            admission.credits.get_rate()
+        });
+        assert_eq!(rates.reduce(f64::max).map(f64::round), Some(28e6));
+    }
+
+    #[test]
+    fn waiting_write_follows_a_rate_that_rises() {
+        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        admission.credits.set_rate(Some(1.0));
+        thread::scope(|scope| {
+            scope.spawn(|| admission.wait_for_write_turn(MIN_WRITE_CHUNK_BYTES, deadline));
+            while !admission.last_write_time.is_locked() && Instant::now() < deadline {
+                thread::yield_now();
+            }
+            admission.credits.set_rate(Some(1e9));
+        });
+        assert!(Instant::now() < deadline);
     }
 }
