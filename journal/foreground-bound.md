@@ -120,14 +120,63 @@ Each cluster of slow commits was matched with the disk's counters.
 
 One stall remains. These virtual machines return freed memory to their host about 2 s after it is freed, and
 all device I/O stops meanwhile, for 100 to 190 ms per pass. Deleting a 2 GiB tmpfs file reproduces it without
-pagestage ([extent-reads.md](extent-reads.md)). Deleting staged files frees their page cache, and the
-failed quiet runs of `finish-together` had their stalls in the seconds after the first commits, so this is
-the likely cause. A deletion rate of 256 MiB/s did not shorten the stalls. Holding 150 GB of staged files for
-most of an hour to hide them was rejected.
+pagestage ([extent-reads.md](extent-reads.md)). Deleting staged files frees their page cache, and so causes it.
+Deletion rates of 256 and 32 MiB/s did not remove it. It was also blamed for the failed quiet runs of
+`finish-together`, wrongly: the quiet VM does not return memory. [Its disk](#the-disk-slows-down-by-itself) was the cause.
 
 The first run on a new virtual machine is also different: its builders took 27 s instead of 10 s, and it failed
 with a ratio of 4.5 where the next two of the same commit had 1.3. The suspected cause is the host's page
 faults on memory that the guest touches for the first time.
+
+### The allowance
+
+Quiet runs of one cycle at 60,000 requests/s:
+
+| `latency_ratio` | Worst p99 ratio | Publish, MB/s |
+|---|---|---|
+| 1.2 (kept) | 1.29 to 1.39 in five of six runs; the sixth was a new VM's first | 181 to 227 |
+| 1.25 | 1.46, 1.43, 1.77 | 276, 258, 193 |
+
+lz4 in place of zstd gained nothing.
+
+### Five errors that traces of the controllers showed
+
+| Error | Evidence | Change |
+|---|---|---|
+| A store node has no bulk work while indexes are written, and took the latency that builders cause for its baseline. | Its baseline was 3.1 to 3.6 ms in the first 15 s of a publish, and 2.5 ms later. | A period without own work counts at most its pause's latency. |
+| Builders ran for an eighth of the time, whatever their rate. | About 75 MB/s per node at a rate of 22. | That guarantee starts at the fourth access per added page. |
+| Three unrelated stalls set the saturation ceiling. | One publisher stayed at the floor for 40 s below its threshold, and ended 16 s after the others. | The stalls must be within 1.5 s of each other, and well above the floor. |
+| Deletion ran at four times the publisher's rate, which is not binding when the store is. | Discards of 2.7 GB/s. | It has its own controller, with the builders' allowance. |
+| Work continued at the floor during a pause. | In a simulation, eight nodes settled at 360 MiB/s where 160 was right. | Pauses run at 1/16 of the floor. |
+
+They were not measured alone. Quiet alternating runs of `finish-together` at 60,000 requests/s, with the first four:
+
+| | Write ratio | Publish ratio | Post-commit ratio | Publish, MB/s |
+|---|---|---|---|---|
+| 87a4d55 | 1.42, 1.39, 1.44 | 3.9, 5.0, 9.4 | 1.83, 1.16, 1.61 | 147, 174, 99 |
+| 209d928 | 1.10, 1.25, 1.43 | 1.34, 4.7, 2.9 | 1.06, 1.34, 1.27 | 166, 155, 151 |
+
+An inflated baseline had also bought throughput: `nightly` fell from about 200 MB/s to 119 to 186, on another VM.
+
+### The disk slows down by itself
+
+Each of the five failed runs above had 5 to 40 s in which commits stalled for up to 250 ms, although the publish had
+fallen to its floor. In three, that began before any commit. A test without pagestage had one process overwrite
+and sync 64 KiB, while another appended 600 MiB/s with direct I/O:
+
+| New data | Mean sync, ms | p99, ms | Appends, MiB/s |
+|---|---|---|---|
+| Up to 13 GiB | 0.22 to 0.35 | 0.5 to 0.8 | 600 |
+| For 20 s or more after that | 0.7 to 1.45 | 4 to 15 | about 400 |
+
+All four runs changed at the same volume, a tenth of the VM's memory, which suggests write-back on the host. The
+foreground's own writes are four times slower then, so no rate of the publish can keep the bound. Both workloads write
+more than that at their default sizes, which were not reduced to avoid it. (`nightly` did shrink from 1.5 to 1 GiB
+per index, because at 104,000 requests/s it filled a 68 GB disk.)
+
+The development VM has no such step, but its host takes up to 28% of the CPU time, and commit latency tripled there
+while the publish was at its floor. Default runs at 92,000 to 97,000 requests/s had ratios of 4.6 and 4.6 (`nightly`), and
+45 and 29 (`finish-together`). Even while the host took nothing, the p99 during builds was 1.5 to 2 times the control's.
 
 ### What limits the rate
 

@@ -67,6 +67,9 @@ the four servers running at once:
 | 1 s, so only the store paces | 1.86 | 0.60 | 5.4, 6.5, 6.3 |
 | d4af706, where only the store paces | 1.85 | 0.47 | 6.1, 7.4, 5.3 |
 
+At the default sizes, idle builds took 1.0 to 1.14 times as long as stock, and published in 0.15 to 0.17 s. At 500
+transactions per second the same publishes took 0.7 to 2.3 s, which is most of the remaining gap.
+
 **Uploading before `finish`.** Commit 913922c uploaded full extents of an appending build while it was
 written. Milliseconds on an idle server, three alternating runs:
 

@@ -93,3 +93,9 @@ the store's memory failed the check twice:
 
 Each publish starts about a hundred connection threads, which slowly visit all 256 arenas. A store node now sets
 that limit itself.
+
+The next run failed on the store's descriptors, which rose steadily from 527 to 666, while those of 128 query
+processes rose by 119. The inferred cause: each stall makes a few more processes hedge a read to the third node, and
+they kept that connection. A process now closes a connection after a minute without a request. The count then
+moved between 525 and 651 without a trend, and the run passed. Connecting to every replica in advance was rejected by
+reasoning: a client has no thread that would complete the handshakes.
