@@ -5,7 +5,7 @@ use std::ops::Range;
 use pagestage_proto::{StoreNodeId, decode};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
-use raft::{GetEntriesContext, ProgressState, ReadState, Ready};
+use raft::{GetEntriesContext, INVALID_ID, ProgressState, ReadState, Ready};
 use serde::{Deserialize, Serialize};
 
 use super::log_store::{LogWrite, Removal, StoredReplica};
@@ -267,6 +267,12 @@ impl Replica {
             let configuration = Configuration::from_conf_state(entry.index, &state);
             tracing::info!(group = %self.id, ?configuration, "the group's members changed");
             self.node.mut_store().state.configuration = configuration;
+            // A leader can commit its own removal if its predecessor proposed it. Raft would keep it
+            // as the leader, and panic at the next commit.
+            if self.is_leader() && !self.node.raft.promotable() {
+                let raft = &mut self.node.raft;
+                raft.become_follower(raft.term, INVALID_ID);
+            }
             self.submit_write(None, Vec::new());
         }
         Ok(())
@@ -303,7 +309,11 @@ impl Group {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use pagestage_proto::DatabaseId;
     use pagestage_proto::admin::GroupId;
+    use raft::eraftpb::ConfChangeType;
 
     use super::*;
     use crate::consensus::quarantine::{PeerState, Quarantine};
@@ -312,24 +322,95 @@ mod tests {
     use crate::lifecycle::Lifecycle;
     use crate::testing::TestCluster;
 
-    #[test]
-    fn a_burst_of_heartbeat_responses_causes_one_probing_append_per_tick() {
-        const FOLLOWER: StoreNodeId = StoreNodeId(1);
-        let mut cluster = TestCluster::start(1);
+    /// Returns a replica on the stopped node 0. Without a `Group`, its writes remain pending.
+    fn create_replica(
+        cluster: &mut TestCluster,
+        lifecycle: &Arc<Lifecycle>,
+        peers: &[StoreNodeId],
+    ) -> Replica {
         cluster.stop_node(0);
-        let lifecycle = Lifecycle::new();
         let context = Context::open(cluster.get_config_mut(0), lifecycle.clone()).unwrap();
         let mut storage = ReplicaStorage::default();
-        storage.state.configuration.voters = vec![context.node_id, FOLLOWER];
+        storage.state.configuration.voters = [&[context.node_id], peers].concat();
         let (apply_queue, _batches) = crossbeam_channel::unbounded();
-        let mut replica = Replica::new(
-            GroupId::Metadata,
+        Replica::new(
+            GroupId::Database(DatabaseId(0)),
             context,
             storage,
             Quarantine::Released,
             apply_queue,
         )
-        .unwrap();
+        .unwrap()
+    }
+
+    fn complete_writes(replica: &mut Replica) {
+        replica.process_ready();
+        while !replica.pending_writes.is_empty() {
+            replica.complete_write();
+            replica.process_ready();
+        }
+    }
+
+    #[test]
+    fn a_leader_steps_down_after_it_commits_its_own_removal() {
+        const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+        let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+        let mut replica = create_replica(&mut cluster, &lifecycle, &PEERS);
+
+        // The previous leader replicated the removal, and failed before it committed it.
+        let removal = ConfChange {
+            change_type: ConfChangeType::RemoveNode,
+            node_id: replica.node.raft.id,
+            ..ConfChange::default()
+        };
+        let entry = Entry {
+            entry_type: EntryType::EntryConfChange,
+            term: 1,
+            index: 1,
+            data: removal.write_to_bytes().unwrap().into(),
+            ..Entry::default()
+        };
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            from: to_raft_id(PEERS[0]),
+            term: 1,
+            entries: vec![entry].into(),
+            ..Message::default()
+        };
+        replica.node.step(append).unwrap();
+        complete_writes(&mut replica);
+        replica.node.raft.become_candidate();
+        replica.node.raft.become_leader();
+        let (sender, outcomes) = crossbeam_channel::unbounded();
+        let callback: Callback = Box::new(move |outcome| sender.send(outcome.is_ok()).unwrap());
+        replica.propose_entry(vec![0], callback).unwrap();
+        complete_writes(&mut replica);
+
+        // Index 2 is the first entry of the new term, and index 3 is the proposal.
+        for index in [2, 3] {
+            for peer in PEERS {
+                let response = Message {
+                    msg_type: MessageType::MsgAppendResponse,
+                    from: to_raft_id(peer),
+                    term: replica.node.raft.term,
+                    index,
+                    ..Message::default()
+                };
+                replica.node.step(response).unwrap();
+                complete_writes(&mut replica);
+            }
+        }
+        lifecycle.join_threads();
+        assert_eq!(replica.get_configuration().voters, PEERS);
+        assert!(!replica.is_leader());
+        assert_eq!(outcomes.try_recv(), Ok(false));
+    }
+
+    #[test]
+    fn a_burst_of_heartbeat_responses_causes_one_probing_append_per_tick() {
+        const FOLLOWER: StoreNodeId = StoreNodeId(1);
+        let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+        let mut replica = create_replica(&mut cluster, &lifecycle, &[FOLLOWER]);
         replica.peers.insert(FOLLOWER, PeerState::default());
         replica.node.raft.become_candidate();
         replica.node.raft.become_leader();
