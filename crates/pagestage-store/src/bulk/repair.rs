@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::repair_plan::{NodeHealth, RepairPlan, StoreHealth};
 use super::{BulkNode, Stopped};
-use crate::database::ExtentRelocation;
+use crate::database::{BuildExtents, ExtentRelocation};
 
 /// Copies that one leader has in progress. The receivers' credits pace them.
 const COPY_THREAD_COUNT: usize = 8;
@@ -60,6 +60,10 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
         } else {
             let round = Round::probe_members(node, &mut unreachable_since);
             for (build, manifest) in builds {
+                // A long round outlasts some builds, and each failed copy of one would cost credits.
+                if let BuildExtents::Reclaimable = node.cluster.get_build_extents(build) {
+                    continue;
+                }
                 let audit = (previous_audits.remove(&build))
                     .filter(|audit| !audit.needs_repeat && audit.health == round.health)
                     .filter(|audit| audit.manifest == manifest)

@@ -73,6 +73,8 @@ impl PageSource for GeneratedPages {
 pub struct ScriptedLog {
     pub map: ClusterMap,
     pub builds: HashMap<BuildId, BuildExtents>,
+    /// Builds that a round of repair lists, and that are reclaimed before it audits them.
+    pub expiring_builds: Vec<(BuildId, Arc<Manifest>)>,
 }
 
 struct NodeView {
@@ -95,6 +97,7 @@ impl ClusterView for NodeView {
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         match self.get_build_extents(BUILD) {
             BuildExtents::Retained(manifest) => vec![(BUILD, manifest)],
+            _ if self.has_replica => self.log.lock().expiring_builds.clone(),
             _ => Vec::new(),
         }
     }

@@ -169,3 +169,19 @@ fn scrub_repairs_damage_that_no_read_has_found() {
     wait_until(|| cluster.get_store(1).node.metrics.repaired_extents.get() > 0);
     assert!(cluster.has_copies(&extents, 3));
 }
+
+#[test]
+fn repair_skips_a_build_that_was_reclaimed_during_its_round() {
+    let cluster = TestCluster::start(3);
+    cluster.commit_build(&cluster.upload_pages(64));
+    let previous_extents = (cluster.log.lock().builds).insert(BUILD, BuildExtents::Reclaimable);
+    let Some(BuildExtents::Retained(manifest)) = previous_extents else {
+        panic!("the build was not committed");
+    };
+    wait_until(|| (0..3).all(|index| cluster.list_files(index).is_empty()));
+
+    cluster.log.lock().expiring_builds.push((BUILD, manifest));
+    cluster.log.lock().map.version += 1;
+    wait_until(|| cluster.get_store(0).is_audit_current());
+    assert_eq!(cluster.get_store(0).count_under_replicated_extents(), 0);
+}
