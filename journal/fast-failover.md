@@ -86,8 +86,11 @@ first, and the others alternated. Each row includes the changes above it.
 | bb6cb47: shared leader | 61, 84, 84 | 130, 76, 56 |
 
 The stabilization period gains nothing measurable after a pause. It addresses the restart, where it was not
-measured alone. With it, no transfer raised a latency above 70 ms. The 144 and the 130 were on compute nodes
-whose leader had not failed, seconds away from any election.
+measured alone. In the last row, no transfer raised a latency above 70 ms. The 144 and the 130 were on compute nodes
+whose leader had not failed.
+
+With 40 compute and 12 store machines at 64e8bf0, the slowest reads were 78, 96 and 146 ms for a pause, and 79, 79
+and 93 ms for a kill. The runs on one machine were not repeated.
 
 | Option that was not built | Reason |
 |---|---|

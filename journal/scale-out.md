@@ -2,8 +2,8 @@
 
 Until these runs, all nodes had shared one machine, one disk and loopback. The questions were whether
 the publish rate grows with the store, and whether the promises survive real power loss.
-[docs/scaling.md](../docs/scaling.md) has the setup and the figures. Each is from one run, not from three
-alternating ones.
+[docs/scaling.md](../docs/scaling.md) has the setup and the current figures. Those of the first three sections
+are each from one run, not from three alternating ones.
 
 ## Making the store bind
 
@@ -50,3 +50,36 @@ extents are durable, and pacing the publisher by the latency that its own node o
 
 In the first power-loss run, 13 of the 15 losses of a compute machine interrupted a `finish`, and one build
 committed without its builder receiving the reply.
+
+## The repeat with relays and compute-side pacing
+
+The idle rates with `fan_out` were 202, 407, 816 and 1,622 MB/s. Relays cost up to 5% of that.
+
+**The 585 MB/s above is suspect.** Before 6e5ce25, a machine whose warm-up was extended shifted its time 0, so the
+publishes may have overlapped less than the reports said. The capacity table used 70% of the roofline under load
+because of that run, and now uses 46%.
+
+| Commit; 40 x 64 processes, 12 store nodes | Rate, MB/s | Median node's write p99 ratio during the publish |
+|---|---|---|
+| Before 87a4d55; the reports were lost | 490 | 1.6 to 1.9 |
+| 997ea92, the warm-up run | 424 | 1.58 |
+| 64e8bf0 | 379, 401, 357 | 1.41, 1.52, 1.60 |
+
+The rows did not alternate. The worst of 40 nodes stayed far outside the bound. With about 340 commits per node in
+the control interval, the worst node's control p99 was itself 2.2 to 4.6 times the median node's.
+
+## Slow disks
+
+| Experiment | Result |
+|---|---|
+| One follower capped, 5987556 with a looser latency ratio; the reports were lost | Worst ratios 1.33, 1.33, 0.93. With the leader capped instead: 1.7, 1.8, 12. |
+| One follower capped at 20 MiB/s, 87a4d55 | 1.12, 1.14, 1.12, at 26, 27 and 30 MB/s |
+| One of 12 disks drops to 10 MiB/s at peak, 64e8bf0 | Requests stall for up to 641 ms, longer than when the node dies. It keeps its leaderships for 2 to 7 s, presumably because it reports the least of ten latency samples. Not changed. |
+| All disks capped at 50 MiB/s, 2 GiB index, 997ea92 | In the quietest run, commits took 30 to 58 ms about every 3 s, probably when the controller probed the disk's limit. The warm-up run had ratios of 1.96 during the publish and 4.7 after it. |
+
+Pacing the deletion separately (209d928) did not remove the [stalls after a commit](extent-reads.md#latency-after-the-commit).
+They follow the freeing of memory by two seconds, which is too late for a controller with windows of 100 ms.
+A fixed `staging.deletion_rate` of 32 MiB/s lowered the ratio in the measured 10 s to 2.5, but a stall of 668 ms came later.
+
+A first control without pagestage timed direct disk reads after `rm` of a 512 MiB file, and found no stall (5 ms at
+most). TCP connections to another machine did stall: 42, 62 and 64 ms, against 16, 9 and 35 ms before the `rm`.
