@@ -4,7 +4,8 @@
 
 The history checker covers the library's calls on small clusters. The documents also promise things
 about the command line and the operator's procedures, and three of the checker's rules had been
-relaxed by their author. A model that wrote none of the audited code checked both.
+relaxed by their author. A model that wrote none of the audited code checked both. The
+[second](#second-audit) and [third](#third-audit) audits, each by another such model, added PostgreSQL.
 
 ## Method
 
@@ -47,9 +48,9 @@ at its LSN. Retention was 2 s.
 | One JSON object, the exit codes, an untouched file after a failed export | Every command | Held |
 | Bad input changes nothing | Bad input | Held |
 
-Not checked: the scale target, publish time and its two guards, growth over many nights, real power
-loss, the systemd, certificate renewal and monitoring procedures, and PostgreSQL. All data was on
-tmpfs.
+Not checked in this first audit: the scale target, publish time and its two guards, growth over many
+nights, real power loss, and the systemd, certificate renewal and monitoring procedures. All data was
+on tmpfs. The later audits cover PostgreSQL.
 
 ## Findings
 
@@ -84,3 +85,72 @@ other run was finding 5, whose fix changes only `cluster status`.
 | Only builds must stay readable at their creation LSN | Right under R5. But `HistoryReclaimed` was accepted for any read at an LSN, so a store that kept no other history would have passed. | A new rule checks the retention period. |
 | `BuildEnded` is permitted if the build aborted | The condition was always true, because a refused `finish` itself counts as an abort. A later commit would have been found, but not the refusal of a healthy build. | The logged abort reason must not be `StoreRefused`. |
 | `InvalidConfig` is permitted after a staging fault | It hid finding 2. | Reverted. |
+
+## Second audit
+
+It ran shortly before commit f0a5657. Its write-up was lost, so this is a second-hand summary. 300
+schedules, the sweep, 100 PostgreSQL kills, an SQL ledger under simulated power loss and a rolling
+upgrade from d4af706 showed no lost data and no wrong answer.
+
+| Finding | Outcome |
+|---|---|
+| A leader panicked when it read a truncated log file | Fixed in 2c8d4de |
+| PostgreSQL's `DROP` blocked on a full store | Fixed in 4fdb547 |
+| At a sustained 110 to 160 MiB/s of logged writes, a replica never catches up | Documented in f0a5657, not fixed |
+
+## Third audit
+
+It covered commit 64e8bf0, and was repeated on 2918ec0, which has the fixes of findings 6 and 7. It
+concentrated on the changes since f0a5657: the return of leadership, read routing after a failover,
+idle connections, the separate rate of deletion, and the pauses of bulk work. A review of that diff
+found no bug. The runs overlapped on one 32-core machine, with load averages of up to about 840.
+
+| Scenario | Clients and faults |
+|---|---|
+| SQL ledger | Six writers transfer between skewed accounts and record each commit. Three readers look up the last acknowledged row and check the sum. Other sessions create, reindex, cancel and drop indexes, and fill temporary tables. The staging quota is 128 MB, and the largest reindexed index 69 MB. At the end, and again after a crash of everything, the tables must equal the record and pass amcheck. |
+| Command line | Three clients import, replace, abort, interrupt and drop, beside `fault load`. They export at "latest", at the commit LSN and one LSN before it. Both `latency_ratio` keys are 1.001 and both slacks zero, which keeps the rates low. |
+| Throttled deletion | No faults. The same throttling of the compute node, a floor of 8 MiB/s and a quota of 400 MiB. Each cycle imports 256, 1, 6 and 256 MiB, aborts the last, and tries 500 MiB. |
+
+The first two ran on 3 and on 5 store nodes, with SIGKILL, SIGSTOP or SIGTERM of the leader, SIGKILL or
+SIGSTOP of any node, SIGKILL of all, and repeated pauses at about the time that leadership returns. The
+command-line scenario ran on 5 nodes, with TLS, only in the repeat.
+
+| Run | 64e8bf0 | 2918ec0 |
+|---|---|---|
+| 1,000 schedules | 999 passed; finding 6 | Passed |
+| Sweep, 106 points | Passed | Passed |
+| Mutations, 7 tests | Not run | All detected |
+| `postgres/run-tests --kills 200 --seed 11` | Passed | Stopped at kill 96; finding 8 |
+| SQL ledger | 333,217 commits, 689 builds, 170 faults; passed | 363,625 commits, 958 builds, 181 faults; passed |
+| Command line | 521 imports, 1,377 exports, 51 faults; finding 7 | 957 imports, 2,569 exports, 152 faults; one false alarm |
+| Throttled deletion | 6 cycles; passed | 9 cycles; passed |
+
+The false alarm was the script's: it took an interrupted import for aborted, although the command had
+reported an unknown outcome. `build status` said committed, and the pages matched.
+
+| Promise | Result, with the worst time of both rounds |
+|---|---|
+| P1, P5: acknowledged commits and builds survive, and reads are current | Held. No SQL statement failed, except by its own `statement_timeout`. |
+| P2: no pages or staged files remain | Held. The throttled deletion of an aborted 256 MiB build took up to 92 s, so files outlast the command. |
+| P3, P4: no failed eviction, only documented refusals | Held. A build that needed the quota of a pending deletion got it within 5.3 s. |
+| A small relation's deletion does not wait for a large one's | Held: 6 MiB were gone within 5.4 s, with 242 of 256 MiB left. Timed only in the repeat. |
+| Throttled builds advance and can be aborted | Held. `build abort` took 0.3 s, and a cancel in SQL 0.11 s. |
+| A session that idled for over 60 s survives a failover | Held in 195 trials with the leader down. Its first six queries took 0.32 s. |
+| Leadership returns to the preferred node | Held, within 7.1 s of a healthy status |
+| A node survives other nodes' faults, and the cluster becomes healthy | Findings 6 and 7 |
+
+Neither store bug lost data or gave a wrong answer. Each has a test that fails without its fix.
+
+6. **A leader aborted after it committed its own removal** (seed 193). A leader never proposes that
+   entry, but this one inherited it. raft-rs keeps a removed node as the leader, and unwraps its missing
+   progress at the next commit. The replica now steps down when it applies the entry.
+7. **Repair kept copying reclaimed builds.** A round lists its builds once. With a retention of 5 s and
+   few credits, they expired during the round, and every copy then failed slowly. A former leader did
+   this for 80 s, until the next fault, and `cluster status` stayed unhealthy. A round now skips such builds.
+8. **The kill run rejected a harmless error.** The service was killed, a `VACUUM` failed as it should,
+   and two starting parallel workers logged PostgreSQL's "could not map dynamic shared memory
+   segment". The check now permits that message, only between the node's stop and its next start.
+
+Not checked: the scale target, publish time and its guards, growth over many nights, real power loss,
+upgrades, operator procedures, and SQL under partitions, disk loss or power loss. The ledger used only
+B-tree indexes. All data but that of the kill runs was on tmpfs.
