@@ -65,7 +65,7 @@ because of that run, and now uses 46%.
 | 997ea92, the warm-up run | 424 | 1.58 |
 | 64e8bf0 | 379, 401, 357 | 1.41, 1.52, 1.60 |
 
-The rows did not alternate. The worst of 40 nodes stayed far outside the bound. With about 340 commits per node in
+The rows did not alternate. The worst of 40 nodes stayed far outside the bound. With about 290 commits per node in
 the control interval, the worst node's control p99 was itself 2.2 to 4.6 times the median node's.
 
 ## Slow disks
@@ -73,7 +73,8 @@ the control interval, the worst node's control p99 was itself 2.2 to 4.6 times t
 | Experiment | Result |
 |---|---|
 | One follower capped, 5987556 with a looser latency ratio; the reports were lost | Worst ratios 1.33, 1.33, 0.93. With the leader capped instead: 1.7, 1.8, 12. |
-| One follower capped at 20 MiB/s, 87a4d55 | 1.12, 1.14, 1.12, at 26, 27 and 30 MB/s |
+| One follower capped at 20 MiB/s, 87a4d55 | 1.12, 1.14, 1.12, at 26, 27 and 30 MB/s; all inside the bound |
+| The same on other machines, 64e8bf0 | 1.39, 1.43, 1.82, at 28, 30 and 27 MB/s; one inside the bound. The commits did not alternate, so the cause may be the machines or the pacing changes 209d928 and 64e8bf0. |
 | One of 12 disks drops to 10 MiB/s at peak, 64e8bf0 | Requests stall for up to 641 ms, longer than when the node dies. It keeps its leaderships for 2 to 7 s, presumably because it reports the least of ten latency samples. Not changed. |
 | All disks capped at 50 MiB/s, 2 GiB index, 997ea92 | In the quietest run, commits took 30 to 58 ms about every 3 s, probably when the controller probed the disk's limit. The warm-up run had ratios of 1.96 during the publish and 4.7 after it. |
 
