@@ -120,7 +120,7 @@ command-line scenario ran on 5 nodes, with TLS, only in the repeat.
 | 1,000 schedules | 999 passed; finding 6 | Passed |
 | Sweep, 106 points | Passed | Passed |
 | Mutations, 7 tests | Not run | All detected |
-| `postgres/run-tests --kills 200 --seed 11` | Passed | Stopped at kill 96; finding 8 |
+| `postgres/run-tests --kills 200 --seed 11` | Passed | Stopped at kill 96; finding 8. Passed with the corrected check. |
 | SQL ledger | 333,217 commits, 689 builds, 170 faults; passed | 363,625 commits, 958 builds, 181 faults; passed |
 | Command line | 521 imports, 1,377 exports, 51 faults; finding 7 | 957 imports, 2,569 exports, 152 faults; one false alarm |
 | Throttled deletion | 6 cycles; passed | 9 cycles; passed |
@@ -150,6 +150,7 @@ Neither store bug lost data or gave a wrong answer. Each has a test that fails w
 8. **The kill run rejected a harmless error.** The service was killed, a `VACUUM` failed as it should,
    and two starting parallel workers logged PostgreSQL's "could not map dynamic shared memory
    segment". The check now permits that message, only between the node's stop and its next start.
+   A model that did not write that change reviewed it.
 
 Not checked: the scale target, publish time and its guards, growth over many nights, real power loss,
 upgrades, operator procedures, and SQL under partitions, disk loss or power loss. The ledger used only

@@ -145,18 +145,26 @@ fn run_round(
 }
 
 /// Fails if any process, including a background one, logged an error that no fault explains.
-fn check_server_log(log: &str) -> Result<()> {
+pub fn check_server_log(log: &str) -> Result<()> {
     let expected_errors = [
         "the compute node has stopped",
         "the store did not accept a write within",
         "checkpoint request failed",
         "canceling autovacuum task",
     ];
-    for line in log.lines().filter(|line| {
-        line.contains("] ERROR:") || line.contains("] PANIC:") || line.contains("TRAP:")
-    }) {
+    let mut has_node_stopped = false;
+    for line in log.lines() {
+        has_node_stopped |= line.contains("the compute node has stopped");
+        has_node_stopped &= !line.contains("the compute node admits processes");
+        let is_error =
+            line.contains("] ERROR:") || line.contains("] PANIC:") || line.contains("TRAP:");
+        // PostgreSQL logs this in a parallel worker that starts after its leader has failed.
+        let is_orphaned_worker = has_node_stopped
+            && line.ends_with("] ERROR:  could not map dynamic shared memory segment");
         ensure!(
-            expected_errors.iter().any(|text| line.contains(text)),
+            !is_error
+                || is_orphaned_worker
+                || expected_errors.iter().any(|text| line.contains(text)),
             "unexpected error: {line}"
         );
     }

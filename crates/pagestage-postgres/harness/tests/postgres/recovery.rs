@@ -2,7 +2,7 @@
 
 use pagestage_fault::Action;
 use pagestage_postgres_harness::TIMEOUT;
-use pagestage_postgres_harness::kill_run::{KillOptions, run_kills};
+use pagestage_postgres_harness::kill_run::{KillOptions, check_server_log, run_kills};
 
 use super::*;
 
@@ -162,4 +162,15 @@ fn postmaster_death_during_the_abort_of_a_build_does_not_abort_twice() -> Result
     assert!(!log.contains("while in ABORT state"), "{log}");
     testbed.server.start()?;
     testbed.check_consistency()
+}
+
+#[test]
+fn log_check_permits_an_orphaned_worker_only_while_the_node_is_stopped() {
+    let stop = "[1] ERROR:  pagestage: the compute node has stopped: its service process died\n";
+    let start = "INFO pagestage::service: the compute node admits processes\n";
+    let worker_error = "[2] ERROR:  could not map dynamic shared memory segment\n";
+    check_server_log(&[stop, worker_error, start].concat()).unwrap();
+    check_server_log(worker_error).unwrap_err();
+    check_server_log(&[stop, start, worker_error].concat()).unwrap_err();
+    check_server_log(&[stop, "[2] ERROR:  invalid page in block 1"].concat()).unwrap_err();
 }
