@@ -14,6 +14,8 @@ use crate::clock::Timestamp;
 const MAX_P99_RATIO: f64 = 1.5;
 /// ...or exceed the control's by this much, whichever is more.
 const P99_ALLOWANCE_MS: f64 = 0.5;
+/// An interval that is this much faster than the control shows that the control was disturbed.
+const MAX_CONTROL_P99_RATIO: f64 = 2.0;
 /// No request may exceed the control's maximum by more than this.
 const MAX_ALLOWANCE_MS: f64 = 100.0;
 /// With fewer samples the p99 equals the maximum, so only the bound on the maximum applies.
@@ -170,7 +172,7 @@ pub struct LatencyRow {
     pub percentiles: Percentiles,
     /// The p99 divided by that of the node's control interval, where the bound on p99 applies.
     pub p99_ratio: Option<f64>,
-    /// `None` where the bound does not apply. False if the control has too few samples.
+    /// `None` where the bound does not apply. False if the control has too few samples or was disturbed.
     pub within_bound: Option<bool>,
 }
 
@@ -188,7 +190,9 @@ impl LatencyRow {
         } = self.percentiles;
         let has_p99 = count >= MIN_P99_SAMPLE_COUNT;
         let p99_limit_ms = (control.p99_ms * MAX_P99_RATIO).max(control.p99_ms + P99_ALLOWANCE_MS);
-        let exceeds_p99 = has_p99 && p99_ms > p99_limit_ms;
+        let is_control_disturbed =
+            control.p99_ms > MAX_CONTROL_P99_RATIO * p99_ms + P99_ALLOWANCE_MS;
+        let exceeds_p99 = has_p99 && (p99_ms > p99_limit_ms || is_control_disturbed);
         self.p99_ratio = has_p99.then(|| p99_ms / control.p99_ms);
         self.within_bound = Some(!exceeds_p99 && max_ms <= control.max_ms + MAX_ALLOWANCE_MS);
     }
@@ -352,6 +356,18 @@ mod tests {
         compute_rows(groups)
             .iter()
             .all(|row| row.within_bound != Some(false))
+    }
+
+    #[test]
+    fn control_that_is_much_slower_than_an_interval_fails_the_bound() {
+        let is_accepted = |control_us| {
+            is_within_bound(&[
+                (0, CONTROL_TIME, 100, control_us),
+                (0, PUBLISH_TIME, 100, 5000),
+            ])
+        };
+        assert!(is_accepted(10_000));
+        assert!(!is_accepted(11_000));
     }
 
     #[test]

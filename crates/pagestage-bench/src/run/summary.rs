@@ -233,7 +233,7 @@ pub fn add_failures(report: &mut Report, model: &Model) {
     }
     if plan.workload.foreground.enforce_bound && report.within_foreground_bound == Some(false) {
         report.failures.push(
-            "foreground latency is outside the bound, or a node has under 100 control samples"
+            "foreground latency is outside the bound, or a control interval was disturbed or has under 100 samples"
                 .to_owned(),
         );
     }
