@@ -178,6 +178,10 @@ The development VM has no such step, but its host takes up to 28% of the CPU tim
 while the publish was at its floor. Default runs at 92,000 to 97,000 requests/s had ratios of 4.6 and 4.6 (`nightly`), and
 45 and 29 (`finish-together`). Even while the host took nothing, the p99 during builds was 1.5 to 2 times the control's.
 
+On the quiet VM, tmpfs removed the disk but not the miss: the capacity rose, the load with it, and the ratios were
+1.7 to 2.3. One more run passed, with a ratio of 0.31, because its control had a p99 of 40 ms. Such a control now fails
+the bound.
+
 ### What limits the rate
 
 T2 asks for half of the roofline inside the bound. All nodes share one disk with one queue, and under group
@@ -202,4 +206,6 @@ also had the write-back and truncation changes.
 
 - Issuing bulk writes only between log writes. At this load the log has almost no gaps.
 - Reusing image files instead of freeing them. With a retention of 5 s, the worst ratio was 2.3.
-- Rejecting a disturbed control interval. One quiet run passed with a control p99 of 61 ms.
+- Pacing large reads. A full-speed verification stalls other queries for seconds.
+- Control intervals that alternate with the builds, which would cancel the host's drift.
+- A run without builds, to measure how often these machines exceed the bound by themselves.
