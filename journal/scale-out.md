@@ -84,3 +84,7 @@ A fixed `staging.deletion_rate` of 32 MiB/s lowered the ratio in the measured 10
 
 A first control without pagestage timed direct disk reads after `rm` of a 512 MiB file, and found no stall (5 ms at
 most). TCP connections to another machine did stall: 42, 62 and 64 ms, against 16, 9 and 35 ms before the `rm`.
+
+The slow follower was then repeated with both versions alternating on the same machines. The worst ratios were 1.46,
+0.91 and 1.62 in the publishes for 87a4d55, and 1.09, 1.51 and 1.23 for 2918ec0. That shows no regression; the
+machines' noise is as large as the margin.
