@@ -55,3 +55,9 @@ Waking a paused writer after its successor had committed a build did not expose 
 check, in eight attempts. The probable reason is that its next read or `BeginBuild` record is refused
 for another reason, which stops the node. The schedule now holds the successor's log and the old
 writer's heartbeat, and sends one plain extension.
+
+## A paused node that still answered
+
+A test that pauses a voter and expects the group to stall once got an answer. `pause_node` returned when SIGSTOP was
+sent, but the other threads run until one of them has taken the signal. With 80 copies on 12 cores, 5 of 240 runs
+failed. The function now waits until every thread has stopped, and none of 480 failed. The test is unchanged.

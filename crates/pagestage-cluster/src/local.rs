@@ -22,7 +22,9 @@ use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
 use crate::setup::initialize_directory;
-use crate::signals::{POLL_INTERVAL, kill_nodes, signal_running_nodes, wait_for_processes};
+use crate::signals::{
+    POLL_INTERVAL, kill_nodes, signal_running_nodes, wait_for_processes, wait_while,
+};
 use crate::{ClusterOptions, ConfigFile, Node};
 
 /// The exit code of a compute node whose database has another writer with a live lease.
@@ -305,21 +307,23 @@ impl LocalCluster {
         kill_nodes(self, &self.list_nodes()).map(|()| self.reap_children())
     }
 
-    /// Sends SIGSTOP to the process group of `node`.
+    /// Sends SIGSTOP to the process group of `node`, and waits until the node's threads have stopped.
     pub fn pause_node(&self, node: Node) -> Result<()> {
-        self.signal_node(node, Signal::STOP)
+        let processes = self.signal_node(node, Signal::STOP)?;
+        wait_while(&processes, SHUTDOWN_TIMEOUT, NodeProcess::has_active_thread)
     }
 
     /// Sends SIGCONT to the process group of `node`.
     pub fn resume_node(&self, node: Node) -> Result<()> {
-        self.signal_node(node, Signal::CONT)
+        self.signal_node(node, Signal::CONT).map(drop)
     }
 
-    fn signal_node(&self, node: Node, signal: Signal) -> Result<()> {
-        if signal_running_nodes(self, &[node], signal)?.is_empty() {
+    fn signal_node(&self, node: Node, signal: Signal) -> Result<Vec<(Node, NodeProcess)>> {
+        let processes = signal_running_nodes(self, &[node], signal)?;
+        if processes.is_empty() {
             return Err(ClusterError::NotRunning(node));
         }
-        Ok(())
+        Ok(processes)
     }
 
     /// Waits until `node` has exited, for example at a crash point. Returns its exit status if

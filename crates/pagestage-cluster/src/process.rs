@@ -15,6 +15,10 @@ const STATE_INDEX: usize = 0;
 const THREAD_COUNT_INDEX: usize = 17;
 const START_TIME_INDEX: usize = 19;
 
+fn split_stat_fields(stat: &str) -> Option<Vec<&str>> {
+    Some(stat.rsplit_once(')')?.1.split_whitespace().collect())
+}
+
 /// A process that leads its process group. A later process with the same pid does not match it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct NodeProcess {
@@ -27,7 +31,7 @@ impl NodeProcess {
     /// Returns the process that has `pid` now, unless it has exited.
     pub(crate) fn from_pid(pid: u32) -> Option<Self> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let fields = split_stat_fields(&stat)?;
         let start_time = fields.get(START_TIME_INDEX)?;
         // A zombie main thread is not enough: until the last thread exits, the process holds its
         // listeners and file locks, and a replacement would fail to start.
@@ -65,6 +69,16 @@ impl NodeProcess {
 
     pub(crate) fn is_running(&self) -> bool {
         Self::from_pid(self.pid).as_ref() == Some(self)
+    }
+
+    /// Returns whether any thread has neither stopped nor exited.
+    pub(crate) fn has_active_thread(&self) -> bool {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.pid));
+        tasks.into_iter().flatten().flatten().any(|task| {
+            let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+            split_stat_fields(&stat)
+                .is_some_and(|fields| !matches!(fields[STATE_INDEX], "T" | "t" | "Z" | "X"))
+        })
     }
 
     /// Sends `signal` to the process group. A group that has exited is not an error.

@@ -41,9 +41,17 @@ pub(crate) fn wait_for_processes(
     processes: &[(Node, NodeProcess)],
     timeout: Duration,
 ) -> Result<()> {
+    wait_while(processes, timeout, NodeProcess::is_running)
+}
+
+pub(crate) fn wait_while(
+    processes: &[(Node, NodeProcess)],
+    timeout: Duration,
+    condition: fn(&NodeProcess) -> bool,
+) -> Result<()> {
     let deadline = Instant::now() + timeout;
     for (node, process) in processes {
-        while process.is_running() {
+        while condition(process) {
             if Instant::now() >= deadline {
                 return Err(ClusterError::StillRunning {
                     node: *node,
