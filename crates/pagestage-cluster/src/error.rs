@@ -54,7 +54,7 @@ pub enum ClusterError {
         reason: String,
         log_tail: String,
     },
-    /// A node did not exit.
+    /// A node did not exit, or did not stop after SIGSTOP.
     #[error("{node} is still running after {timeout:?}")]
     StillRunning { node: Node, timeout: Duration },
 }

@@ -293,14 +293,20 @@ fn a_node_recovers_from_power_loss_during_replay() {
     store.verify_replicas();
 }
 
-#[test]
-fn a_node_recovers_from_power_loss_between_a_snapshot_and_its_log_record() {
+/// Returns a store whose dead [`FOLLOWER`] needs a snapshot: its disk is empty, and the log compacted.
+fn start_with_erased_follower() -> Store {
     let mut store = Store::start_with_options(|options| {
         options.store_overrides = "database.checkpoint_interval = '100ms'".parse().unwrap();
     });
     store.wait_for_leader_status(|replica| replica.first_index > replica.last_index);
     store.cluster.kill_node(FOLLOWER).unwrap();
     fs::remove_dir_all(store.cluster.get_node_directory(FOLLOWER)).unwrap();
+    store
+}
+
+#[test]
+fn a_node_recovers_from_power_loss_between_a_snapshot_and_its_log_record() {
+    let mut store = start_with_erased_follower();
     // The first snapshot is the metadata group's, and the second is the database's.
     interrupt_recovery(&store, "store.snapshot.installed");
     store.append_records();
@@ -309,12 +315,7 @@ fn a_node_recovers_from_power_loss_between_a_snapshot_and_its_log_record() {
 
 #[test]
 fn a_snapshot_that_a_partition_dropped_is_sent_again_before_its_timeout() {
-    let mut store = Store::start_with_options(|options| {
-        options.store_overrides = "database.checkpoint_interval = '100ms'".parse().unwrap();
-    });
-    store.wait_for_leader_status(|replica| replica.first_index > replica.last_index);
-    store.cluster.kill_node(FOLLOWER).unwrap();
-    fs::remove_dir_all(store.cluster.get_node_directory(FOLLOWER)).unwrap();
+    let mut store = start_with_erased_follower();
     let [before_send, after_send] = ["store.snapshot.send", "store.snapshot.sent"]
         .map(|point| store.arm_point(LEADER, point, Rule::once(Action::Pause)));
     store.cluster.spawn_node(FOLLOWER, &[]).unwrap();

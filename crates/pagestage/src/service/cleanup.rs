@@ -20,7 +20,7 @@ use crate::staging::segment::Run;
 const DELETION_STEP_BYTES: u64 = 2 << 20;
 
 /// Longest wait of one step for the adaptive rate. Queries create local-only relations unpaced, so
-/// their deletion must not fall behind. A build's step also waits in [`find_next_deletion`].
+/// their deletion must not fall behind. A build's step also waits in [`take_next_deletion`].
 const MAX_DELETION_DELAY: Duration = Duration::from_millis(10);
 
 /// Only a backstop: a new deletion and the node's stop both end the wait.
