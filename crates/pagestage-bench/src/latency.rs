@@ -198,6 +198,27 @@ impl LatencyRow {
     }
 }
 
+/// Returns, for each kind of interval, the median p99 ratio over the cycles of the worst node and class.
+pub fn compute_median_ratios(rows: &[LatencyRow]) -> BTreeMap<IntervalKind, f64> {
+    let mut series = BTreeMap::<_, Vec<f64>>::new();
+    for row in rows {
+        let key = LatencyKey {
+            cycle: 0,
+            ..row.key
+        };
+        series.entry(key).or_default().extend(row.p99_ratio);
+    }
+    let mut worst_medians = BTreeMap::new();
+    for (key, mut ratios) in series {
+        ratios.sort_unstable_by(f64::total_cmp);
+        if let Some(&median) = ratios.get(ratios.len() / 2) {
+            let worst_median = worst_medians.entry(key.interval).or_insert(median);
+            *worst_median = median.max(*worst_median);
+        }
+    }
+    worst_medians
+}
+
 /// The highest latency in milliseconds, by class and compute node.
 pub type MaxLatencies = BTreeMap<RequestClass, BTreeMap<u32, f64>>;
 
@@ -292,6 +313,19 @@ impl LatencyAggregator {
         )
     }
 
+    /// Returns the key of the last control interval up to the cycle of `key`.
+    fn find_control_key(&self, key: LatencyKey) -> LatencyKey {
+        let interval = IntervalKind::Control;
+        let cycle = (self.transitions.values().flatten())
+            .rfind(|(kind, cycle)| *kind == interval && *cycle <= key.cycle)
+            .map_or(0, |(_, cycle)| *cycle);
+        LatencyKey {
+            interval,
+            cycle,
+            ..key
+        }
+    }
+
     /// Returns one row per key that has samples, checked against the foreground bound.
     pub fn compute_rows(&self) -> Vec<LatencyRow> {
         let get_percentiles = |key| {
@@ -308,11 +342,7 @@ impl LatencyAggregator {
                 within_bound: None,
             };
             if key.interval != IntervalKind::Control && RequestClass::BOUNDED.contains(&key.class) {
-                row.compare_with_control(get_percentiles(LatencyKey {
-                    interval: IntervalKind::Control,
-                    cycle: 0,
-                    ..key
-                }));
+                row.compare_with_control(get_percentiles(self.find_control_key(key)));
             }
             row
         };
@@ -368,6 +398,38 @@ mod tests {
         };
         assert!(is_accepted(10_000));
         assert!(!is_accepted(11_000));
+    }
+
+    #[test]
+    fn each_cycle_is_compared_with_the_last_control_before_it() {
+        use IntervalKind::{Control, Publish};
+        let steps = [
+            (Control, 0, 100),
+            (Publish, 0, 200),
+            (Control, 1, 400),
+            (Publish, 1, 400),
+            (Publish, 2, 1600),
+            (Control, 3, 50),
+        ];
+        let intervals = Vec::from_iter((0..).zip(steps).map(|(time, (kind, cycle, _))| Interval {
+            kind,
+            cycle,
+            span: Timestamp(time)..Timestamp(time + 1),
+        }));
+        let mut aggregator =
+            LatencyAggregator::new(&intervals, Timestamp(0), Duration::from_secs(1));
+        for (time, (_, _, latency_us)) in (0..).zip(steps) {
+            let sample = Sample {
+                class: RequestClass::DurableWrite,
+                arrival: Timestamp(time),
+                latency_us,
+            };
+            (0..100).for_each(|_| aggregator.add_sample(0, sample));
+        }
+        let rows = aggregator.compute_rows();
+        let ratios = Vec::from_iter(rows.iter().filter_map(|row| row.p99_ratio));
+        assert_eq!(ratios, [2.0, 1.0, 4.0]);
+        assert_eq!(compute_median_ratios(&rows), [(Publish, 2.0)].into());
     }
 
     #[test]

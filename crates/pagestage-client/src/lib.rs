@@ -13,6 +13,7 @@ mod extent_cache;
 mod pool;
 pub mod rate_control;
 mod read;
+mod read_credit;
 mod routing;
 mod verification;
 

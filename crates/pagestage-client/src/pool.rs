@@ -8,6 +8,7 @@ use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 use rustix::io::Errno;
 
+use crate::read_credit::ReadDebts;
 use crate::routing::RoutingTable;
 
 /// Prefetched requests that are kept; the oldest is forgotten first.
@@ -22,6 +23,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time without a request after which a connection is closed. Every process would otherwise keep one
 /// to each node that it ever sent a hedged read to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Identifies one sent request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,10 +51,13 @@ pub(crate) struct ConnectionPool {
     pub(crate) connector: Connector,
     pub(crate) routing: RoutingTable,
     pub(crate) reclaim_descriptor: Box<dyn Fn() -> bool + Send>,
+    /// `None` unless reads are paced.
+    pub(crate) read_debts: Option<ReadDebts>,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
     prefetches: VecDeque<Prefetch>,
     next_sequence: u64,
+    last_idle_check_time: Instant,
 }
 
 /// It probes, because a name lookup without a free descriptor does not report that cause.
@@ -71,10 +76,12 @@ impl ConnectionPool {
             connector,
             routing,
             reclaim_descriptor: Box::new(|| false),
+            read_debts: None,
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),
             prefetches: VecDeque::new(),
             next_sequence: 0,
+            last_idle_check_time: Instant::now(),
         }
     }
 
@@ -162,6 +169,9 @@ impl ConnectionPool {
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);
             }
+            if let (Some(debts), Ok(response)) = (&mut self.read_debts, &response) {
+                debts.record_response(ticket.node, response);
+            }
             if answered == ticket {
                 return Ok(Some(response));
             }
@@ -204,6 +214,10 @@ impl ConnectionPool {
     }
 
     fn close_idle_connections(&mut self, active_node: StoreNodeId, now: Instant) {
+        if now - self.last_idle_check_time < IDLE_CHECK_INTERVAL {
+            return;
+        }
+        self.last_idle_check_time = now;
         while let Some((&node, _)) = self.connections.iter().find(|(node, entry)| {
             **node != active_node && now - entry.last_request_time > IDLE_TIMEOUT
         }) {
@@ -352,7 +366,7 @@ mod tests {
             .unwrap();
         pool.start_prefetch(&nodes[1..], Request::GetClusterMap);
 
-        pool.close_idle_connections(nodes[0], Instant::now());
+        pool.close_idle_connections(nodes[0], Instant::now() + IDLE_CHECK_INTERVAL);
         assert_eq!((pool.connections.len(), pool.prefetches.len()), (2, 1));
 
         pool.close_idle_connections(nodes[0], Instant::now() + 2 * IDLE_TIMEOUT);

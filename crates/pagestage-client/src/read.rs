@@ -137,7 +137,8 @@ impl StoreClient {
                 Err(ClientError::Store(_)) if failed_runs.as_ref() != Some(&runs) => {
                     failed_runs = Some(runs)
                 }
-                result => return result.map(|()| lsn),
+                Err(error) => return Err(error),
+                Ok(()) => return self.acquire_read_credits(range.get_build()).map(|()| lsn),
             }
         }
     }

@@ -202,6 +202,9 @@ pub enum Request {
     /// Asks a full store to accept a backlog's pages (R5); answers [`Response::Done`], or
     /// [`StoreError::StoreFull`] if the backlog frees too little or is too large.
     AdmitBacklog(Backlog),
+    /// Asks for credit for pages that this node has sent to a bulk reader (R6); answers
+    /// [`Response::Done`] or [`Response::Throttled`]. `build` is the generation that was read.
+    AcquireReadCredit { build: BuildId, byte_count: u32 },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -233,6 +236,8 @@ pub enum Response {
     Builds(Vec<BuildStatus>),
     Admin(AdminResponse),
     Extents(Vec<ExtentDescriptor>),
+    /// No credit became available within the node's wait. The client may ask again at once.
+    Throttled,
 }
 
 /// What a server sends for each [`Request`].

@@ -18,7 +18,7 @@ pub use growth::{MIN_GROWTH_CYCLES, find_growth};
 pub use html::PlotFile;
 pub use text::create_table;
 
-use crate::latency::{LatencyRow, MaxLatencies, Percentiles};
+use crate::latency::{IntervalKind, LatencyRow, MaxLatencies, Percentiles};
 use crate::model::Promise;
 use crate::resources::ProcessUsage;
 use crate::roofline::Roofline;
@@ -42,6 +42,9 @@ pub struct Report {
     /// `None` without foreground load.
     pub within_foreground_bound: Option<bool>,
     pub worst_p99_ratio: Option<f64>,
+    /// The median over the cycles, for the worst node and class.
+    #[serde(default)]
+    pub median_p99_ratios: BTreeMap<IntervalKind, f64>,
     pub fence_hold: Percentiles,
     pub roofline: Roofline,
     pub load: LoadSummary,

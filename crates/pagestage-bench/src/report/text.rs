@@ -181,6 +181,15 @@ impl Display for Report {
                 self.load.requests_per_second,
                 format_number(self.worst_p99_ratio, 2)
             )?;
+            if self.cycles.len() > 1 {
+                let ratios = (self.median_p99_ratios.iter())
+                    .map(|(interval, ratio)| format!("{interval} {ratio:.2}"));
+                writeln!(
+                    formatter,
+                    "Median ratio: {}",
+                    Vec::from_iter(ratios).join(", ")
+                )?;
+            }
         }
         if !self.faults.is_empty() {
             writeln!(formatter, "\n{}\n", self.create_fault_table())?;

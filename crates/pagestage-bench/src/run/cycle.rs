@@ -108,7 +108,7 @@ impl Run<'_> {
                 (live.get_relation(model), expectation)
             })
             .collect();
-        verify_relations(self.target, &relations)
+        verify_relations(self.target, &relations, true)
     }
 
     /// Returns the current resource usage, and the cumulative transferred bytes.

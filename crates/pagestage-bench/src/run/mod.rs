@@ -218,7 +218,7 @@ fn verify_final_state(target: &Target, model: &Model) -> Result<u64> {
                 .map(|table| (model.get_table(node, table), Expectation::Latest)),
         );
     }
-    verify_relations(target, &relations)
+    verify_relations(target, &relations, false)
 }
 
 /// The measured part of a run.
@@ -319,16 +319,16 @@ impl<'a> Run<'a> {
         observations: &mut Observations,
     ) -> Result<()> {
         let schedule = &self.model.plan.workload.run;
-        if load.has_queries() {
-            let start = Timestamp::now();
-            sleep_until(self.origin + schedule.control);
-            observations.intervals.push(Interval {
-                kind: IntervalKind::Control,
-                cycle: 0,
-                span: start..Timestamp::now(),
-            });
-        }
         for cycle in 0..schedule.cycles {
+            if load.has_queries() && (cycle == 0 || schedule.control_each_cycle) {
+                let start = Timestamp::now();
+                sleep_until(if cycle == 0 { self.origin } else { start } + schedule.control);
+                observations.intervals.push(Interval {
+                    kind: IntervalKind::Control,
+                    cycle,
+                    span: start..Timestamp::now(),
+                });
+            }
             load.check_processes()?;
             self.run_cycle(cycle, load, observations)?;
         }

@@ -9,7 +9,9 @@ use super::Run;
 use super::load::ForegroundLoad;
 use super::monitor::{SAMPLE_INTERVAL, TrafficSample};
 use crate::clock::Timestamp;
-use crate::latency::{Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass};
+use crate::latency::{
+    Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass, compute_median_ratios,
+};
 use crate::model::{Model, Promise};
 use crate::report::{
     BuildSummary, CycleSummary, FaultSummary, LoadSummary, NodeCounters, Report, TimelinePoint,
@@ -113,6 +115,7 @@ impl Run<'_> {
                 .iter()
                 .filter_map(|row| row.p99_ratio)
                 .max_by(f64::total_cmp),
+            median_p99_ratios: compute_median_ratios(&latencies),
             fence_hold,
             roofline: self.roofline.clone(),
             load: observations.load,

@@ -71,6 +71,7 @@ fn verify_blocks(
 pub fn verify_relations(
     target: &Target,
     relations: &[(TrackedRelation<'_>, Expectation)],
+    yields_to_queries: bool,
 ) -> Result<u64> {
     let mut batches = Vec::new();
     for entry in relations {
@@ -84,6 +85,9 @@ pub fn verify_relations(
     let thread_count = count_cores().max(MIN_THREAD_COUNT).min(batches.len());
     let page_counts = map_in_threads(0..thread_count, |_| {
         let mut client = target.connect()?;
+        if yields_to_queries {
+            client.enable_read_pacing();
+        }
         let mut buffer = vec![0; MAX_READ_BLOCKS as usize * PAGE_SIZE];
         let mut page_count = 0;
         while let Some(((relation, expectation), blocks)) =

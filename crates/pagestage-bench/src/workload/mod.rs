@@ -61,6 +61,10 @@ pub struct Schedule {
     pub warm_up: Duration,
     #[serde(with = "humantime_serde")]
     pub control: Duration,
+    /// Gives each cycle its own control interval, which cancels slow changes of the machine's speed.
+    /// It is off because it also hides latency that grows from cycle to cycle. Turn it on for many short
+    /// cycles on a shared host. See journal/foreground-bound.md.
+    pub control_each_cycle: bool,
     #[serde(with = "humantime_serde")]
     pub post_commit: Duration,
     pub cycles: u32,
@@ -83,6 +87,7 @@ impl Default for Schedule {
             seed: 1,
             warm_up: Duration::from_secs(2),
             control: Duration::from_secs(10),
+            control_each_cycle: false,
             post_commit: Duration::from_secs(5),
             cycles: 1,
             timeout: Duration::from_secs(1800),

@@ -35,8 +35,8 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use crate::database::{BuildExtents, ExtentRelocation};
-use admission::Admission;
 pub use admission::ForegroundKind;
+use admission::{Admission, Claim, Claimant};
 use buffer::BufferPool;
 pub use config::BulkConfig;
 use metrics::BulkMetrics;
@@ -216,6 +216,17 @@ impl BulkStore {
     /// Records the service time of one foreground request (R6). It takes no lock.
     pub fn record_foreground_latency(&self, kind: ForegroundKind, latency: Duration) {
         self.node.admission.record_latency(kind, latency);
+    }
+
+    /// Waits briefly for credit for a bulk read, and returns whether it was granted (R6).
+    pub fn acquire_read_credit(&self, build: BuildId, byte_count: u32) -> Result<bool, StoreError> {
+        let claim = Claim {
+            claimant: Claimant::Reader(build),
+            byte_count,
+            priority: 1,
+            needs_slot: false,
+        };
+        Ok(server::acquire_credit(&self.node, claim)?.is_some())
     }
 
     /// Returns whether the node refuses new bulk data for lack of space (R5).

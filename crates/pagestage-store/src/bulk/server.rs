@@ -310,18 +310,27 @@ fn acquire_build_credit(
 }
 
 fn acquire_write_credit(node: &BulkNode, claim: Claim) -> Result<Credit<'_>, RequestError> {
-    let byte_count = claim.byte_count;
-    if byte_count as usize > MAX_EXTENT_BYTES {
-        let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
-        return Err(StoreError::InvalidRequest { detail }.into());
-    }
     if node.storage.is_full() {
         return Err(StoreError::StoreFull.into());
     }
-    (node.admission.credits.acquire(claim, CREDIT_WAIT)).ok_or_else(|| {
+    acquire_credit(node, claim)?.ok_or(RequestError::Throttled)
+}
+
+/// Returns `None` if no credit became available within [`CREDIT_WAIT`].
+pub(super) fn acquire_credit(
+    node: &BulkNode,
+    claim: Claim,
+) -> Result<Option<Credit<'_>>, StoreError> {
+    let byte_count = claim.byte_count;
+    if byte_count as usize > MAX_EXTENT_BYTES {
+        let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
+        return Err(StoreError::InvalidRequest { detail });
+    }
+    let credit = node.admission.credits.acquire(claim, CREDIT_WAIT);
+    if credit.is_none() {
         node.metrics.throttled_requests.inc();
-        RequestError::Throttled
-    })
+    }
+    Ok(credit)
 }
 
 fn validate_upload(

@@ -133,6 +133,14 @@ impl Service {
                 self.admit_backlog(&backlog, deadline)
                     .map(|()| Response::Done)
             }
+            Request::AcquireReadCredit { build, byte_count } => {
+                let is_granted = self.bulk.acquire_read_credit(build, byte_count)?;
+                Ok(if is_granted {
+                    Response::Done
+                } else {
+                    Response::Throttled
+                })
+            }
             Request::Admin(request) => self
                 .handle_admin_request(request, role, deadline)
                 .map(Response::Admin),

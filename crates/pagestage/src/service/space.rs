@@ -321,7 +321,6 @@ impl StagingSpace {
             .accounts
             .get_mut(&relation)
             .expect("a relation is deleted once");
-        self.last_writeback_times.remove(&relation);
         Some((
             StagedFiles {
                 relation,
@@ -338,6 +337,8 @@ impl StagingSpace {
             .accounts
             .remove(&relation)
             .expect("a relation is deleted once");
+        // A paced deletion can outlast the age at which the kernel flushes the remaining files.
+        self.last_writeback_times.remove(&relation);
         self.charged_bytes -= account.get_charged_bytes();
         self.granted_bytes -= account.get_granted_bytes();
         self.recycled_tree_nodes.extend(tree_nodes);

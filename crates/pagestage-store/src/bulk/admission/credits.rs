@@ -21,6 +21,8 @@ const BURST_SECONDS: f64 = 0.002;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Claimant {
     Build(BuildId),
+    /// The bulk reads of one generation.
+    Reader(BuildId),
     Repair,
     Reclamation,
 }
