@@ -3,11 +3,14 @@
 //! Query processes record their latencies, the service turns them into rates, and builders and
 //! publishers draw on those rates. A killed process leaves nothing to recover.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::NodeLimiter;
-use pagestage_client::rate_control::{BulkUsage, LatencyAccumulator, LatencySamples};
+use pagestage_client::rate_control::{
+    BulkUsage, CONGESTION_POLL_INTERVAL, CongestionThresholds, LatencyAccumulator, LatencySamples,
+    is_congested, wait_while_congested,
+};
 use pagestage_shmem::{CacheAligned, Shared, shared_struct};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -16,6 +19,9 @@ const BURST_BYTES: u64 = 2 << 20;
 
 /// A waiter looks again after this long, because the rate may have risen.
 const MAX_DELAY: Duration = Duration::from_millis(10);
+
+/// Builders can postpone this much of their rate during congestion, and use it afterwards.
+const BUILDER_BURST_NANOS: u64 = 200_000_000;
 
 shared_struct! {
     /// A token bucket. An admission needs a balance of at least zero, and may leave a debt.
@@ -31,6 +37,9 @@ shared_struct! {
     pub(crate) struct Pacing {
         /// One per [`RequestKind`].
         latencies: CacheAligned<[LatencyAccumulator; REQUEST_KIND_COUNT]>,
+        /// The requests in progress, and those that killed processes did not end.
+        request_count: CacheAligned<AtomicU32>,
+        pub congestion_thresholds: CacheAligned<CongestionThresholds>,
         /// Limits the pages that builders add to their relations and read back.
         pub builders: CacheAligned<RateLimiter>,
         /// Limits the pages that are published.
@@ -47,9 +56,61 @@ pub(crate) enum RequestKind {
 
 const REQUEST_KIND_COUNT: usize = 2;
 
+/// A foreground request in progress.
+pub(crate) struct RequestTimer<'a> {
+    pacing: &'a Pacing,
+    start_time: Instant,
+}
+
+impl RequestTimer<'_> {
+    pub fn record_latency(self, kind: RequestKind) {
+        LatencySamples::record(
+            &self.pacing.latencies[kind as usize],
+            self.start_time.elapsed(),
+        );
+    }
+}
+
+impl Drop for RequestTimer<'_> {
+    fn drop(&mut self) {
+        self.pacing.request_count.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Pacing {
-    pub fn record_latency(&self, kind: RequestKind, start_time: Instant) {
-        LatencySamples::record(&self.latencies[kind as usize], start_time.elapsed());
+    pub fn begin_request(&self) -> RequestTimer<'_> {
+        self.request_count.fetch_add(1, Relaxed);
+        RequestTimer {
+            pacing: self,
+            start_time: Instant::now(),
+        }
+    }
+
+    pub fn count_requests(&self) -> u32 {
+        self.request_count.load(Relaxed)
+    }
+
+    /// Admits `byte_count` bytes of a builder, or returns the time to wait before the next attempt.
+    pub fn try_admit_builder(&self, byte_count: u64) -> Result<(), Duration> {
+        self.try_admit_builder_at(byte_count, get_monotonic_nanos())
+    }
+
+    /// Congestion never lowers the builders' throughput: they wait for its end only while their
+    /// unused rate still accumulates.
+    fn try_admit_builder_at(&self, byte_count: u64, now: u64) -> Result<(), Duration> {
+        let urgency = self.builders.compute_fill(BUILDER_BURST_NANOS, now);
+        if (0.0..1.0).contains(&urgency)
+            && is_congested(&self.congestion_thresholds, self.count_requests(), urgency)
+        {
+            return Err(CONGESTION_POLL_INTERVAL);
+        }
+        self.builders
+            .try_admit_at(byte_count, BUILDER_BURST_NANOS, now)
+    }
+
+    /// Delays a step of a publish or a deletion. The caller must hold no lock that a query needs.
+    pub fn yield_to_queries(&self) {
+        wait_while_congested(&self.congestion_thresholds, None, || self.count_requests());
     }
 
     pub fn take_latencies(&self) -> [LatencySamples; REQUEST_KIND_COUNT] {
@@ -69,6 +130,10 @@ impl NodeLimiter for PublisherLimiter {
         let rate = self.0.publishers.rate.load(Relaxed);
         (rate > 0).then_some(rate as f64)
     }
+
+    fn yield_to_queries(&self) {
+        self.0.yield_to_queries();
+    }
 }
 
 fn get_monotonic_nanos() -> u64 {
@@ -76,20 +141,42 @@ fn get_monotonic_nanos() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
+fn convert_to_nanos(byte_count: u64, rate: u64) -> u64 {
+    (byte_count as f64 * 1e9 / rate as f64) as u64
+}
+
+fn compute_burst_nanos(rate: u64, min_burst_nanos: u64) -> u64 {
+    convert_to_nanos(BURST_BYTES, rate).max(min_burst_nanos)
+}
+
 impl RateLimiter {
     /// Admits `byte_count` bytes, or returns the time to wait before the next attempt.
     pub fn try_admit(&self, byte_count: u64) -> Result<(), Duration> {
-        self.try_admit_at(byte_count, get_monotonic_nanos())
+        self.try_admit_at(byte_count, 0, get_monotonic_nanos())
     }
 
-    fn try_admit_at(&self, byte_count: u64, now: u64) -> Result<(), Duration> {
+    /// Returns the balance as a fraction of the bucket. It is at least 1 if the bucket is full.
+    fn compute_fill(&self, min_burst_nanos: u64, now: u64) -> f64 {
+        let balance_nanos = now.wrapping_sub(self.zero_time.load(Relaxed)) as i64;
+        match self.rate.load(Relaxed) {
+            0 => 1.0,
+            rate => balance_nanos as f64 / compute_burst_nanos(rate, min_burst_nanos) as f64,
+        }
+    }
+
+    fn try_admit_at(
+        &self,
+        byte_count: u64,
+        min_burst_nanos: u64,
+        now: u64,
+    ) -> Result<(), Duration> {
         let rate = self.rate.load(Relaxed);
         if rate > 0 {
-            let convert_to_nanos = |byte_count| (byte_count as f64 * 1e9 / rate as f64) as u64;
-            let earliest_time = now.saturating_sub(convert_to_nanos(BURST_BYTES));
+            let earliest_time = now.saturating_sub(compute_burst_nanos(rate, min_burst_nanos));
             self.zero_time
                 .fetch_update(Relaxed, Relaxed, |time| {
-                    (time <= now).then(|| time.max(earliest_time) + convert_to_nanos(byte_count))
+                    (time <= now)
+                        .then(|| time.max(earliest_time) + convert_to_nanos(byte_count, rate))
                 })
                 .map_err(|time| Duration::from_nanos(time - now).min(MAX_DELAY))?;
         }
@@ -134,23 +221,32 @@ mod tests {
     fn limiter_admits_a_burst_and_repays_debt_at_the_current_rate() {
         let limiter = RateLimiter::default();
         let now = 60_000 * MILLISECOND;
-        assert_eq!(limiter.try_admit_at(1 << 30, now), Ok(()));
+        assert_eq!(limiter.try_admit_at(1 << 30, 0, now), Ok(()));
 
         limiter.set_rate_at(1_000_000, now);
-        assert_eq!(limiter.try_admit_at(BURST_BYTES, now), Ok(()));
-        assert_eq!(limiter.try_admit_at(8000, now), Ok(()));
-        assert_eq!(limiter.try_admit_at(1, now), Err(Duration::from_millis(8)));
+        assert_eq!(limiter.try_admit_at(BURST_BYTES, 0, now), Ok(()));
+        assert_eq!(limiter.try_admit_at(8000, 0, now), Ok(()));
+        assert_eq!(
+            limiter.try_admit_at(1, 0, now),
+            Err(Duration::from_millis(8))
+        );
 
         limiter.set_rate_at(4_000_000, now);
-        assert_eq!(limiter.try_admit_at(1, now), Err(Duration::from_millis(2)));
-        assert_eq!(limiter.try_admit_at(1 << 30, now + 2 * MILLISECOND), Ok(()));
         assert_eq!(
-            limiter.try_admit_at(1, now + 2 * MILLISECOND),
+            limiter.try_admit_at(1, 0, now),
+            Err(Duration::from_millis(2))
+        );
+        assert_eq!(
+            limiter.try_admit_at(1 << 30, 0, now + 2 * MILLISECOND),
+            Ok(())
+        );
+        assert_eq!(
+            limiter.try_admit_at(1, 0, now + 2 * MILLISECOND),
             Err(MAX_DELAY)
         );
 
         limiter.set_rate_at(0, now);
-        assert_eq!(limiter.try_admit_at(1, now), Ok(()));
+        assert_eq!(limiter.try_admit_at(1, 0, now), Ok(()));
         assert_eq!(
             limiter.take_usage().byte_count,
             (2 << 30) + BURST_BYTES + 8001

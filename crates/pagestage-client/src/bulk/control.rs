@@ -37,6 +37,9 @@ pub trait NodeLimiter: Send + Sync {
 
     /// Returns the current limit in bytes per second, if there is one.
     fn get_rate(&self) -> Option<f64>;
+
+    /// Waits, for a fraction of a second at most, while the node's queries are congested.
+    fn yield_to_queries(&self) {}
 }
 
 impl std::fmt::Debug for PublishControl {
@@ -140,6 +143,12 @@ impl PublishControl {
 
     pub(super) fn get_node_rate(&self) -> Option<f64> {
         self.node_limiter.as_ref()?.get_rate()
+    }
+
+    pub(super) fn yield_to_queries(&self) {
+        if let Some(limiter) = &self.node_limiter {
+            limiter.yield_to_queries();
+        }
     }
 
     pub(super) fn get_priority(&self) -> u8 {

@@ -239,6 +239,7 @@ impl<'a> Transfer<'a> {
             .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
         if stage != CopyStage::Fetching {
             send_chunks(&mut copy.connection, self.extent, || {
+                self.control.yield_to_queries();
                 self.control.get_node_rate()
             })?;
         }

@@ -153,8 +153,14 @@ impl Uploader {
             let build = self.build;
             let mut writer =
                 encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
-            encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
-                .map_err(UploadError::Source)?;
+            encode_pages(
+                source,
+                &self.control,
+                (fork, blocks),
+                &mut page_buffer,
+                &mut writer,
+            )
+            .map_err(UploadError::Source)?;
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 
@@ -230,12 +236,14 @@ fn split_ranges(ranges: &[BlockRange], page_count: u32) -> impl Iterator<Item = 
 
 fn encode_pages(
     source: &dyn PageSource,
+    control: &PublishControl,
     (fork, blocks): BlockRange,
     page_buffer: &mut [u8],
     writer: &mut ExtentWriter<'_>,
 ) -> Result<(), SourceError> {
     let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
     for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
+        control.yield_to_queries();
         let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);
         let pages = &mut page_buffer[..page_count * PAGE_SIZE];
         source.read_pages(

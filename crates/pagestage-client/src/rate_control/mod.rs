@@ -3,6 +3,7 @@
 //! Store nodes apply the rate to credits, and compute nodes to builders and publishers.
 
 mod config;
+mod congestion;
 mod controller;
 mod presence;
 mod samples;
@@ -12,6 +13,10 @@ mod tests;
 mod tick;
 
 pub use config::PacingConfig;
+pub use congestion::{
+    CONGESTION_POLL_INTERVAL, CongestionEstimator, CongestionThresholds, is_congested,
+    wait_while_congested,
+};
 pub use controller::{BulkUsage, RateController};
 pub use samples::{LatencyAccumulator, LatencySamples};
 pub use tick::Tick;

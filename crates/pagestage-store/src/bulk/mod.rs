@@ -77,6 +77,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns the durations, since the last call, of the log writes that held foreground pages.
     fn take_log_write_latencies(&self) -> LatencySamples;
 
+    /// Returns the number of log writes that are not yet durable. Must not block.
+    fn count_pending_log_writes(&self) -> u32;
+
     /// Proposes `relocations` to the log of `database`, and waits until they are applied.
     fn relocate_extents(
         &self,
@@ -164,10 +167,12 @@ impl BulkStore {
         let store = Self {
             node: Arc::new(BulkNode {
                 id,
-                cluster,
+                cluster: cluster.clone(),
                 peers: BulkPool::new(connector),
                 storage: ExtentStorage::open(directory, &config, metrics.clone())?,
-                admission: Admission::new(&config, metrics.clone()),
+                admission: Admission::new(&config, metrics.clone(), move || {
+                    cluster.count_pending_log_writes()
+                }),
                 buffers: BufferPool::default(),
                 relay: RelayState::new(config.max_extents_in_flight),
                 audited_topology: Mutex::default(),

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -90,6 +91,7 @@ pub(crate) struct LogStore {
     engine: Arc<Engine>,
     writes: Sender<LogWrite>,
     reads: Sender<Job>,
+    pending_write_count: Arc<AtomicU32>,
     latency: Arc<Mutex<WriteLatency>>,
 }
 
@@ -156,10 +158,12 @@ impl LogStore {
             latency: Arc::default(),
             metrics: metrics.clone(),
             writes: write_receiver,
+            pending_write_count: Arc::default(),
             batch: LogBatch::default(),
             has_foreground_entry: false,
         };
         let latency = writer.latency.clone();
+        let pending_write_count = writer.pending_write_count.clone();
         lifecycle.spawn_thread("raft-log-write", || writer.run())?;
 
         let (reads, read_receiver) = crossbeam_channel::unbounded::<Job>();
@@ -173,13 +177,20 @@ impl LogStore {
             engine,
             writes,
             reads,
+            pending_write_count,
             latency,
         })
     }
 
     /// Queues `write`. It is dropped if the node is stopping.
     pub(super) fn submit_write(&self, write: LogWrite) {
+        self.pending_write_count.fetch_add(1, Relaxed);
         let _ = self.writes.send(write);
+    }
+
+    /// Returns the number of submitted writes that are not yet durable.
+    pub(crate) fn count_pending_writes(&self) -> u32 {
+        self.pending_write_count.load(Relaxed)
     }
 
     /// Runs `job` on the reader thread. It is dropped if the node is stopping.
@@ -275,6 +286,7 @@ struct LogWriter {
     latency: Arc<Mutex<WriteLatency>>,
     metrics: Metrics,
     writes: Receiver<LogWrite>,
+    pending_write_count: Arc<AtomicU32>,
     batch: LogBatch,
     has_foreground_entry: bool,
 }
@@ -305,6 +317,8 @@ impl LogWriter {
         })?;
         self.file_system.check_syncs()?;
         self.record_write(written_bytes, start.elapsed());
+        self.pending_write_count
+            .fetch_sub(callbacks.len() as u32, Relaxed);
 
         pagestage_fault::hit("store.log.after_fsync");
         callbacks.into_iter().for_each(|on_durable| on_durable());

@@ -50,6 +50,10 @@ impl ClusterView for Groups {
         hasher.finish()
     }
 
+    fn count_pending_log_writes(&self) -> u32 {
+        self.context.log.count_pending_writes()
+    }
+
     fn take_log_write_latencies(&self) -> LatencySamples {
         self.context.log.take_foreground_latencies()
     }

@@ -10,7 +10,6 @@ mod remote;
 
 use std::sync::Arc;
 use std::time::Duration;
-use std::time::Instant;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
 use pagestage_shmem::{ProcessHandle, Region};
@@ -135,10 +134,11 @@ impl StorageManager {
     pub fn flush_log(&self) -> Result<Lsn> {
         self.inner.wait_for_admission()?;
         let lsn = self.inner.node.log.get_last_lsn();
-        let start_time = (lsn > self.inner.node.log.get_durable_lsn()).then(Instant::now);
+        let timer =
+            (lsn > self.inner.node.log.get_durable_lsn()).then(|| self.inner.begin_request());
         self.inner.wait_until_durable(lsn)?;
-        if let Some(start_time) = start_time {
-            self.inner.record_latency(RequestKind::LogFlush, start_time);
+        if let Some(timer) = timer.flatten() {
+            timer.record_latency(RequestKind::LogFlush);
         }
         Ok(lsn)
     }

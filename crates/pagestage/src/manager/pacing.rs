@@ -8,7 +8,7 @@ use pagestage_proto::{PAGE_SIZE, RelationId};
 use parking_lot::Mutex;
 
 use super::Attachment;
-use crate::pacing::RequestKind;
+use crate::pacing::RequestTimer;
 use crate::statistics::Statistic;
 
 /// Pages that a builder processes between two waits.
@@ -66,11 +66,9 @@ impl BuilderBatch {
 }
 
 impl Attachment {
-    /// Reports a request that began at `start_time`, unless this process takes part in a build.
-    pub(super) fn record_latency(&self, kind: RequestKind, start_time: Instant) {
-        if self.joined_builds.lock().is_empty() {
-            self.node.pacing.record_latency(kind, start_time);
-        }
+    /// Starts to time a foreground request, unless this process takes part in a build.
+    pub(super) fn begin_request(&self) -> Option<RequestTimer<'_>> {
+        (self.joined_builds.lock().is_empty()).then(|| self.node.pacing.begin_request())
     }
 
     /// Counts pages that were added to or read from `relation`. If this process builds it, the call
@@ -98,8 +96,7 @@ impl Attachment {
         while let Err(delay) = self
             .node
             .pacing
-            .builders
-            .try_admit((page_count * PAGE_SIZE) as u64)
+            .try_admit_builder((page_count * PAGE_SIZE) as u64)
             && now < deadline
         {
             thread::sleep(delay.min(deadline - now));

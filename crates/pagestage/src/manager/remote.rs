@@ -1,7 +1,6 @@
 //! Reads from the page store.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
@@ -185,7 +184,8 @@ impl Attachment {
         min_lsn: Lsn,
         pages: &mut [&mut Page],
     ) -> Result<()> {
-        let start_time = Instant::now();
+        // A longer read is part of a scan, whose duration says little about the load.
+        let timer = (pages.len() == 1).then(|| self.begin_request()).flatten();
         self.wait_until_durable(min_lsn)?;
         self.add_statistic(Statistic::RemotePageReads, pages.len());
         let database = self.node.config.database;
@@ -209,9 +209,10 @@ impl Attachment {
                 Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
                     self.node.stop(&error.to_string())
                 }
-                // A longer read is part of a scan, whose duration says little about the load.
-                Ok(()) if pages.len() == 1 => {
-                    self.record_latency(RequestKind::PageRead, start_time);
+                Ok(()) => {
+                    if let Some(timer) = timer {
+                        timer.record_latency(RequestKind::PageRead);
+                    }
                     return Ok(());
                 }
                 result => return Ok(result?),

@@ -109,6 +109,9 @@ pub(super) fn delete_segments(core: &Core) -> Result<()> {
             complete_deletion(core, deletion);
             continue;
         };
+        if deletion.is_build {
+            node.pacing.yield_to_queries();
+        }
         hit("manager.delete.before_truncate");
         let path = node.segments.get_path(deletion.relation, segment);
         // An unlink alone would free nothing while an idle process holds a handle, and everything

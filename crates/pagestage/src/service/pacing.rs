@@ -1,6 +1,6 @@
 //! Adapts the rates of builders, publishers and deletion to the latency of the node's queries (R6).
 
-use pagestage_client::rate_control::{BulkUsage, RateController, Tick};
+use pagestage_client::rate_control::{BulkUsage, CongestionEstimator, RateController, Tick};
 
 use super::Core;
 use crate::Result;
@@ -31,6 +31,7 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
         ["deletion by reads", "deletion by flushes"]
             .map(|name| RateController::new(name, builder_config)),
     ];
+    let mut congestion = CongestionEstimator::default();
     loop {
         let (tick, remaining_time) = Tick::get_current();
         if node.wait_for_stop(remaining_time) {
@@ -39,12 +40,16 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
         let latencies = node.pacing.take_latencies();
         let usages = limiters.map(|limiter| limiter.take_usage());
         let is_active = usages.iter().any(|usage| usage.is_active);
+        let mut has_load = false;
         for ((limiter, controllers), usage) in limiters.iter().zip(&mut controllers).zip(usages) {
             let usage = BulkUsage { is_active, ..usage };
             let rate = (controllers.iter_mut().zip(&latencies))
                 .filter_map(|(controller, samples)| controller.advance(tick, samples, usage))
                 .reduce(f64::min);
             limiter.set_rate(rate);
+            has_load |= rate.is_some();
         }
+        let request_count = has_load.then(|| node.pacing.count_requests());
+        congestion.advance(request_count, &node.pacing.congestion_thresholds);
     }
 }

@@ -12,7 +12,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagestage_client::rate_control::{LatencyAccumulator, LatencySamples, RateController, Tick};
+use pagestage_client::rate_control::{
+    CongestionEstimator, CongestionThresholds, LatencyAccumulator, LatencySamples, RateController,
+    Tick, wait_while_congested,
+};
 use pagestage_proto::extent_format::EXTENT_ALIGNMENT;
 use parking_lot::{FairMutex, Mutex};
 
@@ -67,11 +70,18 @@ pub(super) struct Admission {
     next_disk_time: Mutex<Instant>,
     /// A semaphore: each paced write in progress has one message in the channel.
     write_slots: (Sender<()>, Receiver<()>),
+    count_pending_log_writes: Box<dyn Fn() -> u32 + Send + Sync>,
+    congestion: Mutex<CongestionEstimator>,
+    congestion_thresholds: CongestionThresholds,
     metrics: BulkMetrics,
 }
 
 impl Admission {
-    pub fn new(config: &BulkConfig, metrics: BulkMetrics) -> Self {
+    pub fn new(
+        config: &BulkConfig,
+        metrics: BulkMetrics,
+        count_pending_log_writes: impl Fn() -> u32 + Send + Sync + 'static,
+    ) -> Self {
         let max_rate = config.max_rate.map(|rate| rate.0 as f64);
         let pacing = config.to_pacing_config();
         let log_pacing = pacing.scale_allowance(LOG_WRITE_ALLOWANCE_FACTOR);
@@ -89,6 +99,9 @@ impl Admission {
             last_write_time: FairMutex::new(Instant::now()),
             next_disk_time: Mutex::new(Instant::now()),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
+            count_pending_log_writes: Box::new(count_pending_log_writes),
+            congestion: Mutex::default(),
+            congestion_thresholds: CongestionThresholds::default(),
             metrics,
         }
     }
@@ -111,6 +124,10 @@ impl Admission {
         if usage.is_active && rate.is_some() {
             self.disk_limit.lock().raise_ceiling(Tick::INTERVAL);
         }
+        let write_count = rate.map(|_| (self.count_pending_log_writes)());
+        self.congestion
+            .lock()
+            .advance(write_count, &self.congestion_thresholds);
         // Without foreground requests, a stall of the disk delays nothing but bulk work.
         let ceiling = rate.and(self.get_disk_ceiling());
         let rate = [rate, ceiling, self.max_rate]
@@ -142,6 +159,11 @@ impl Admission {
                 self.wait_for_write_turn(chunk_bytes, deadline);
                 self.write_slots.0.send(()).expect("self owns the receiver");
                 self.wait_for_disk_limit(chunk_bytes);
+                wait_while_congested(
+                    &self.congestion_thresholds,
+                    Some(deadline),
+                    &self.count_pending_log_writes,
+                );
             }
             let start = Instant::now();
             let result = write_chunk(&data[offset..][..chunk_bytes], offset as u64);
@@ -195,7 +217,7 @@ mod tests {
 
     #[test]
     fn disk_limit_caps_credits_only_under_foreground_load() {
-        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default());
+        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default(), || 0);
         let (start, stall) = (Instant::now(), Duration::from_millis(100));
         for span in [start..start + stall, start + stall..start + 2 * stall] {
             (admission.disk_limit.lock()).record_write(span, 4_000_000, 100e6);
@@ -216,7 +238,7 @@ mod tests {
 
     #[test]
     fn waiting_write_follows_a_rate_that_rises() {
-        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default());
+        let admission = Admission::new(&BulkConfig::default(), BulkMetrics::default(), || 0);
         let deadline = Instant::now() + Duration::from_secs(60);
         admission.credits.set_rate(Some(1.0));
         thread::scope(|scope| {

@@ -106,6 +106,10 @@ impl ClusterView for NodeView {
         self.log.lock().map.version
     }
 
+    fn count_pending_log_writes(&self) -> u32 {
+        0
+    }
+
     fn take_log_write_latencies(&self) -> LatencySamples {
         LatencySamples::default()
     }
