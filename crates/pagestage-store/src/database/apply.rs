@@ -182,8 +182,7 @@ impl State {
             } => {
                 self.check_new_generation(relation)?;
                 self.check_number_unused(relation, None)?;
-                self.relations
-                    .insert(relation, Arc::new(Relation::new(lsn, visibility)));
+                self.insert_relation(relation, Relation::new(lsn, visibility));
                 Ok(())
             }
             Record::WritePages {
@@ -218,7 +217,14 @@ impl State {
                 self.update_relation(relation, |live| live.truncate_fork(lsn, fork, block_count))
             }
             Record::DropRelation { relation } => {
-                self.update_relation(relation, |live| live.dropped_lsn = Some(lsn))
+                let mut was_live = false;
+                self.update_relation(relation, |live| {
+                    (live.dropped_lsn, was_live) = (Some(lsn), true)
+                })?;
+                if was_live {
+                    self.unused_numbers.insert(relation.number);
+                }
+                Ok(())
             }
             Record::ExposeRelation { relation } => self.update_relation(relation, |live| {
                 if live.visibility == Visibility::Provisional {
@@ -269,6 +275,9 @@ impl State {
         relation: RelationId,
         replaces: Option<Generation>,
     ) -> RecordResult {
+        if self.unused_numbers.contains(&relation.number) {
+            return Ok(());
+        }
         match self
             .iter_generations(relation.number)
             .find(|(_, found)| found.dropped_lsn.is_none())
@@ -382,7 +391,7 @@ impl State {
         }
         let (pages, manifest) = (build.pages.clone(), build.manifest.clone());
         let built = Relation::from_build(lsn, visibility, fork_sizes, pages, manifest);
-        self.relations.insert(relation, Arc::new(built));
+        self.insert_relation(relation, built);
         let page_count = fork_sizes.into_iter().flatten().map(u64::from).sum();
         self.end_build(
             relation,

@@ -66,7 +66,7 @@ impl Storage {
                             Arc::make_mut(&mut state.relations[&id]).remove_change(change);
                         }
                         Removal::Relation if state.get_relation(id).is_none() => {
-                            state.relations.remove(&id);
+                            state.remove_relation(id);
                         }
                         Removal::Relation => {}
                     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use pagestage_proto::{
     AbortReason, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation, Lsn, Manifest,
     PageImage, RelationId, RelationNumber, StoreError, WriterId,
@@ -66,6 +66,10 @@ pub(super) struct State {
     pub ended_builds: OrdMap<Generation, EndedBuild>,
     /// The highest generation that was removed from `ended_builds`.
     pub expired_generation: Generation,
+    /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
+    /// scan all the generations that it had during the retention period.
+    #[serde(skip)]
+    pub unused_numbers: OrdSet<RelationNumber>,
 }
 
 impl State {
@@ -89,6 +93,20 @@ impl State {
     pub fn get_relation(&self, id: RelationId) -> Option<&Relation> {
         let relation = self.relations.get(&id)?;
         (!relation.is_dropped_at(self.horizon_lsn)).then_some(relation)
+    }
+
+    /// Adds a live generation.
+    pub fn insert_relation(&mut self, id: RelationId, relation: Relation) {
+        self.unused_numbers.remove(&id.number);
+        self.relations.insert(id, Arc::new(relation));
+    }
+
+    /// Removes an expired generation.
+    pub fn remove_relation(&mut self, id: RelationId) {
+        self.relations.remove(&id);
+        if self.iter_generations(id.number).next().is_none() {
+            self.unused_numbers.remove(&id.number);
+        }
     }
 
     /// Yields the stored generations of `number`, newest first.

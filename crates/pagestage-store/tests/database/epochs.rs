@@ -251,3 +251,27 @@ fn relation_list_is_paginated() {
         .unwrap();
     assert_eq!((remainder.len(), has_more), (1, false));
 }
+
+#[test]
+fn reused_number_has_one_live_generation() {
+    for is_built in [false, true] {
+        let mut replica = Replica::new();
+        let older_build = replica.begin_build(1);
+        let drop_record = Record::DropRelation {
+            relation: replica.create_relation(1, &[1]),
+        };
+        replica.append_records([drop_record.clone()]);
+        if is_built {
+            replica.append_records([make_commit(older_build, &[], None)]);
+        } else {
+            replica.create_relation(1, &[2]);
+        }
+        // A repeated drop does not free the number again.
+        replica.append_records([drop_record]);
+        let (relation, visibility) = (replica.allocate_relation(1), Visibility::Public);
+        replica.assert_rejected(Record::CreateRelation {
+            relation,
+            visibility,
+        });
+    }
+}
