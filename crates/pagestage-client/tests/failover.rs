@@ -351,3 +351,40 @@ fn appender_resends_unacknowledged_batches_to_the_new_leader() {
     assert_eq!(*received.lock(), [(0, 11), (0, 12), (2, 12), (2, 13)]);
     assert_eq!(appender.get_in_flight_bytes(), 0);
 }
+
+#[test]
+fn paced_read_obtains_credit_for_its_pages_from_the_node_that_sent_them() {
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let recorded_requests = requests.clone();
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        serve_requests(connection, |request| match request {
+            Request::AcquireReadCredit { byte_count, .. } => {
+                let mut requests = recorded_requests.lock();
+                requests.push((node, byte_count));
+                Ok([Response::Done, Response::Throttled][requests.len() % 2].clone())
+            }
+            request if node == 1 => answer_read(request),
+            request => answer_corrupt_read(request),
+        })
+    });
+    check_read(&mut client, 0, 256).unwrap();
+    assert!(requests.lock().is_empty());
+
+    client.enable_read_pacing();
+    check_read(&mut client, 0, 256).unwrap();
+    assert_eq!(*requests.lock(), [(1, 1 << 20); 4]);
+}
+
+#[test]
+fn paced_read_succeeds_if_its_node_fails_before_the_credit() {
+    let (_servers, mut client) = start_nodes(|_, _, connection| {
+        serve_requests(connection, |request| match request {
+            Request::AcquireReadCredit { .. } => Err(StoreError::Unavailable {
+                detail: String::new(),
+            }),
+            request => answer_read(request),
+        })
+    });
+    client.enable_read_pacing();
+    check_read(&mut client, 0, 128).unwrap();
+}

@@ -26,8 +26,8 @@ pub const PROCESS_FAULT_POINTS: &[&str] = &[
     "manager.finish.reported",
 ];
 
-/// Fault points in the service process. `manager.staging.disk_full` and
-/// `manager.finish.withhold_batch` take a trigger.
+/// Fault points in the service process. `manager.staging.disk_full`,
+/// `manager.finish.withhold_batch` and `manager.delete.congested` take a trigger.
 pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.start.attached",
     "manager.start.catalog_rebuilt",
@@ -53,6 +53,7 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.abort.marked",
     "manager.truncate.revoked",
     "manager.drop.marked",
+    "manager.delete.congested",
     "manager.delete.before_truncate",
     "manager.delete.before_unlink",
     "manager.delete.unlinked",

@@ -90,6 +90,10 @@ impl Pacing {
         self.request_count.load(Relaxed)
     }
 
+    pub fn is_congested(&self, urgency: f64) -> bool {
+        is_congested(&self.congestion_thresholds, self.count_requests(), urgency)
+    }
+
     /// Admits `byte_count` bytes of a builder, or returns the time to wait before the next attempt.
     pub fn try_admit_builder(&self, byte_count: u64) -> Result<(), Duration> {
         self.try_admit_builder_at(byte_count, get_monotonic_nanos())
@@ -99,16 +103,14 @@ impl Pacing {
     /// unused rate still accumulates.
     fn try_admit_builder_at(&self, byte_count: u64, now: u64) -> Result<(), Duration> {
         let urgency = self.builders.compute_fill(BUILDER_BURST_NANOS, now);
-        if (0.0..1.0).contains(&urgency)
-            && is_congested(&self.congestion_thresholds, self.count_requests(), urgency)
-        {
+        if (0.0..1.0).contains(&urgency) && self.is_congested(urgency) {
             return Err(CONGESTION_POLL_INTERVAL);
         }
         self.builders
             .try_admit_at(byte_count, BUILDER_BURST_NANOS, now)
     }
 
-    /// Delays a step of a publish or a deletion. The caller must hold no lock that a query needs.
+    /// Delays a step of a publish. The caller must hold no lock that a query needs.
     pub fn yield_to_queries(&self) {
         wait_while_congested(&self.congestion_thresholds, None, || self.count_requests());
     }
@@ -216,6 +218,34 @@ mod tests {
     use super::*;
 
     const MILLISECOND: u64 = 1_000_000;
+
+    #[test]
+    fn congestion_postpones_builders_only_until_their_bucket_is_full() {
+        let pacing = Pacing {
+            latencies: CacheAligned(std::array::from_fn(|_| {
+                LatencySamples::create_accumulator()
+            })),
+            request_count: Default::default(),
+            congestion_thresholds: CacheAligned([1.into(), 1.into()]),
+            builders: Default::default(),
+            publishers: Default::default(),
+        };
+        let start = 60_000 * MILLISECOND;
+        pacing.builders.set_rate_at(100_000_000, start);
+        let admit_at = |byte_count, elapsed_ms| {
+            pacing.try_admit_builder_at(byte_count, start + elapsed_ms * MILLISECOND)
+        };
+        let timer = pacing.begin_request();
+        assert_eq!(admit_at(20_000_000, 0), Ok(()));
+        assert_eq!(admit_at(1, 199), Err(CONGESTION_POLL_INTERVAL));
+        assert_eq!(admit_at(1_000_000, 200), Ok(()));
+        assert_eq!(admit_at(1, 200), Err(CONGESTION_POLL_INTERVAL));
+
+        drop(timer);
+        assert_eq!(admit_at(19_000_000, 200), Ok(()));
+        assert_eq!(admit_at(500_000, 200), Ok(()));
+        assert_eq!(admit_at(1, 200), Err(Duration::from_millis(5)));
+    }
 
     #[test]
     fn limiter_admits_a_burst_and_repays_debt_at_the_current_rate() {

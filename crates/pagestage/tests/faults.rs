@@ -390,3 +390,22 @@ fn finish_after_killed_evictor(mode: PublishMode, is_redone: bool) {
     );
     node.assert_cleaned_up(relation);
 }
+
+#[test]
+fn postponed_deletion_continues_when_a_build_needs_the_space() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.staging.quota = convert_to_size(20));
+    let congestion = (faults.controller)
+        .arm_point("manager.delete.congested", Rule::always(Action::Trigger))
+        .unwrap();
+    node.stage_build(NUMBER, 16).finish(|_| Ok(())).unwrap();
+    wait_until(|| {
+        (congestion.count_hits() > 10)
+            .then_some(())
+            .ok_or("no deletion is waiting")
+    });
+    assert_eq!(node.list_staged_files().len(), 4);
+
+    node.stage_build(NUMBER, 12).finish(|_| Ok(())).unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 12]));
+}

@@ -54,6 +54,9 @@ struct SnapshotSelector {
     /// Read the relation as it was at this LSN [default: the latest]
     #[arg(long)]
     lsn: Option<Lsn>,
+    /// Read at full speed, even if that delays queries
+    #[arg(long)]
+    unpaced: bool,
 }
 
 /// The error that makes the process exit with 3.

@@ -14,18 +14,19 @@ const MAX_CHUNK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Sends `extent`. The peer must accept one chunk per [`RESPONSE_TIMEOUT`].
 ///
-/// While `get_rate` returns the sender's rate in bytes per second, the chunks are spaced. A whole
-/// extent would otherwise queue on the link ahead of foreground requests.
+/// `prepare_chunk` precedes each chunk, and may wait. While it returns the sender's rate in bytes per
+/// second, the chunks are spaced, so that no whole extent queues on the link ahead of queries.
 pub fn send_chunks(
     connection: &mut Connection,
     extent: &[u8],
-    get_rate: impl Fn() -> Option<f64>,
+    prepare_chunk: impl Fn() -> Option<f64>,
 ) -> Result<(), TransportError> {
     let mut send_time = Instant::now();
     extent.chunks(CHUNK_BYTES).try_for_each(|chunk| {
         std::thread::sleep(send_time - Instant::now());
         yield_cpu_if_due();
-        let seconds = get_rate().map_or(0.0, |rate| chunk.len() as f64 / (SEND_RATE_FACTOR * rate));
+        let seconds =
+            prepare_chunk().map_or(0.0, |rate| chunk.len() as f64 / (SEND_RATE_FACTOR * rate));
         send_time = Instant::now() + Duration::from_secs_f64(seconds).min(MAX_CHUNK_INTERVAL);
         connection.send_raw(chunk, Instant::now() + RESPONSE_TIMEOUT)
     })

@@ -16,8 +16,8 @@ const HISTORY_TICKS: usize = 80;
 /// Percentiles of the recent request counts that bulk work accepts at an urgency of 0 and of 1.
 const THRESHOLD_PERCENTILES: [usize; 2] = [25, 95];
 
-/// The urgency of a step of a pipeline, whose other threads make up for its delay.
-const STEP_URGENCY: f64 = 0.25;
+/// The urgency of a step of a publish or a deletion. Later steps make up for its delay.
+pub const STEP_URGENCY: f64 = 0.25;
 
 /// Longest wait of such a step.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(50);

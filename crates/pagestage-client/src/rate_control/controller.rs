@@ -51,6 +51,10 @@ const RATE_SMOOTHING: f64 = 0.01;
 /// The rate grows only up to this multiple of what is used, so that a decrease has effect.
 const MAX_UNUSED_RATE_FACTOR: f64 = 1.4;
 
+/// A rate above that multiple, left by earlier and cheaper work, is multiplied by this in each window,
+/// down to [`INITIAL_RATE`]. While the latency is too high, it falls as fast as a rate can.
+const UNUSED_RATE_DECAY: f64 = 0.9;
+
 /// Weight of one tick in the moving average of the used rate.
 const USAGE_SMOOTHING: f64 = 0.15;
 
@@ -214,7 +218,13 @@ impl RateController {
             .powf(GAIN)
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
         let factor = factor * (self.average_rate / self.rate).max(1.0).powf(RECOVERY_GAIN);
-        let max_rate = self.rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
+        let decayed_rate = match latency > threshold {
+            true => self.rate * MIN_RATE_FACTOR,
+            false => self
+                .rate
+                .min(INITIAL_RATE.max(self.rate * UNUSED_RATE_DECAY)),
+        };
+        let max_rate = decayed_rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
         // Near the floor a stall cannot lower the rate, so stalls of any cause have similar rates.
         let ceiling = (self.saturation.advance(latency / threshold, self.used_rate))
             .filter(|ceiling| ceiling * MIN_RATE_FACTOR > self.get_min_rate());

@@ -14,8 +14,8 @@ mod tick;
 
 pub use config::PacingConfig;
 pub use congestion::{
-    CONGESTION_POLL_INTERVAL, CongestionEstimator, CongestionThresholds, is_congested,
-    wait_while_congested,
+    CONGESTION_POLL_INTERVAL, CongestionEstimator, CongestionThresholds, STEP_URGENCY,
+    is_congested, wait_while_congested,
 };
 pub use controller::{BulkUsage, RateController};
 pub use samples::{LatencyAccumulator, LatencySamples};

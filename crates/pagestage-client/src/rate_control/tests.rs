@@ -10,10 +10,11 @@ use super::*;
 
 const MIB: f64 = (1 << 20) as f64;
 
-/// Controllers whose bulk work uses their whole rate, and delays the same requests.
+/// Controllers whose bulk work uses their rate up to `max_used_rate`, and delays the same requests.
 struct Simulation {
     controllers: Vec<RateController>,
     tick: Tick,
+    max_used_rate: f64,
     /// The rates of the current tick.
     rates: Vec<f64>,
     /// The last rates outside a pause.
@@ -31,6 +32,7 @@ impl Simulation {
                 (0..controller_count).map(|_| RateController::new("test", config)),
             ),
             tick: Tick(0),
+            max_used_rate: f64::MAX,
             rates: vec![0.0; controller_count],
             work_rates: vec![0.0; controller_count],
         }
@@ -45,6 +47,9 @@ impl Simulation {
         get_latency: impl Fn(f64) -> Duration,
     ) -> f64 {
         for _ in 0..seconds * TICKS_PER_SECOND {
+            for rate in &mut self.rates {
+                *rate = rate.min(self.max_used_rate);
+            }
             let (accumulator, total_rate) = (
                 LatencySamples::create_accumulator(),
                 self.rates[..active_count].iter().sum(),
@@ -247,4 +252,16 @@ fn floor_of_many_nodes_does_not_raise_the_baseline() {
     let mut simulation = Simulation::new(16, 8);
     let total_rate = simulation.run_load(120, 8, create_latency_model(2, 160.0 * MIB));
     assert!(total_rate < 270.0 * MIB, "{} MiB/s", total_rate / MIB);
+}
+
+#[test]
+fn unused_rate_of_earlier_work_does_not_delay_a_decrease() {
+    let mut simulation = Simulation::new(1, 1);
+    assert_near(
+        simulation.run_load(15, 1, create_latency_model(2, 900.0 * MIB)),
+        900.0 * MIB,
+    );
+    simulation.max_used_rate = 100.0 * MIB;
+    let rate = simulation.run_load(3, 1, create_latency_model(2, 60.0 * MIB));
+    assert!(rate < 140.0 * MIB, "{} MiB/s", rate / MIB);
 }

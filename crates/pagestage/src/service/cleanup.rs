@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use pagestage_fault::hit;
+use pagestage_client::rate_control::{CONGESTION_POLL_INTERVAL, STEP_URGENCY};
+use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{AbortReason, Record, RelationId};
 
 use super::Core;
@@ -109,9 +110,6 @@ pub(super) fn delete_segments(core: &Core) -> Result<()> {
             complete_deletion(core, deletion);
             continue;
         };
-        if deletion.is_build {
-            node.pacing.yield_to_queries();
-        }
         hit("manager.delete.before_truncate");
         let path = node.segments.get_path(deletion.relation, segment);
         // An unlink alone would free nothing while an idle process holds a handle, and everything
@@ -139,14 +137,22 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
             });
         }
         // The space of a build is not needed until a request lacks it.
-        let delay =
-            (core.deletion_limiter.try_admit(0).err()).filter(|_| registry.space_waiter_count == 0);
+        let delay = (!deletions.is_empty() && registry.space_waiter_count == 0)
+            .then(|| get_pacing_delay(core))
+            .flatten();
         if let Some(index) = find_next_deletion(deletions, delay.is_some()) {
             return deletions.remove(index);
         }
         (core.registry_changed).wait_for(&mut registry, delay.unwrap_or(IDLE_TIMEOUT));
     }
     None
+}
+
+/// Returns how long the deletion of builds should yield to queries.
+fn get_pacing_delay(core: &Core) -> Option<Duration> {
+    let is_congested =
+        core.node.pacing.is_congested(STEP_URGENCY) || is_triggered("manager.delete.congested");
+    (core.deletion_limiter.try_admit(0).err()).or(is_congested.then_some(CONGESTION_POLL_INTERVAL))
 }
 
 fn find_next_deletion(deletions: &VecDeque<Deletion>, defers_builds: bool) -> Option<usize> {

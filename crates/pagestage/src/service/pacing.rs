@@ -1,16 +1,23 @@
 //! Adapts the rates of builders, publishers and deletion to the latency of the node's queries (R6).
 
-use pagestage_client::rate_control::{BulkUsage, CongestionEstimator, RateController, Tick};
+use pagestage_client::rate_control::{
+    BulkUsage, CongestionEstimator, PacingConfig, RateController, Tick,
+};
 
 use super::Core;
 use crate::Result;
 
-/// Builders may cause this multiple of the configured increase of latency. They also evict the pages
-/// of queries from the host's buffers, which the storage manager cannot time.
-const BUILDER_ALLOWANCE_FACTOR: f64 = 0.6;
+/// Builders may cause these multiples of the configured relative and absolute increase of latency.
+/// They also evict the pages of queries from the host's buffers, which outlasts a pause and so raises
+/// the baseline.
+const BUILDER_RATIO_FACTOR: f64 = 0.3;
+const BUILDER_SLACK_FACTOR: f64 = 0.6;
 
-/// The same for publishers. The store's credits then
-/// limit a publish first where the store is the bottleneck, and they are fair between nodes.
+/// The multiple of both for deletion. It is below 1, so deletion yields to the publishes of all nodes.
+const DELETION_ALLOWANCE_FACTOR: f64 = 0.6;
+
+/// The same for publishers. The store's credits then limit a publish first where the store is the
+/// bottleneck, and they are fair between nodes.
 const PUBLISHER_ALLOWANCE_FACTOR: f64 = 1.25;
 
 pub(super) fn adapt_rates(core: &Core) -> Result<()> {
@@ -20,16 +27,19 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
         &node.pacing.publishers,
         &core.deletion_limiter,
     ];
-    let builder_config = config.scale_allowance(BUILDER_ALLOWANCE_FACTOR);
+    let builder_config = PacingConfig {
+        latency_slack: config.scale_allowance(BUILDER_SLACK_FACTOR).latency_slack,
+        ..config.scale_allowance(BUILDER_RATIO_FACTOR)
+    };
+    let deletion_config = config.scale_allowance(DELETION_ALLOWANCE_FACTOR);
     let publisher_config = config.scale_allowance(PUBLISHER_ALLOWANCE_FACTOR);
     let mut controllers = [
         ["builders by reads", "builders by flushes"]
             .map(|name| RateController::new(name, builder_config)),
         ["publishers by reads", "publishers by flushes"]
             .map(|name| RateController::new(name, publisher_config)),
-        // With the lower allowance, deletion yields to the publishes of all nodes.
         ["deletion by reads", "deletion by flushes"]
-            .map(|name| RateController::new(name, builder_config)),
+            .map(|name| RateController::new(name, deletion_config)),
     ];
     let mut congestion = CongestionEstimator::default();
     loop {

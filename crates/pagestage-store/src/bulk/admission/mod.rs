@@ -158,12 +158,12 @@ impl Admission {
                     .min(chunk_bytes);
                 self.wait_for_write_turn(chunk_bytes, deadline);
                 self.write_slots.0.send(()).expect("self owns the receiver");
-                self.wait_for_disk_limit(chunk_bytes);
                 wait_while_congested(
                     &self.congestion_thresholds,
                     Some(deadline),
                     &self.count_pending_log_writes,
                 );
+                self.wait_for_disk_limit(chunk_bytes);
             }
             let start = Instant::now();
             let result = write_chunk(&data[offset..][..chunk_bytes], offset as u64);
@@ -234,6 +234,29 @@ mod tests {
             admission.credits.get_rate()
         });
         assert_eq!(rates.reduce(f64::max).map(f64::round), Some(28e6));
+    }
+
+    #[test]
+    fn paced_write_waits_while_more_log_writes_than_usual_are_pending() {
+        let (sender, pending_counts) = crossbeam_channel::unbounded();
+        let count_pending = move || pending_counts.try_recv().unwrap_or(1);
+        let admission = Admission::new(
+            &BulkConfig::default(),
+            BulkMetrics::default(),
+            count_pending,
+        );
+        (0..100).for_each(|_| {
+            admission.record_latency(ForegroundKind::Append, Duration::from_millis(1))
+        });
+        admission.update_rate(Tick::get_current().0, LatencySamples::default());
+        sender.send(9).unwrap();
+        let start_time = Instant::now();
+        let check_wait = |_: &[u8], _| {
+            assert!(sender.is_empty() && start_time.elapsed() >= Duration::from_millis(1));
+            Ok(())
+        };
+        admission.write_paced(&[0], check_wait).unwrap();
+        assert!(sender.is_empty());
     }
 
     #[test]
