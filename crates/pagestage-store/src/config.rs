@@ -65,7 +65,8 @@ pub struct ReplicationConfig {
     pub node_timeout: Duration,
     /// Size of one Raft log file.
     pub log_file_size: ByteSize,
-    /// Size of the node's Raft log above which compacted files are reused or deleted.
+    /// Size of the node's Raft log above which compacted files are reused. Files beyond 1.5 times this
+    /// size are deleted, and a commit to a new file is slower. See journal/foreground-bound.md.
     pub log_purge_threshold: ByteSize,
     /// Log that a group keeps for a lagging replica. One that lags further receives a snapshot.
     pub max_retained_log: ByteSize,
@@ -89,7 +90,7 @@ impl Default for ReplicationConfig {
             writer_timeout: Duration::from_mins(10),
             node_timeout: Duration::from_mins(2),
             log_file_size: ByteSize::mib(32),
-            log_purge_threshold: ByteSize::mib(128),
+            log_purge_threshold: ByteSize::mib(512),
             max_retained_log: ByteSize::mib(256),
             max_unapplied_log: ByteSize::mib(32),
             snapshot_rate: ByteSize::mib(128),
