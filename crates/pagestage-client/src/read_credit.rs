@@ -42,7 +42,8 @@ impl ReadDebts {
 
 impl StoreClient {
     /// Makes the page reads of this client bulk traffic: they share each store node's credits with
-    /// publishes, and so slow down when they delay queries. An idle store does not limit them.
+    /// publishes, and so slow down when they delay queries. Without queries, only `bulk.max_rate`
+    /// limits them. A slow scan of a changing relation can outlast the retention period (R5).
     pub fn enable_read_pacing(&mut self) {
         self.pool.read_debts.get_or_insert_default();
     }

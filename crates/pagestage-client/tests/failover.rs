@@ -377,14 +377,19 @@ fn paced_read_obtains_credit_for_its_pages_from_the_node_that_sent_them() {
 
 #[test]
 fn paced_read_succeeds_if_its_node_fails_before_the_credit() {
+    static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
     let (_servers, mut client) = start_nodes(|_, _, connection| {
         serve_requests(connection, |request| match request {
-            Request::AcquireReadCredit { .. } => Err(StoreError::Unavailable {
-                detail: String::new(),
-            }),
+            Request::AcquireReadCredit { .. } => {
+                REQUEST_COUNT.fetch_add(1, SeqCst);
+                Err(StoreError::Unavailable {
+                    detail: String::new(),
+                })
+            }
             request => answer_read(request),
         })
     });
     client.enable_read_pacing();
     check_read(&mut client, 0, 128).unwrap();
+    assert!(REQUEST_COUNT.load(SeqCst) > 0);
 }

@@ -63,7 +63,7 @@ pub fn export_relation(arguments: &ExportArguments, json_output: bool) -> Result
             .write_pages(buffer, offset)
             .with_context(describe_write)
     };
-    let is_paced = !arguments.selector.unpaced;
+    let is_paced = arguments.selector.paced;
     let ranges = snapshot.list_ranges(fork);
     let result = scan_ranges(
         &client,

@@ -54,9 +54,11 @@ struct SnapshotSelector {
     /// Read the relation as it was at this LSN [default: the latest]
     #[arg(long)]
     lsn: Option<Lsn>,
-    /// Read at full speed, even if that delays queries
+    /// Slow down when the reads delay queries
+    // It is off because a slower scan of a changing relation can outlast `database.retention`, and then
+    // fails. Use it beside queries, for a relation that does not change. See journal/foreground-bound.md.
     #[arg(long)]
-    unpaced: bool,
+    paced: bool,
 }
 
 /// The error that makes the process exit with 3.

@@ -31,7 +31,7 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
             .remove(&database)
             .with_context(|| format!("database {database} has no replicas"))?;
     }
-    let is_paced = !arguments.selector.unpaced;
+    let is_paced = arguments.selector.paced;
     let ranges = Fork::ALL.map(|fork| snapshot.list_ranges(fork)).concat();
     // The digest of a relation is the wrapping sum of the digests of its ranges.
     let digest = AtomicU64::new(0);

@@ -65,3 +65,36 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
         }
     }
 }
+
+#[test]
+fn only_a_paced_scan_takes_credits() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 2048);
+    cluster.import_pages(7, &pages);
+    // A restart resets the counters.
+    cluster.run_json("cluster down");
+    cluster.run_json("cluster up");
+    let count_granted_bytes = || -> u64 {
+        let metrics = (0..3).map(|index| {
+            fetch_metrics(cluster.get_monitoring_address(Node::Store(index))).unwrap()
+        });
+        let metrics = String::from_iter(metrics);
+        let values = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix("pagestage_bulk_granted_bytes_total "));
+        values.map(|value| value.parse::<u64>().unwrap()).sum()
+    };
+    let command = "relation export --database 0 --relation 7 --output -";
+    assert!(cluster.run_command(command).assert_success().stdout == pages);
+    cluster.run_json("relation verify --database 0 --relation 7");
+    assert_eq!(count_granted_bytes(), 0);
+
+    assert!(
+        cluster
+            .run_command(&format!("{command} --paced"))
+            .assert_success()
+            .stdout
+            == pages
+    );
+    wait_until("a node has granted credit", || count_granted_bytes() > 0);
+}

@@ -254,13 +254,16 @@ fn relation_list_is_paginated() {
 
 #[test]
 fn reused_number_has_one_live_generation() {
-    for is_built in [false, true] {
+    for (is_built, has_cache) in [(false, true), (true, true), (false, false), (true, false)] {
         let mut replica = Replica::new();
         let older_build = replica.begin_build(1);
         let drop_record = Record::DropRelation {
             relation: replica.create_relation(1, &[1]),
         };
         replica.append_records([drop_record.clone()]);
+        if !has_cache {
+            replica = replica.copy_by_snapshot();
+        }
         if is_built {
             replica.append_records([make_commit(older_build, &[], None)]);
         } else {
