@@ -202,10 +202,134 @@ Larger paced writes (5 ms of the rate instead of 2) looked better in that table.
 the commit with them published 181 to 192 MB/s against 219 and 227 MB/s, so they were reverted. That commit
 also had the write-back and truncation changes.
 
+## At half of the capacity
+
+Half of the capacity uses 60 to 75% of the CPU, because requests are batched less and wake idle cores more often. The p99
+is steep there: on 8 cores, half a core of unrelated work raised it by 17 to 32%.
+
+### The machines exceed the bound without builds
+
+| Run without builds | Read p99 of later intervals over the control's |
+|---|---|
+| Four 8-core VMs, intervals of 15 s | 1.18 to 2.60; 1.19 to 2.53; 0.47 to 0.64; 1.05 to 2.36 |
+| The 32-core VM while its host took 17 to 43% of the CPU time | 0.71 to 1.32 |
+| Eight of its cores | 0.50 to 1.38 (writes up to 1.72) |
+
+So one control per run cannot rank designs. Two better methods were used from here on:
+
+- **Toggling.** Experimental builds changed a setting every 1 or 2 s within one run, and latencies were grouped by setting.
+- **Paired cycles.** `nightly-paired` has nine short cycles, each with its own control. The figures below are the median
+  ratio over the cycles, for one compute node with a spatial build on an 8-core VM.
+
+A wrong guess cost several runs: twice, commit latency tripled within seconds of the start of the builds, and stayed there.
+Stopping the builders with SIGSTOP did not lower it, and in the next run it was already tripled in the control.
+Reads of the new index do not explain it either. In 32 paired runs, the first control with them was a median 1.10 times the one
+without, in a range of 0.15 to 3.25.
+
+### A cheaper or more urgent commit path does not help
+
+Threads waited in run queues for 14 cores' worth of time while a quarter of the 8 cores was idle. Toggled on four VMs, the
+read p99 in ms was as follows. It is the geometric mean over the slots of the timeline; the two groups are separate runs.
+
+| Setting | VM 1 | VM 2 | VM 3 | VM 4 |
+|---|---|---|---|---|
+| Unchanged | 14.0 | 8.8 | 19.3 | 3.4 |
+| Log and Raft threads at nice -10 | 16.8 | 9.4 | 25.5 | 4.5 |
+| The same in `SCHED_RR` | 25.0 | 12.2 | 30.9 | 6.9 |
+| Unchanged, beside half a core of work | 17.8 | 10.3 | 24.4 | 4.5 |
+| The same work in `SCHED_IDLE` | 15.0 | 8.4 | 18.6 | 3.5 |
+| Unchanged | 11.7 | 8.6 | 11.7 | 3.1 |
+| Raft messages sent by the thread that produces them | 13.5 | 9.1 | 13.9 | 3.5 |
+| No broadcast of the commit index | 9.4 | 9.1 | 12.7 | 2.9 |
+| Appends spaced by half of their latency | 9.7 | 7.6 | 10.9 | 3.2 |
+| All three | 9.2 | 6.7 | 10.2 | 2.8 |
+
+With four compute nodes, spacing was 28% worse, and all three together gained nothing. None was kept. Priority probably hurts
+because it shrinks the batches. `SCHED_IDLE` does hide pure computation, but a builder holds its host's locks, and an
+unprivileged thread cannot leave that class on a saturated machine.
+
+### Waiting out congestion
+
+In each 2 s, the slowest 100 ms window had two to three times the median latency. Those episodes decide the p99, and end before
+a rate reacts. Bulk work now waits while unusually many requests are in progress. Toggled at a fixed rate, read p99 in ms:
+
+| Builder | VM 1 | VM 2 | VM 3 | VM 4 |
+|---|---|---|---|---|
+| Stopped | 17.6 | 15.4 | 10.9 | 5.0 |
+| Never waits | 36.8 | 39.4 | 25.6 | 11.4 |
+| Waits above the 75th percentile of the request count | 28.0 | 30.5 | 20.9 | 9.1 |
+| Above the median | 26.4 | 23.7 | 19.8 | 12.0 |
+| Above the 25th percentile | 22.6 | 23.0 | 14.6 | 10.0 |
+
+That builder's bucket was small, so part of the gain may be lost throughput. A fixed percentile would also slow a builder
+beside a light load. In the version that was kept, the threshold rises with the unused rate, and a full bucket never waits.
+Toggled at a rate near the builder's own limit, that version gained nothing consistent. The store's wait for pending log writes
+was lower in four of five toggled runs, but within the noise, so its own gain is not established.
+
+| Paired cycles: mean (range) of eight runs | Write ratio | Publish ratio | Post-commit ratio | Publish, MB/s | Write phase, s |
+|---|---|---|---|---|---|
+| Before (5613c55) | 1.51 (1.22-1.91) | 1.58 (1.20-1.94) | 1.36 (1.08-1.48) | 65 | 7.6 |
+| Waits during congestion (668334d) | 1.42 (1.04-1.82) | 1.35 (1.10-2.06) | 1.05 (0.84-1.45) | 63 | 5.9 |
+| Also `pacing.latency_ratio = 1.08`, slack 50 us | 1.25 (1.01-1.44) | 1.35 (1.24-1.43) | 1.02 (0.73-1.25) | 45 | 8.4 |
+| Instead, builders at 1.06, and unused rates decay | 1.34 (1.16-1.66) | 1.22 (0.97-1.50) | 1.04 (0.88-1.45) | 48 | 7.6 |
+| Also reused log files (b94a663) | 1.28 (1.07-1.54) | 1.43 (1.16-2.03) | 1.04 (0.75-1.41) | 59 | 6.6 |
+
+The rows ran at different times, each at its calibrated load, so only the step from the first row is clear.
+
+Unused rates decay because of a trace in which a store node's rate was 683 MB/s while 66 were used. It needed 8 s to become binding.
+
+### Log files were not reused
+
+At 90,000 requests/s, the disk discarded about as much as the Raft logs wrote. `raft-engine` reuses files only up to 1.5 times
+its purge threshold. A purge waits for checkpoints, and at this load the log had grown past that by then. Alternating runs without builds:
+
+| `log_purge_threshold` | Discards, MB/s | Commit p50, ms | Commit p99, ms | Read p99, ms |
+|---|---|---|---|---|
+| 128 MiB | 89, 119 | 2.75, 4.13 | 9.4, 15.2 | 4.0, 7.9 |
+| 512 MiB (kept) | 14, 11 | 1.87, 2.63 | 5.8, 11.6 | 2.2, 5.2 |
+
+This makes the bound harder to meet, because the control is faster. The only default runs that passed came before it: one
+`finish-together` (1.48, 140 MB/s), and one `nightly` (1.17, 158 MB/s). That `nightly` had a 3 s warm-up, and its control probably still
+contained reclamation of the calibration's writes. With the warm-up raised to 30 s, the next had 2.53.
+
+### The full runs still miss
+
+All six default runs of b94a663 failed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)). Alternating runs of
+`finish-together`, with the same workload file:
+
+| Commit | Write ratio | Publish ratio | Post-commit ratio | Publish, MB/s |
+|---|---|---|---|---|
+| 3759f8d | 3.57, 5.11, 1.74 | 2.06, 313, 3.08 | 1.41, 8.40, 2.06 | 107, 54, 120 |
+| 83d000f, then three of b94a663 | 1.48, 2.43, 3.06, 1.90 | 1.22, 1.12, 2.40, 2.86 | 0.92, 1.20, 2.06, 2.64 | 140, 213, 102, 80 |
+
+Drift explains only part of the miss: a run of that length without builds reached 1.60. But the 30 s without bulk work between the
+two cycles of `nightly` were also 1.3 to 2 times slower than the control, in all three runs. Most long runs drift upwards, which
+chance does not explain. The host may slow a machine under sustained load, or the store may age, for example by
+fragmenting its heap. Restarting the cluster halfway through a run without builds would tell which.
+
+### Other changes
+
+- With the default retention, `nightly` filled a 69 GB disk at 129,000 requests/s. It now has a retention of 10 s. That
+  puts reclamation back into the run, and also into the control.
+- Each reuse of a relation number scanned all its retained generations. After two minutes that was the largest item in
+  the apply thread's profile. A cache of unused numbers removes the scan; its effect on latency was not measured.
+- The verification between two cycles stalled queries for up to 3 s. Bulk reads can now take credits. Three alternating
+  runs of `relation verify` on 2 GiB, beside 4,000 requests/s:
+
+  | Reader | Seconds: unpaced; paced | Read p99 of the queries, ms: unpaced; paced |
+  |---|---|---|
+  | All on one machine (0.7 without it) | 0.67, 0.66, 0.59; 3.2, 3.3, 1.9 | 6.2, 7.1, 5.1; 2.6, 1.7, 1.6 |
+  | On its own machine (13.8) | 6.8, 5.7, 10.1; 10.2, 10.9, 9.2 | 26, 12, 52; 9.8, 12.8, 9.9 |
+  | On the queries' machine (7 to 9) | 7.3, 6.7, 7.5; 10.7, 10.6, 11.4 | 214, 125, 496; 134, 239, 137 |
+
+  Pacing was the default for a few commits. The promise audit showed that a paced export of a relation that is being replaced
+  outlasts the retention and fails where an unpaced one succeeds, so it is now an option.
+
 ## Not tried
 
 - Issuing bulk writes only between log writes. At this load the log has almost no gaps.
-- Reusing image files instead of freeing them. With a retention of 5 s, the worst ratio was 2.3.
-- Pacing large reads. A full-speed verification stalls other queries for seconds.
-- Control intervals that alternate with the builds, which would cancel the host's drift.
-- A run without builds, to measure how often these machines exceed the bound by themselves.
+- Reusing image files instead of freeing them. Their discards are 150 to 300 MB/s in `nightly`.
+- Compression on `SCHED_IDLE` threads that hold no lock, with a deadline after which a normal thread takes over.
+- A lower floor for builders. Eight nodes' floors together are 128 MiB/s, and `finish-together` had 1.6 to 2 times the control's
+  p99 in seconds near that rate.
+- A lease that keeps a paced scan's history, and spreading its reads over the replicas.

@@ -155,3 +155,17 @@ Neither store bug lost data or gave a wrong answer. Each has a test that fails w
 Not checked: the scale target, publish time and its guards, growth over many nights, real power loss,
 upgrades, operator procedures, and SQL under partitions, disk loss or power loss. The ledger used only
 B-tree indexes. All data but that of the kill runs was on tmpfs.
+
+## After congestion waits and paced reads
+
+A model that wrote none of it audited commit 83d000f on eight VMs, and found no lost data, wrong answer or stalled build.
+
+| Check | Result |
+|---|---|
+| 1,000 fault schedules and the crash sweep | No violation |
+| Five power losses, an empty disk, three pauses and three partitions | No violation in 235,786 calls, the store disks or the staging directories |
+| Imports and exports while query processes and store nodes are killed and paused | Identical bytes; every publish and deletion ended |
+| Data of 3759f8d opened by this commit, and the reverse | Identical bytes |
+
+It found one regression: a paced export could outlast the retention period and fail. Pacing of exports is now an option
+([foreground-bound.md](foreground-bound.md#other-changes)). PostgreSQL was not covered.
