@@ -88,14 +88,26 @@ fn main() -> ExitCode {
             error.exit()
         }
     };
-    run_command(arguments.command, arguments.json).unwrap_or_else(|error| {
-        let exit_code = get_exit_code(&error);
-        print_message(&format!("error: {error:#}"));
-        if arguments.json {
-            print_json_error(&format!("{error:#}"), exit_code);
-        }
-        exit_code.into()
-    })
+    run_command(arguments.command, arguments.json)
+        .unwrap_or_else(|error| report_error(&error, arguments.json).into())
+}
+
+/// Prints `error`, and returns the exit code.
+fn report_error(error: &anyhow::Error, json_output: bool) -> u8 {
+    let exit_code = get_exit_code(error);
+    print_message(&format!("error: {error:#}"));
+    if json_output {
+        print_json_error(&format!("{error:#}"), exit_code);
+    }
+    exit_code
+}
+
+/// Ends a node's process without running exit handlers. Its listeners still accept connections, and
+/// after the handler of AWS-LC, a TLS handshake aborts the process.
+fn exit_node(result: Result<Report>, json_output: bool) -> ! {
+    let result = result.and_then(|report| report.print(json_output));
+    let exit_code = result.map_or_else(|error| report_error(&error, json_output), |()| 0);
+    signal_hook::low_level::exit(exit_code.into())
 }
 
 fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
@@ -106,8 +118,8 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
         Command::Cluster(command) => cluster::run_command(command)?,
         Command::Build(command) => build::run_command(command, json_output)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,
-        Command::Store { config } => node::run_store_node(&config)?,
-        Command::Compute { config } => node::run_compute_node(&config)?,
+        Command::Store { config } => exit_node(node::run_store_node(&config), json_output),
+        Command::Compute { config } => exit_node(node::run_compute_node(&config), json_output),
         Command::Completions { shell } => generate_completions(shell)?,
     };
     report.print(json_output)?;
