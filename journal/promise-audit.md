@@ -169,3 +169,8 @@ A model that wrote none of it audited commit 83d000f on eight VMs, and found no 
 
 It found one regression: a paced export could outlast the retention period and fail. Pacing of exports is now an option
 ([foreground-bound.md](foreground-bound.md#other-changes)). PostgreSQL was not covered.
+
+A repetition of the 1,000 schedules after that change failed twice (seeds 447 and 517). A store node that was exiting after an
+injected I/O error ended with SIGABRT. A core dump showed a TLS handshake inside AWS-LC's random generator, which aborts once the
+library's exit handler has run. Nodes now exit without handlers. Short runs of those seeds aborted 5 times in 342 before that,
+all of them on seed 447, which then passed 532 of 532.
