@@ -264,6 +264,10 @@ impl Clone for StoreClient {
     fn clone(&self) -> Self {
         let mut routing = self.pool.routing.clone();
         routing.synchronize_map();
-        Self::from_parts(self.pool.connector.clone(), routing, self.timeout)
+        let mut client = Self::from_parts(self.pool.connector.clone(), routing, self.timeout);
+        if self.pool.read_debts.is_some() {
+            client.enable_read_pacing();
+        }
+        client
     }
 }

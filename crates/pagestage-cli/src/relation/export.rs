@@ -63,17 +63,10 @@ pub fn export_relation(arguments: &ExportArguments, json_output: bool) -> Result
             .write_pages(buffer, offset)
             .with_context(describe_write)
     };
-    let is_paced = arguments.selector.paced;
     let ranges = snapshot.list_ranges(fork);
-    let result = scan_ranges(
-        &client,
-        &ranges,
-        "exporting",
-        is_paced,
-        |client, range, buffer| {
-            copy_range(client, range, buffer).inspect_err(|_| output_file.cancel_writes())
-        },
-    );
+    let result = scan_ranges(&client, &ranges, "exporting", |client, range, buffer| {
+        copy_range(client, range, buffer).inspect_err(|_| output_file.cancel_writes())
+    });
     interrupt.check_signal()?;
     result?;
     output_file.commit().with_context(describe_write)?;

@@ -79,6 +79,9 @@ impl SnapshotSelector {
             relation,
         } = self.selector;
         let mut client = cluster.create_client()?;
+        if self.paced {
+            client.enable_read_pacing();
+        }
         let detail = match client.lookup_relation(
             database,
             relation,

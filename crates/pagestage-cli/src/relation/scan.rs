@@ -49,7 +49,6 @@ pub fn scan_ranges(
     client: &StoreClient,
     ranges: &[PageRange],
     label: &'static str,
-    yields_to_queries: bool,
     process_range: impl Fn(&mut StoreClient, PageRange, &mut [u8]) -> Result<()> + Sync,
 ) -> Result<()> {
     let page_count = ranges
@@ -59,12 +58,8 @@ pub fn scan_ranges(
     let progress_bar = create_progress_bar(label, convert_pages_to_bytes(page_count));
     let mut readers: Vec<_> = (0..READER_COUNT.min(ranges.len()))
         .map(|_| {
-            let mut client = client.clone();
-            if yields_to_queries {
-                client.enable_read_pacing();
-            }
             (
-                client,
+                client.clone(),
                 vec![0u8; (RANGE_BLOCK_COUNT as usize + 1) * PAGE_SIZE],
             )
         })

@@ -31,28 +31,21 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
             .remove(&database)
             .with_context(|| format!("database {database} has no replicas"))?;
     }
-    let is_paced = arguments.selector.paced;
     let ranges = Fork::ALL.map(|fork| snapshot.list_ranges(fork)).concat();
     // The digest of a relation is the wrapping sum of the digests of its ranges.
     let digest = AtomicU64::new(0);
-    scan_ranges(
-        &client,
-        &ranges,
-        "verifying",
-        is_paced,
-        |client, range, buffer| {
-            let range_digest = verify_range(client, range, ReadPoint::At(lsn), &replicas, buffer)
-                .with_context(|| {
+    scan_ranges(&client, &ranges, "verifying", |client, range, buffer| {
+        let range_digest = verify_range(client, range, ReadPoint::At(lsn), &replicas, buffer)
+            .with_context(|| {
                 let last_block = range.first_block.0 + (range.block_count - 1);
                 format!(
                     "cannot verify blocks {} to {last_block} of fork {}",
                     range.first_block, range.fork
                 )
             })?;
-            digest.fetch_add(range_digest.0, Ordering::Relaxed);
-            Ok(())
-        },
-    )?;
+        digest.fetch_add(range_digest.0, Ordering::Relaxed);
+        Ok(())
+    })?;
 
     let (page_count, digest) = (
         count_pages(&snapshot.info),

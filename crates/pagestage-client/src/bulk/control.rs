@@ -39,7 +39,7 @@ pub trait NodeLimiter: Send + Sync {
     fn get_rate(&self) -> Option<f64>;
 
     /// Waits, for a fraction of a second at most, while the node's queries are congested.
-    fn yield_to_queries(&self) {}
+    fn yield_to_queries(&self);
 }
 
 impl std::fmt::Debug for PublishControl {

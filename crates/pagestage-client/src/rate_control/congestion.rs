@@ -19,7 +19,7 @@ const THRESHOLD_PERCENTILES: [usize; 2] = [25, 95];
 /// The urgency of a step of a publish or a deletion. Later steps make up for its delay.
 pub const STEP_URGENCY: f64 = 0.25;
 
-/// Longest wait of such a step.
+/// Longest wait in [`wait_while_congested`].
 const MAX_STEP_WAIT: Duration = Duration::from_millis(50);
 
 /// One more than the request count at each of [`THRESHOLD_PERCENTILES`]. All zeros means that there
