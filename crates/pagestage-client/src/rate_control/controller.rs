@@ -4,8 +4,7 @@
 //! periods, of the latency without bulk work. The rate falls faster than it rises, because a fraction
 //! of a second of overload determines the p99 of a whole publish. See journal/foreground-bound.md.
 
-use std::collections::VecDeque;
-
+use super::baseline::{BaselineEstimator, compute_percentile};
 use super::presence::ForegroundPresence;
 use super::saturation::SaturationDetector;
 use super::tick::{Phase, TICKS_PER_SECOND};
@@ -14,13 +13,6 @@ use super::{LatencySamples, PacingConfig, Tick};
 /// A window ends when it has both minimums.
 const MIN_WINDOW_TICKS: u32 = 4;
 const MIN_WINDOW_SAMPLES: u32 = 8;
-
-/// Periods that the baseline spans.
-const BASELINE_PERIOD_COUNT: usize = 15;
-
-/// When all of this many latest periods were slower, or faster, the baseline follows at once.
-const RISE_PERIOD_COUNT: usize = 3;
-const FALL_PERIOD_COUNT: usize = 4;
 
 /// Rate at the start of the first bulk work. Later work starts where the last one ended.
 pub(super) const INITIAL_RATE: f64 = (96 << 20) as f64;
@@ -34,9 +26,9 @@ const GAIN: f64 = 0.5;
 const MIN_RATE_FACTOR: f64 = 0.7;
 const MAX_RATE_FACTOR: f64 = 1.15;
 
-/// Bytes per second that each window also adds. Controllers that share a resource get the same
+/// Fraction of the floor that each window also adds. Controllers that share a resource get the same
 /// factors, and would otherwise keep any difference between their rates.
-const RATE_INCREMENT: f64 = (1 << 20) as f64;
+const RATE_INCREMENT_FRACTION: f64 = 1.0 / 16.0;
 
 /// A rate below its long-term average is also multiplied by their ratio to this power. Without it, a
 /// few seconds of slightly higher latency with another cause would take the rate to the floor.
@@ -94,11 +86,6 @@ struct Period {
     work_latencies: Vec<f64>,
 }
 
-fn compute_median(mut values: Vec<f64>) -> Option<f64> {
-    values.sort_unstable_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
-}
-
 /// Adapts a rate in bytes per second to the latency of one kind of request. It reads no clock.
 #[derive(Debug)]
 pub struct RateController {
@@ -108,8 +95,7 @@ pub struct RateController {
     pause_window: Window,
     work_window: Window,
     period: Period,
-    /// The latency without bulk work in recent periods, newest first.
-    baselines: VecDeque<f64>,
+    estimator: BaselineEstimator,
     saturation: SaturationDetector,
     used_rate: f64,
     average_rate: f64,
@@ -126,7 +112,7 @@ impl RateController {
             pause_window: Window::default(),
             work_window: Window::default(),
             period: Period::default(),
-            baselines: VecDeque::new(),
+            estimator: BaselineEstimator::default(),
             saturation: SaturationDetector::default(),
             used_rate: 0.0,
             average_rate: 0.0,
@@ -156,7 +142,9 @@ impl RateController {
         match tick.get_phase() {
             Phase::Drain => {}
             Phase::Baseline => match self.pause_window.add_tick(samples) {
-                Some(latency) if self.period.has_bulk_work => self.record_baseline(latency),
+                Some(latency) if self.period.has_bulk_work => {
+                    self.estimator.record_latency(latency)
+                }
                 Some(latency) => self.period.pause_latency = Some(latency),
                 None => {}
             },
@@ -183,25 +171,12 @@ impl RateController {
         let ended = std::mem::take(&mut self.period);
         self.period.index = index;
         if !ended.has_bulk_work
-            && let Some(latency) = compute_median(ended.work_latencies)
+            && let Some(latency) = compute_percentile(ended.work_latencies, 50)
         {
             // The whole period is more precise than its pause, but includes other nodes' bulk work.
-            self.record_baseline(latency.min(ended.pause_latency.unwrap_or(latency)));
+            self.estimator
+                .record_latency(latency.min(ended.pause_latency.unwrap_or(latency)));
         }
-    }
-
-    fn record_baseline(&mut self, latency: f64) {
-        self.baselines.push_front(latency);
-        self.baselines.truncate(BASELINE_PERIOD_COUNT);
-    }
-
-    fn compute_baseline(&self) -> Option<f64> {
-        let iter_latest = |count| self.baselines.iter().copied().take(count);
-        let median = compute_median(iter_latest(BASELINE_PERIOD_COUNT).collect())?;
-        Some(median.clamp(
-            iter_latest(RISE_PERIOD_COUNT).reduce(f64::min)?,
-            iter_latest(FALL_PERIOD_COUNT).reduce(f64::max)?,
-        ))
     }
 
     fn adjust_rate(&mut self, latency: f64) {
@@ -209,11 +184,10 @@ impl RateController {
         if self.used_rate < self.get_min_rate() / 2.0 {
             return;
         }
-        let Some(baseline) = self.compute_baseline() else {
+        let Some(baseline) = self.estimator.baseline else {
             return;
         };
-        let threshold = (baseline * self.config.latency_ratio)
-            .max(baseline + self.config.latency_slack.as_secs_f64());
+        let threshold = baseline.compute_threshold(&self.config);
         let factor = (threshold / latency)
             .powf(GAIN)
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
@@ -228,7 +202,7 @@ impl RateController {
         // Near the floor a stall cannot lower the rate, so stalls of any cause have similar rates.
         let ceiling = (self.saturation.advance(latency / threshold, self.used_rate))
             .filter(|ceiling| ceiling * MIN_RATE_FACTOR > self.get_min_rate());
-        self.rate = (self.rate * factor + RATE_INCREMENT)
+        self.rate = (self.rate * factor + RATE_INCREMENT_FRACTION * self.get_min_rate())
             .min(max_rate)
             .min(ceiling.unwrap_or(f64::MAX))
             .max(self.get_min_rate());
@@ -236,10 +210,11 @@ impl RateController {
         self.average_rate = self.average_rate.min(MAX_RECOVERY_FACTOR * self.rate);
         tracing::trace!(
             self.name,
-            baseline,
+            baseline = baseline.current,
             latency,
             self.used_rate,
             self.rate,
+            threshold,
             "measured a window"
         );
     }

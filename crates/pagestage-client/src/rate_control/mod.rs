@@ -2,6 +2,7 @@
 //!
 //! Store nodes apply the rate to credits, and compute nodes to builders and publishers.
 
+mod baseline;
 mod config;
 mod congestion;
 mod controller;
