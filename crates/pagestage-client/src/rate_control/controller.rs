@@ -4,7 +4,8 @@
 //! periods, of the latency without bulk work. The rate falls faster than it rises, because a fraction
 //! of a second of overload determines the p99 of a whole publish. See journal/foreground-bound.md.
 
-use super::baseline::{BaselineEstimator, compute_percentile};
+use std::collections::VecDeque;
+
 use super::presence::ForegroundPresence;
 use super::saturation::SaturationDetector;
 use super::tick::{Phase, TICKS_PER_SECOND};
@@ -13,6 +14,13 @@ use super::{LatencySamples, PacingConfig, Tick};
 /// A window ends when it has both minimums.
 const MIN_WINDOW_TICKS: u32 = 4;
 const MIN_WINDOW_SAMPLES: u32 = 8;
+
+/// Periods that the baseline spans.
+const BASELINE_PERIOD_COUNT: usize = 15;
+
+/// When all of this many latest periods were slower, or faster, the baseline follows at once.
+const RISE_PERIOD_COUNT: usize = 3;
+const FALL_PERIOD_COUNT: usize = 4;
 
 /// Rate at the start of the first bulk work. Later work starts where the last one ended.
 pub(super) const INITIAL_RATE: f64 = (96 << 20) as f64;
@@ -26,9 +34,9 @@ const GAIN: f64 = 0.5;
 const MIN_RATE_FACTOR: f64 = 0.7;
 const MAX_RATE_FACTOR: f64 = 1.15;
 
-/// Fraction of the floor that each window also adds. Controllers that share a resource get the same
+/// Bytes per second that each window also adds. Controllers that share a resource get the same
 /// factors, and would otherwise keep any difference between their rates.
-const RATE_INCREMENT_FRACTION: f64 = 1.0 / 16.0;
+const RATE_INCREMENT: f64 = (1 << 20) as f64;
 
 /// A rate below its long-term average is also multiplied by their ratio to this power. Without it, a
 /// few seconds of slightly higher latency with another cause would take the rate to the floor.
@@ -86,6 +94,11 @@ struct Period {
     work_latencies: Vec<f64>,
 }
 
+fn compute_median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+
 /// Adapts a rate in bytes per second to the latency of one kind of request. It reads no clock.
 #[derive(Debug)]
 pub struct RateController {
@@ -95,7 +108,8 @@ pub struct RateController {
     pause_window: Window,
     work_window: Window,
     period: Period,
-    estimator: BaselineEstimator,
+    /// The latency without bulk work in recent periods, newest first.
+    baselines: VecDeque<f64>,
     saturation: SaturationDetector,
     used_rate: f64,
     average_rate: f64,
@@ -112,7 +126,7 @@ impl RateController {
             pause_window: Window::default(),
             work_window: Window::default(),
             period: Period::default(),
-            estimator: BaselineEstimator::default(),
+            baselines: VecDeque::new(),
             saturation: SaturationDetector::default(),
             used_rate: 0.0,
             average_rate: 0.0,
@@ -142,9 +156,7 @@ impl RateController {
         match tick.get_phase() {
             Phase::Drain => {}
             Phase::Baseline => match self.pause_window.add_tick(samples) {
-                Some(latency) if self.period.has_bulk_work => {
-                    self.estimator.record_latency(latency)
-                }
+                Some(latency) if self.period.has_bulk_work => self.record_baseline(latency),
                 Some(latency) => self.period.pause_latency = Some(latency),
                 None => {}
             },
@@ -171,12 +183,25 @@ impl RateController {
         let ended = std::mem::take(&mut self.period);
         self.period.index = index;
         if !ended.has_bulk_work
-            && let Some(latency) = compute_percentile(ended.work_latencies, 50)
+            && let Some(latency) = compute_median(ended.work_latencies)
         {
             // The whole period is more precise than its pause, but includes other nodes' bulk work.
-            self.estimator
-                .record_latency(latency.min(ended.pause_latency.unwrap_or(latency)));
+            self.record_baseline(latency.min(ended.pause_latency.unwrap_or(latency)));
         }
+    }
+
+    fn record_baseline(&mut self, latency: f64) {
+        self.baselines.push_front(latency);
+        self.baselines.truncate(BASELINE_PERIOD_COUNT);
+    }
+
+    fn compute_baseline(&self) -> Option<f64> {
+        let iter_latest = |count| self.baselines.iter().copied().take(count);
+        let median = compute_median(iter_latest(BASELINE_PERIOD_COUNT).collect())?;
+        Some(median.clamp(
+            iter_latest(RISE_PERIOD_COUNT).reduce(f64::min)?,
+            iter_latest(FALL_PERIOD_COUNT).reduce(f64::max)?,
+        ))
     }
 
     fn adjust_rate(&mut self, latency: f64) {
@@ -184,10 +209,11 @@ impl RateController {
         if self.used_rate < self.get_min_rate() / 2.0 {
             return;
         }
-        let Some(baseline) = self.estimator.baseline else {
+        let Some(baseline) = self.compute_baseline() else {
             return;
         };
-        let threshold = baseline.compute_threshold(&self.config);
+        let threshold = (baseline * self.config.latency_ratio)
+            .max(baseline + self.config.latency_slack.as_secs_f64());
         let factor = (threshold / latency)
             .powf(GAIN)
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
@@ -202,7 +228,7 @@ impl RateController {
         // Near the floor a stall cannot lower the rate, so stalls of any cause have similar rates.
         let ceiling = (self.saturation.advance(latency / threshold, self.used_rate))
             .filter(|ceiling| ceiling * MIN_RATE_FACTOR > self.get_min_rate());
-        self.rate = (self.rate * factor + RATE_INCREMENT_FRACTION * self.get_min_rate())
+        self.rate = (self.rate * factor + RATE_INCREMENT)
             .min(max_rate)
             .min(ceiling.unwrap_or(f64::MAX))
             .max(self.get_min_rate());
@@ -210,11 +236,10 @@ impl RateController {
         self.average_rate = self.average_rate.min(MAX_RECOVERY_FACTOR * self.rate);
         tracing::trace!(
             self.name,
-            baseline = baseline.current,
+            baseline,
             latency,
             self.used_rate,
             self.rate,
-            threshold,
             "measured a window"
         );
     }

@@ -2,7 +2,6 @@
 //!
 //! Store nodes apply the rate to credits, and compute nodes to builders and publishers.
 
-mod baseline;
 mod config;
 mod congestion;
 mod controller;
