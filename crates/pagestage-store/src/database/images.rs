@@ -2,9 +2,10 @@
 //!
 //! A file is one page that holds the header, followed by one page per slot. It has no index and no
 //! checksums: the catalog records each image's slot and hash, so a lost or misdirected write is
-//! detected like any other corruption.
+//! detected like any other corruption. That also covers the old images in a reused file.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -136,6 +137,26 @@ impl ImageFile {
         Ok(Self::new(id, path, file, slot_count))
     }
 
+    /// Turns a file that no checkpoint or version references into the empty file `id`, which keeps
+    /// its disk blocks. The next checkpoint makes the new name durable.
+    pub fn reuse(self, directory: &Path, id: FileId) -> StorageResult<Self> {
+        let path = id.to_path(directory);
+        match fs::rename(&self.path, &path) {
+            Ok(()) => Ok(Self::new(id, path, self.file, 0)),
+            // A snapshot installation has deleted it, or the directory cannot grow.
+            Err(_) => self.delete().and_then(|()| Self::create(directory, id)),
+        }
+    }
+
+    /// Unlinks a released file. Views that still reference it read through its open descriptor.
+    pub fn delete(&self) -> StorageResult<()> {
+        match fs::remove_file(&self.path) {
+            // A snapshot installation has deleted it.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_path("delete", &self.path),
+        }
+    }
+
     fn new(id: FileId, path: PathBuf, file: DurableFile, slot_count: u32) -> Self {
         Self {
             id,
@@ -164,17 +185,19 @@ impl ImageFile {
         Ok(())
     }
 
-    /// Frees what an earlier run wrote after the last slot.
+    /// Frees what an earlier run, or an earlier use of the file, wrote after the last slot.
     pub fn truncate_unused_slots(&self) -> StorageResult<()> {
         self.file
             .set_len(self.get_size_bytes())
             .with_path("truncate", &self.path)
     }
 
-    /// Frees up to `slot_count` slots at the end of a file that nothing references.
-    pub fn remove_last_slots(&mut self, slot_count: u32) -> StorageResult<()> {
-        self.slot_count = self.get_slot_count().saturating_sub(slot_count).into();
-        self.truncate_unused_slots()
+    /// Frees up to `byte_count` bytes at the end of a deleted file, and returns the remaining size.
+    pub fn shrink_by(&mut self, byte_count: u64) -> StorageResult<u64> {
+        let metadata = (self.file.as_file().metadata()).with_path("stat", &self.path)?;
+        let size = metadata.len().saturating_sub(byte_count);
+        self.file.set_len(size).with_path("truncate", &self.path)?;
+        Ok(size)
     }
 
     /// Frees the disk space of `slots`, which then read as zeros. It needs no free space.

@@ -11,7 +11,7 @@ use pagestage_proto::{Lsn, PAGE_SIZE};
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
-use super::reclaim::{CompactionPlan, delete_file};
+use super::reclaim::CompactionPlan;
 use super::repair::ScrubCursor;
 use super::storage::Storage;
 
@@ -20,9 +20,11 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Images that compaction copies while it excludes the apply thread.
 const COPY_BATCH_SIZE: usize = 16;
 
-/// Slots that one truncation of a deleted file frees.
-const DELETION_STEP_SLOTS: u32 = 128;
-/// Time for reads in progress to release a deleted file.
+/// Bytes that one truncation of a deleted file frees.
+const DELETION_STEP_BYTES: u64 = 1 << 20;
+/// Compacted files that a database keeps for reuse while it is being written.
+const MAX_SPARE_FILES: usize = 2;
+/// Time for reads in progress to release a compacted file.
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// Minimum ratio of the time between catalog scans to the duration of one.
 const SCAN_IDLE_FACTOR: u32 = 20;
@@ -96,6 +98,8 @@ struct Maintainer {
     /// either changes.
     reclaimed_position: Option<(Lsn, usize)>,
     next_reclaim_time: Instant,
+    /// [`Storage::get_appended_bytes`] in the last tick.
+    appended_bytes: u64,
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
 }
@@ -108,6 +112,7 @@ impl Maintainer {
             wakeups,
             reclaimed_position: None,
             next_reclaim_time: now,
+            appended_bytes: 0,
             scrub_cursor: None,
             scrub_end_time: now,
         }
@@ -133,6 +138,7 @@ impl Maintainer {
             self.reclaim_space()?;
             self.reclaimed_position = position;
         }
+        self.delete_unneeded_spare_files()?;
         self.continue_scrub();
         Ok(self.flush_if_due()?)
     }
@@ -200,26 +206,46 @@ impl Maintainer {
         // Its descriptors would defer the freeing of every file's blocks to one moment.
         drop(version);
         for file in self.storage.release_files(&file_ids)? {
-            delete_file(&file)?;
-            self.free_unlinked_file(file)?;
+            self.retire_file(file)?;
         }
         Ok(())
     }
 
-    /// Frees the blocks of `file` in paced steps. Its last close would free them all at once, and
-    /// possibly on a thread that serves requests.
-    fn free_unlinked_file(&self, file: Arc<ImageFile>) -> Result<(), Interruption> {
+    /// Keeps a released file for reuse, or deletes it.
+    fn retire_file(&self, file: Arc<ImageFile>) -> Result<(), Interruption> {
+        pagestage_fault::hit("database.compaction.unlink");
         if Arc::strong_count(&file) > 1 {
             self.serve_write_back(READER_GRACE_PERIOD)?;
         }
-        // A long-lived view, such as a snapshot's, must still be able to read the images.
-        let Some(mut file) = Arc::into_inner(file) else {
-            return Ok(());
+        let file = match Arc::try_unwrap(file) {
+            Ok(file) => file,
+            // A long-lived view, such as a snapshot's, must still be able to read the images.
+            Err(file) => return Ok(file.delete()?),
         };
-        while file.get_slot_count() > 0 {
-            file.remove_last_slots(DELETION_STEP_SLOTS)?;
-            let step_bytes = u64::from(DELETION_STEP_SLOTS) * PAGE_SIZE as u64;
-            self.pace_bytes(step_bytes, self.storage.config.deletion_rate)?;
+        let mut appender = self.storage.appender.lock();
+        if appender.spare_files.len() < MAX_SPARE_FILES {
+            appender.spare_files.push(file);
+            return Ok(());
+        }
+        drop(appender);
+        self.delete_file(file)
+    }
+
+    /// Deletes the spare files if no image was written since the last call.
+    fn delete_unneeded_spare_files(&mut self) -> Result<(), Interruption> {
+        let appended_bytes = self.storage.get_appended_bytes();
+        if std::mem::replace(&mut self.appended_bytes, appended_bytes) != appended_bytes {
+            return Ok(());
+        }
+        std::iter::from_fn(|| self.storage.appender.lock().spare_files.pop())
+            .try_for_each(|file| self.delete_file(file))
+    }
+
+    /// Frees the blocks of `file` in paced steps. Its last close would free them all at once.
+    fn delete_file(&self, mut file: ImageFile) -> Result<(), Interruption> {
+        file.delete()?;
+        while file.shrink_by(DELETION_STEP_BYTES)? > 0 {
+            self.pace_bytes(DELETION_STEP_BYTES, self.storage.config.deletion_rate)?;
         }
         Ok(())
     }

@@ -4,12 +4,11 @@
 //! so that commands interleave with it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use pagestage_proto::RelationId;
 
-use super::error::{IoContext, StorageResult};
+use super::error::StorageResult;
 use super::images::{FileId, ImageFile, SlotSet};
 use super::page_index::PageEntry;
 use super::state::split_into_batches;
@@ -137,6 +136,7 @@ impl Storage {
         let version = self.get_version();
         let mut used_slots = BTreeMap::<FileId, SlotSet>::new();
         for file in version.files.values() {
+            file.truncate_unused_slots()?;
             let mut slots = file.copied_slots.lock().clone();
             slots.grow(file.get_slot_count() as usize);
             used_slots.insert(file.id, slots);
@@ -157,7 +157,7 @@ impl Storage {
     }
 
     /// Removes files whose images were all copied from the current version, and returns them for
-    /// [`delete_file`].
+    /// reuse or deletion.
     pub fn release_files(&self, file_ids: &BTreeSet<FileId>) -> StorageResult<Vec<Arc<ImageFile>>> {
         // The previous checkpoint references the files, and a crash would need them. The files
         // stay listed until this succeeds, so that the next plan retries after a failure.
@@ -168,15 +168,5 @@ impl Storage {
                 .filter_map(|id| current.files.remove(id))
                 .collect()
         })
-    }
-}
-
-/// Unlinks a released file. Views that still reference it read through its open descriptor.
-pub(super) fn delete_file(file: &ImageFile) -> StorageResult<()> {
-    pagestage_fault::hit("database.compaction.unlink");
-    match std::fs::remove_file(&file.path) {
-        // A snapshot installation has deleted it.
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.with_path("delete", &file.path),
     }
 }

@@ -33,6 +33,9 @@ pub(super) struct Appender {
     pub active_id: FileId,
     /// Created by the first append, so that an idle database has no file.
     active_file: Option<Arc<ImageFile>>,
+    /// Compacted files that become the next active ones. Freeing their blocks would delay the
+    /// log's fsyncs about as much as writing them does (journal/foreground-bound.md).
+    pub spare_files: Vec<ImageFile>,
     batch: ImageBatch,
 }
 
@@ -153,10 +156,10 @@ impl Storage {
         }
         let file = match &mut appender.active_file {
             Some(file) => file,
-            empty => empty.insert(Arc::new(ImageFile::create(
-                &self.directory,
-                appender.active_id,
-            )?)),
+            empty => empty.insert(Arc::new(match appender.spare_files.pop() {
+                Some(file) => file.reuse(&self.directory, appender.active_id)?,
+                None => ImageFile::create(&self.directory, appender.active_id)?,
+            })),
         };
         file.append_batch(&appender.batch)?;
         self.appended_bytes

@@ -3,5 +3,6 @@
 mod builds;
 mod durability;
 mod epochs;
+mod file_reuse;
 mod model;
 mod replica;
