@@ -1,13 +1,14 @@
 //! Finding or evicting a frame for a page.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pagestage::{Persistence, Result};
+use pagestage::{Persistence, RelationId, Result};
 
 use crate::frame::{FrameRef, LockedFrame};
 use crate::statistics::Counter;
 use crate::tag::Tag;
-use crate::{BufferPool, PageStorage};
+use crate::{BufferPool, PageId, PageStorage};
 
 /// How long a process waits for one frame before it checks the node's health and looks again. A
 /// paused process holds its frame indefinitely, but another frame of the set may become available.
@@ -16,6 +17,12 @@ const FRAME_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
 /// Most pages of one eviction write. Per page, the kernel allocates a 32 KiB folio much faster than
 /// an 8 KiB one (`journal/staging-io.md`).
 const CLUSTER_PAGES: usize = 4;
+
+/// Sets that a build's process cleans before each of its modifications.
+const CLEANED_SET_COUNT: usize = 2;
+
+/// It visits a set at most once in this many modifications, so a tiny pool is not write-through.
+const MIN_CLEANING_PERIOD: usize = 8;
 
 enum LockAttempt<'a> {
     /// The frame was locked and given the tag. It has no image yet.
@@ -48,6 +55,28 @@ impl<S: PageStorage> BufferPool<S> {
             };
             attempt = self.try_assign_frame(tag, victim)?;
         }
+    }
+
+    /// [`Self::lock_page`] for a modification.
+    pub(crate) fn lock_page_for_write(&self, page_id: PageId) -> Result<LockedFrame<'_>> {
+        if self.storage.is_building_beside_queries(page_id.relation) {
+            self.clean_build_pages(page_id.relation)?;
+        }
+        self.lock_page(page_id.into())
+    }
+
+    /// Writes back some cold pages of `relation`. A query that evicted them would
+    /// wait for the segment file's inode lock, and with it for any writer that stalls in the kernel.
+    fn clean_build_pages(&self, relation: RelationId) -> Result<()> {
+        let set_count = CLEANED_SET_COUNT.min(self.frames.count_sets() / MIN_CLEANING_PERIOD);
+        let first_set = self.cleaning_cursor.fetch_add(set_count, Relaxed);
+        (self
+            .frames
+            .iter_set_frames(first_set..first_set + set_count))
+        .filter(|frame| frame.is_cold() && frame.is_dirty())
+        .filter_map(|frame| frame.peek_tag().filter(|tag| tag.page.relation == relation))
+        .filter_map(|tag| self.try_lock_dirty_page(tag, FrameRef::is_cold))
+        .try_for_each(|frame| self.write_cluster(frame).map(drop))
     }
 
     /// Assigns a frame to `tag` unless it has one or that requires waiting for a frame lock.
@@ -95,17 +124,23 @@ impl<S: PageStorage> BufferPool<S> {
     }
 
     fn write_victim<'a>(&'a self, frame: LockedFrame<'a>) -> Result<LockedFrame<'a>> {
+        let frame = self
+            .write_cluster(frame)
+            .inspect_err(|_| self.add_to_counter(Counter::EvictionErrors, 1))?;
+        self.add_to_counter(Counter::DirtyEvictions, 1);
+        self.add_to_counter(
+            Counter::CrossProcessEvictions,
+            frame.is_modified_by_other_process().into(),
+        );
+        Ok(frame)
+    }
+
+    fn write_cluster<'a>(&'a self, frame: LockedFrame<'a>) -> Result<LockedFrame<'a>> {
         let mut frames = self.lock_cluster(frame);
         match frames.len() {
             1 => self.write_back(&frames, &mut [[0; _]]),
             _ => self.write_back(&frames, &mut [[0; _]; CLUSTER_PAGES]),
-        }
-        .inspect_err(|_| self.add_to_counter(Counter::EvictionErrors, 1))?;
-        self.add_to_counter(Counter::DirtyEvictions, 1);
-        self.add_to_counter(
-            Counter::CrossProcessEvictions,
-            frames[0].is_modified_by_other_process().into(),
-        );
+        }?;
         Ok(frames.swap_remove(0))
     }
 

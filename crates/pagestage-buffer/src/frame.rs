@@ -171,14 +171,26 @@ impl FrameTable {
         }
     }
 
+    pub(crate) fn count_sets(&self) -> usize {
+        self.sets.len()
+    }
+
     /// Returns the set that can hold `tag`.
     pub(crate) fn find_set(&self, tag: Tag) -> SetRef<'_> {
         self.get_set((tag.compute_hash() % self.sets.len() as u64) as usize)
     }
 
     pub(crate) fn iter_frames(&self) -> impl Iterator<Item = FrameRef<'_>> {
-        (0..self.sets.len())
-            .map(|set_index| self.get_set(set_index))
+        self.iter_set_frames(0..self.sets.len())
+    }
+
+    /// Yields the frames of `set_indexes`, which wrap around.
+    pub(crate) fn iter_set_frames(
+        &self,
+        set_indexes: Range<usize>,
+    ) -> impl Iterator<Item = FrameRef<'_>> {
+        set_indexes
+            .map(|set_index| self.get_set(set_index % self.sets.len()))
             .flat_map(|set| (0..set.frames.len()).map(move |index| FrameRef { set, index }))
     }
 

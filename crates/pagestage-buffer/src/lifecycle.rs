@@ -13,7 +13,7 @@ impl BufferPool {
         page: &Page,
     ) -> Result<BlockNumber> {
         let block = self.storage.allocate_blocks(relation, fork, 1)?;
-        self.lock_page(PageId::new(relation, fork, block).into())?
+        self.lock_page_for_write(PageId::new(relation, fork, block))?
             .store_dirty_image(page);
         Ok(block)
     }

@@ -1,5 +1,7 @@
 //! Attachment to the pool, and page reads and writes.
 
+use std::sync::atomic::AtomicUsize;
+
 use pagestage::{BlockNumber, Error, PAGE_SIZE, Page, ReadAhead, Result, StorageManager};
 use pagestage_shmem::{
     Format, FormatHeader, Layout, Placement, ProcessHandle, ProcessTable, Region, RegisterError,
@@ -84,6 +86,8 @@ pub struct BufferPool<S = StorageManager> {
     pub(crate) process: ProcessHandle,
     pub(crate) frames: FrameTable,
     pub(crate) counters: Shared<[Counters]>,
+    /// The next set for [`Self::clean_build_pages`].
+    pub(crate) cleaning_cursor: AtomicUsize,
     read_ahead: Mutex<ReadAhead>,
 }
 
@@ -117,6 +121,7 @@ impl<S: PageStorage> BufferPool<S> {
             process,
             frames: FrameTable::attach(region, &layout.frames),
             counters: region.view(layout.counters),
+            cleaning_cursor: AtomicUsize::new(0),
             read_ahead: Mutex::default(),
         })
     }
@@ -175,7 +180,7 @@ impl<S: PageStorage> BufferPool<S> {
         modify: impl FnOnce(&mut Page) -> T,
     ) -> Result<T> {
         self.storage.check_modifiable(page_id.relation)?;
-        let frame = self.lock_page(page_id.into())?;
+        let frame = self.lock_page_for_write(page_id)?;
         let mut page = [0; PAGE_SIZE];
         self.read_locked(
             page_id.into(),
@@ -205,7 +210,7 @@ impl<S: PageStorage> BufferPool<S> {
                 block_count,
             });
         }
-        self.lock_page(page_id.into())?.store_dirty_image(page);
+        self.lock_page_for_write(page_id)?.store_dirty_image(page);
         Ok(())
     }
 

@@ -21,6 +21,10 @@ pub trait PageStorage {
     fn get_block_count(&self, relation: RelationId, fork: Fork) -> Result<u32>;
     /// Returns where the writes of `relation` go.
     fn get_persistence(&self, relation: RelationId) -> Result<Persistence>;
+    /// Returns whether this process builds `relation` while the node serves queries.
+    fn is_building_beside_queries(&self, _relation: RelationId) -> bool {
+        false
+    }
     /// Fails if this process may not read `relation`.
     fn check_readable(&self, relation: RelationId) -> Result<()>;
     /// Fails if this process may not modify `relation`.
@@ -68,6 +72,10 @@ impl PageStorage for StorageManager {
 
     fn get_persistence(&self, relation: RelationId) -> Result<Persistence> {
         self.get_persistence(relation)
+    }
+
+    fn is_building_beside_queries(&self, relation: RelationId) -> bool {
+        self.is_building_beside_queries(relation)
     }
 
     fn check_readable(&self, relation: RelationId) -> Result<()> {

@@ -129,8 +129,7 @@ impl NodeLimiter for PublisherLimiter {
     }
 
     fn get_rate(&self) -> Option<f64> {
-        let rate = self.0.publishers.rate.load(Relaxed);
-        (rate > 0).then_some(rate as f64)
+        self.0.publishers.get_rate()
     }
 
     fn yield_to_queries(&self) {
@@ -152,6 +151,11 @@ fn compute_burst_nanos(rate: u64, min_burst_nanos: u64) -> u64 {
 }
 
 impl RateLimiter {
+    pub fn get_rate(&self) -> Option<f64> {
+        let rate = self.rate.load(Relaxed);
+        (rate > 0).then_some(rate as f64)
+    }
+
     /// Admits `byte_count` bytes, or returns the time to wait before the next attempt.
     pub fn try_admit(&self, byte_count: u64) -> Result<(), Duration> {
         self.try_admit_at(byte_count, 0, get_monotonic_nanos())

@@ -275,3 +275,28 @@ fn invalid_configuration_and_memory_are_refused() {
         ));
     }
 }
+
+#[test]
+fn builder_beside_queries_writes_back_its_pages_before_they_are_evicted() {
+    let count_dirty_evictions = |has_queries| {
+        let pool = create_pool(128);
+        pool.storage().has_queries.store(has_queries, SeqCst);
+        let mut query_blocks = (0..BLOCK_COUNT).cycle();
+        for block in 0..BLOCK_COUNT {
+            let page = encode_page(block.into());
+            pool.write_page(get_building_page_id(block), &page).unwrap();
+            for query_block in query_blocks.by_ref().take(3) {
+                read_value(&pool, get_page_id(query_block));
+            }
+        }
+        let eviction_count = pool.get_statistics().dirty_evictions;
+        pool.flush_relation(BUILDING_RELATION).unwrap();
+        for block in 0..BLOCK_COUNT {
+            let value = pool.storage().read_value(get_building_page_id(block));
+            assert_eq!(value, u64::from(block));
+        }
+        eviction_count
+    };
+    let counts = [false, true].map(count_dirty_evictions);
+    assert!(counts[0] > 50 && counts[1] == 0, "{counts:?}");
+}

@@ -45,6 +45,7 @@ pub struct MemoryStorage {
     pub is_failing: AtomicBool,
     /// Makes the access checks of this process fail.
     pub is_refusing: AtomicBool,
+    pub has_queries: AtomicBool,
     pages: SharedBytes,
 }
 
@@ -120,6 +121,10 @@ impl PageStorage for MemoryStorage {
         })
     }
 
+    fn is_building_beside_queries(&self, relation: RelationId) -> bool {
+        relation == BUILDING_RELATION && self.has_queries.load(SeqCst)
+    }
+
     fn check_readable(&self, relation: RelationId) -> Result<()> {
         if self.is_refusing.load(SeqCst) {
             Err(Error::RelationBuilding(relation))
@@ -183,6 +188,7 @@ impl TestLayout {
             state: region.view(self.state),
             is_failing: false.into(),
             is_refusing: false.into(),
+            has_queries: false.into(),
             pages: region.view(self.pages),
         };
         BufferPool::attach(

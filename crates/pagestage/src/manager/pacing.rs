@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use pagestage_proto::{PAGE_SIZE, RelationId};
 use parking_lot::Mutex;
 
-use super::Attachment;
+use super::{Attachment, StorageManager};
 use crate::pacing::RequestTimer;
 use crate::statistics::Statistic;
 
@@ -62,6 +62,15 @@ impl BuilderBatch {
         let total_count = self.fully_paced_page_count.load(Relaxed)
             + page_count * FULLY_PACED_PAGES_PER_ADDED_PAGE;
         self.fully_paced_page_count.store(total_count, Relaxed);
+    }
+}
+
+impl StorageManager {
+    /// Returns whether this process builds `relation` while the node serves queries. A host should
+    /// then write back the relation's dirty pages itself, before queries have to evict them.
+    pub fn is_building_beside_queries(&self, relation: RelationId) -> bool {
+        self.inner.node.pacing.builders.get_rate().is_some()
+            && self.inner.joined_builds.lock().contains(&relation)
     }
 }
 
