@@ -19,6 +19,7 @@ use super::admission::{Claim, Claimant, Credit};
 use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
+use super::storage::IoMode;
 use crate::database::BuildExtents;
 use crate::disk::is_disk_full;
 use crate::error::build_unavailable_error;
@@ -191,8 +192,17 @@ impl Session<'_> {
             self.send_result(Ok(BulkResponse::Received { is_retained }))?;
         }
         if !is_duplicate {
+            // Queries will read this copy, and their reads from the disk would delay commits in a way
+            // that no pacing can undo. Without queries, direct I/O publishes faster.
+            let is_cached = node.admission.has_foreground_load()
+                && node.cluster.is_leader(request.build.database);
+            let mode = if is_cached {
+                IoMode::Cached
+            } else {
+                IoMode::Direct
+            };
             node.storage
-                .append_extent(index, &extent, &node.admission)?;
+                .append_extent(index, &extent, mode, &node.admission)?;
         }
         Ok(())
     }
@@ -310,7 +320,7 @@ fn acquire_build_credit(
 }
 
 fn acquire_write_credit(node: &BulkNode, claim: Claim) -> Result<Credit<'_>, RequestError> {
-    if node.storage.is_full() {
+    if claim.byte_count as usize <= MAX_EXTENT_BYTES && node.storage.is_full() {
         return Err(StoreError::StoreFull.into());
     }
     acquire_credit(node, claim)?.ok_or(RequestError::Throttled)
@@ -377,7 +387,7 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
     let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy)?;
     drop(peer_copy);
     node.storage
-        .append_extent(index, &extent, &node.admission)?;
+        .append_extent(index, &extent, IoMode::Direct, &node.admission)?;
     node.metrics.repaired_extents.inc();
     Ok(())
 }

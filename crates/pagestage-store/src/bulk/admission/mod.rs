@@ -8,6 +8,7 @@ mod credits;
 mod disk_limit;
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -71,6 +72,7 @@ pub(super) struct Admission {
     /// A semaphore: each paced write in progress has one message in the channel.
     write_slots: (Sender<()>, Receiver<()>),
     count_pending_log_writes: Box<dyn Fn() -> u32 + Send + Sync>,
+    has_foreground_load: AtomicBool,
     congestion: Mutex<CongestionEstimator>,
     congestion_thresholds: CongestionThresholds,
     metrics: BulkMetrics,
@@ -100,6 +102,7 @@ impl Admission {
             next_disk_time: Mutex::new(Instant::now()),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
             count_pending_log_writes: Box::new(count_pending_log_writes),
+            has_foreground_load: AtomicBool::new(false),
             congestion: Mutex::default(),
             congestion_thresholds: CongestionThresholds::default(),
             metrics,
@@ -108,6 +111,10 @@ impl Admission {
 
     pub fn record_latency(&self, kind: ForegroundKind, latency: Duration) {
         LatencySamples::record(&self.latencies[kind as usize], latency);
+    }
+
+    pub fn has_foreground_load(&self) -> bool {
+        self.has_foreground_load.load(Relaxed)
     }
 
     /// Feeds the latencies of `tick`, which has just ended, to the controllers, and applies their rate.
@@ -121,6 +128,7 @@ impl Admission {
             .zip([reads, appends, log_writes]))
         .filter_map(|(controller, samples)| controller.advance(tick, &samples, usage))
         .reduce(f64::min);
+        self.has_foreground_load.store(rate.is_some(), Relaxed);
         if usage.is_active && rate.is_some() {
             self.disk_limit.lock().raise_ceiling(Tick::INTERVAL);
         }

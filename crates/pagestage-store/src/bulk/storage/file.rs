@@ -1,12 +1,12 @@
 //! Extent files: append-only sequences of extents of one build.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use pagestage_fault::{DurableFile, Mutation, check_io, is_mutated};
 use pagestage_proto::BuildId;
+use pagestage_shmem::{start_writeback, wait_for_writeback};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
@@ -47,13 +47,30 @@ pub(super) fn describe_error(operation: &str, path: &Path) -> impl FnOnce(io::Er
     }
 }
 
-/// Opens `path` for direct I/O, or for buffered I/O on a file system that has no other.
-pub(super) fn open_direct(path: &Path, options: &OpenOptions) -> io::Result<File> {
-    let file = options.open(path)?;
-    match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
-        Ok(()) | Err(Errno::INVAL) => Ok(file),
+/// Whether data passes through the page cache, and stays there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::bulk) enum IoMode {
+    Direct,
+    Cached,
+}
+
+/// A file system without direct I/O stays cached.
+fn set_io_mode(file: &File, mode: IoMode) -> io::Result<()> {
+    let flags = match mode {
+        IoMode::Direct => OFlags::DIRECT,
+        IoMode::Cached => OFlags::empty(),
+    };
+    match rustix::fs::fcntl_setfl(file, flags) {
+        Ok(()) | Err(Errno::INVAL) => Ok(()),
         Err(errno) => Err(errno.into()),
     }
+}
+
+/// Opens `path` for reads that bypass the page cache.
+pub(super) fn open_direct(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    set_io_mode(&file, IoMode::Direct)?;
+    Ok(file)
 }
 
 /// Opens `path` for cached reads. Readahead is off: it would multiply the cost of a single-page
@@ -101,9 +118,10 @@ pub(super) struct FileAppender {
 impl FileAppender {
     pub fn create(directory: &Path, id: FileId) -> io::Result<Self> {
         check_io("bulk.extent.create_file")?;
-        let mut options = File::options();
-        options.write(true).create_new(true).mode(0o600);
-        let file = DurableFile::from_file(open_direct(&id.to_path(directory), &options)?)?;
+        let file = DurableFile::open(
+            id.to_path(directory),
+            File::options().write(true).create_new(true),
+        )?;
         // Without this, a power loss could remove the name of a file with acknowledged extents.
         sync_directory(directory)?;
         Ok(Self {
@@ -118,8 +136,13 @@ impl FileAppender {
     }
 
     /// Appends `extent` durably.
-    pub fn append(mut self, extent: &[u8], admission: &Admission) -> io::Result<Self> {
-        if let Err(error) = self.write_and_sync(extent, admission) {
+    pub fn append(
+        mut self,
+        extent: &[u8],
+        mode: IoMode,
+        admission: &Admission,
+    ) -> io::Result<Self> {
+        if let Err(error) = self.write_and_sync(extent, mode, admission) {
             // A failed fsync is never retried (R7). If the truncation fails too, recovery reads the
             // last extent from the disk before it trusts it.
             let _ = self.file.set_len(self.length);
@@ -129,10 +152,20 @@ impl FileAppender {
         Ok(self)
     }
 
-    fn write_and_sync(&self, extent: &[u8], admission: &Admission) -> io::Result<()> {
+    fn write_and_sync(&self, extent: &[u8], mode: IoMode, admission: &Admission) -> io::Result<()> {
         check_io("bulk.extent.write")?;
-        admission.write_paced(extent, |chunk, offset| {
-            self.file.write_all_at(chunk, self.length + offset)
+        let file = self.file.as_file();
+        set_io_mode(file, mode)?;
+        admission.write_paced(extent, |chunk, chunk_offset| {
+            let (offset, byte_count) = (self.length + chunk_offset, chunk.len() as u64);
+            self.file.write_all_at(chunk, offset)?;
+            if mode == IoMode::Cached {
+                // The sync would otherwise send the whole extent to the disk at once. These calls
+                // consume a write error, which the sync then no longer reports.
+                start_writeback(file, offset, byte_count)?;
+                wait_for_writeback(file, offset, byte_count)?;
+            }
+            Ok(())
         })?;
         check_io("bulk.extent.fsync")?;
         if is_mutated(Mutation::CommitBeforeExtentsDurable) {

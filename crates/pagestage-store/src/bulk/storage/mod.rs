@@ -22,6 +22,7 @@ use super::BulkConfig;
 use super::admission::Admission;
 use super::buffer::ExtentBuffer;
 use super::metrics::BulkMetrics;
+pub(super) use file::IoMode;
 use file::{FileAppender, FileId, describe_error};
 use recovery::BuildListing;
 
@@ -157,6 +158,7 @@ impl ExtentStorage {
         &self,
         index: ExtentIndex,
         extent: &[u8],
+        mode: IoMode,
         admission: &Admission,
     ) -> io::Result<()> {
         let build_id = index.header.id.build;
@@ -176,7 +178,7 @@ impl ExtentStorage {
         let appender = self.take_appender(build_id, &build)?;
         let stored_extent = StoredExtent::new(index, appender.id, appender.length);
         let path = appender.id.to_path(&self.directory);
-        let appender = (appender.append(extent, admission)).map_err(|error| {
+        let appender = (appender.append(extent, mode, admission)).map_err(|error| {
             if stored_extent.offset == 0 {
                 self.discard_file(&build, stored_extent.file);
             }

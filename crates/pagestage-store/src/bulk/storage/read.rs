@@ -1,7 +1,6 @@
 //! Reads of stored extents, and detection of damaged copies (R4).
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -61,8 +60,7 @@ impl ExtentStorage {
     /// chunks become zeros, so that a repair can still use the others.
     pub fn read_copy(&self, extent: &StoredExtent, buffer: &mut [u8]) -> Result<(), StoreError> {
         let path = extent.file.to_path(&self.directory);
-        let file = open_direct(&path, File::options().read(true))
-            .map_err(|error| self.report_open_error(extent, error))?;
+        let file = open_direct(&path).map_err(|error| self.report_open_error(extent, error))?;
         let offsets = (extent.offset..).step_by(COPY_READ_CHUNK_BYTES);
         for (offset, chunk) in offsets.zip(buffer.chunks_mut(COPY_READ_CHUNK_BYTES)) {
             if let Err(error) = file.read_exact_at(chunk, offset) {
