@@ -13,6 +13,7 @@ use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
 use super::reclaim::CompactionPlan;
 use super::repair::ScrubCursor;
+use super::state::split_into_batches;
 use super::storage::Storage;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -195,11 +196,12 @@ impl Maintainer {
             return Ok(());
         }
         let config = &self.storage.config;
-        for (id, entries) in version
-            .state
+        let entries = (version.state)
             .iter_image_batches(COPY_BATCH_SIZE, |image| file_ids.contains(&image.file))
-        {
-            self.storage.copy_images(&version, id, &entries)?;
+            .flat_map(|(id, entries)| entries.into_iter().map(move |entry| (id, entry)));
+        // Batches span relations, most of which may have a single page.
+        for entries in split_into_batches(entries, COPY_BATCH_SIZE) {
+            self.storage.copy_images(&version, &entries)?;
             self.pace_bytes((entries.len() * PAGE_SIZE) as u64, config.compaction_rate)?;
             self.flush_if_due()?;
         }

@@ -110,17 +110,27 @@ impl Storage {
     pub fn copy_images(
         &self,
         version: &Version,
-        id: RelationId,
-        entries: &[PageEntry],
+        entries: &[(RelationId, PageEntry)],
     ) -> StorageResult<()> {
-        let images = self.read_images_for_copy(version, id, entries);
-        for (_, image) in entries {
+        let runs = Vec::from_iter(entries.chunk_by(|first, second| first.0 == second.0).map(
+            |run| {
+                let (id, entries) = (
+                    run[0].0,
+                    Vec::from_iter(run.iter().map(|(_, entry)| *entry)),
+                );
+                let images = self.read_images_for_copy(version, id, &entries);
+                (id, entries, images)
+            },
+        ));
+        for (_, (_, image)) in entries {
             let mut copied_slots = version.files[&image.file].copied_slots.lock();
             copied_slots.grow_and_insert(image.slot as usize);
         }
         pagestage_fault::hit("database.compaction.copy");
         self.update_version(|current, batch| {
-            current.state.relocate_images(id, entries, &images, batch)
+            for (id, entries, images) in &runs {
+                current.state.relocate_images(*id, entries, images, batch);
+            }
         })
     }
 

@@ -185,11 +185,9 @@ impl Relation {
 
     /// Yields the logged images that no read permitted at `horizon_lsn` can return.
     pub fn iter_expired_images(&self, horizon_lsn: Lsn) -> impl Iterator<Item = PageVersion> {
-        let iter_versions = || self.pages.iter().map(|(version, _)| version);
-        let successors = iter_versions().skip(1).map(Some).chain([None]);
-        iter_versions()
-            .zip(successors)
-            .filter_map(move |(version, successor)| {
+        let mut versions = self.pages.iter().map(|(version, _)| version).peekable();
+        std::iter::from_fn(move || Some((versions.next()?, versions.peek().copied()))).filter_map(
+            move |(version, successor)| {
                 let overwritten_lsn = successor
                     .filter(|successor| successor.is_same_block(&version))
                     .map_or(Lsn(u64::MAX), |successor| successor.lsn);
@@ -200,14 +198,18 @@ impl Relation {
                     .get_pinned_lsn()
                     .is_some_and(|lsn| (version.lsn..end_lsn).contains(&lsn));
                 (end_lsn <= horizon_lsn && !is_pinned).then_some(version)
-            })
+            },
+        )
     }
 
     /// Lists the size changes and truncations up to `horizon_lsn` that no permitted read depends
     /// on, once the images of [`Self::iter_expired_images`] for that horizon are removed.
     pub fn list_expired_changes(&self, horizon_lsn: Lsn) -> Vec<ExpiredChange> {
-        let pinned_lsn = self.get_pinned_lsn();
         let mut expired = Vec::new();
+        if self.previous_sizes.is_empty() && self.truncations.is_empty() {
+            return expired;
+        }
+        let pinned_lsn = self.get_pinned_lsn();
         for fork in Fork::ALL {
             let pinned_size_key = pinned_lsn
                 .and_then(|lsn| self.previous_sizes.get_next(&(fork, lsn.next())))

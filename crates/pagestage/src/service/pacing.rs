@@ -1,5 +1,6 @@
 //! Adapts the rates of builders, publishers and deletion to the latency of the node's queries (R6).
 
+use bytesize::ByteSize;
 use pagestage_client::rate_control::{
     BulkUsage, CongestionEstimator, PacingConfig, RateController, Tick,
 };
@@ -12,6 +13,9 @@ use crate::Result;
 /// the baseline.
 const BUILDER_RATIO_FACTOR: f64 = 0.3;
 const BUILDER_SLACK_FACTOR: f64 = 0.6;
+
+/// A builder's byte costs more than a published one, so its floor is lower by this factor.
+const BUILDER_FLOOR_DIVISOR: u64 = 2;
 
 /// The multiple of both for deletion. It is below 1, so deletion yields to the publishes of all nodes.
 const DELETION_ALLOWANCE_FACTOR: f64 = 0.6;
@@ -28,6 +32,7 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
         &core.deletion_limiter,
     ];
     let builder_config = PacingConfig {
+        min_rate: ByteSize(config.min_rate.0.div_ceil(BUILDER_FLOOR_DIVISOR)),
         latency_slack: config.scale_allowance(BUILDER_SLACK_FACTOR).latency_slack,
         ..config.scale_allowance(BUILDER_RATIO_FACTOR)
     };
