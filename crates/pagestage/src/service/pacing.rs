@@ -14,7 +14,7 @@ use crate::Result;
 const BUILDER_RATIO_FACTOR: f64 = 0.3;
 const BUILDER_SLACK_FACTOR: f64 = 0.6;
 
-/// A builder's byte costs more than a published one, so its floor is lower by this factor.
+/// The builders' floor is lower by this factor, because no credits of the store limit their sum.
 const BUILDER_FLOOR_DIVISOR: u64 = 2;
 
 /// The multiple of both for deletion. It is below 1, so deletion yields to the publishes of all nodes.
