@@ -68,7 +68,7 @@ pub trait ClusterView: Send + Sync {
     /// [`BuildExtents::Undecided`] if the node has no replica. Must not block.
     fn get_build_extents(&self, build: BuildId) -> BuildExtents;
 
-    /// Returns whether the node leads `database`, and so serves its reads. Must not block.
+    /// Returns whether the node leads `database`, and so serves its reads.
     fn is_leader(&self, database: DatabaseId) -> bool;
 
     /// Returns the retained builds of the databases that the node leads.

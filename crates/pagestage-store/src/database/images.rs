@@ -123,6 +123,10 @@ impl ImageFile {
                 .truncate(true),
         )
         .with_path("create", &path)?;
+        Self::initialize(id, path, file)
+    }
+
+    fn initialize(id: FileId, path: PathBuf, file: DurableFile) -> StorageResult<Self> {
         file.write_all_at(&encode_header(IMAGE_MAGIC), 0)
             .with_path("write", &path)?;
         Ok(Self::new(id, path, file, 0))
@@ -142,7 +146,7 @@ impl ImageFile {
     pub fn reuse(self, directory: &Path, id: FileId) -> StorageResult<Self> {
         let path = id.to_path(directory);
         match fs::rename(&self.path, &path) {
-            Ok(()) => Ok(Self::new(id, path, self.file, 0)),
+            Ok(()) => Self::initialize(id, path, self.file),
             // A snapshot installation has deleted it, or the directory cannot grow.
             Err(_) => self.delete().and_then(|()| Self::create(directory, id)),
         }
@@ -192,12 +196,15 @@ impl ImageFile {
             .with_path("truncate", &self.path)
     }
 
-    /// Frees up to `byte_count` bytes at the end of a deleted file, and returns the remaining size.
-    pub fn shrink_by(&mut self, byte_count: u64) -> StorageResult<u64> {
+    /// Frees up to `byte_count` bytes at the end of the file, but none of its first `kept_bytes`.
+    /// Returns whether more can be freed.
+    pub fn shrink_by(&self, byte_count: u64, kept_bytes: u64) -> StorageResult<bool> {
         let metadata = (self.file.as_file().metadata()).with_path("stat", &self.path)?;
-        let size = metadata.len().saturating_sub(byte_count);
-        self.file.set_len(size).with_path("truncate", &self.path)?;
-        Ok(size)
+        let size = metadata.len().saturating_sub(byte_count).max(kept_bytes);
+        if size < metadata.len() {
+            self.file.set_len(size).with_path("truncate", &self.path)?;
+        }
+        Ok(size > kept_bytes)
     }
 
     /// Frees the disk space of `slots`, which then read as zeros. It needs no free space.

@@ -131,6 +131,7 @@ impl Maintainer {
 
     fn run_tick(&mut self) -> Result<(), Interruption> {
         self.serve_write_back(TICK_INTERVAL)?;
+        self.free_unused_space()?;
         let position = {
             let state = &self.storage.get_version().state;
             Some((state.horizon_lsn, state.ended_builds.len()))
@@ -139,7 +140,6 @@ impl Maintainer {
             self.reclaim_space()?;
             self.reclaimed_position = position;
         }
-        self.delete_unneeded_spare_files()?;
         self.continue_scrub();
         Ok(self.flush_if_due()?)
     }
@@ -233,20 +233,30 @@ impl Maintainer {
         self.delete_file(file)
     }
 
-    /// Deletes the spare files if no image was written since the last call.
-    fn delete_unneeded_spare_files(&mut self) -> Result<(), Interruption> {
+    /// Frees the space that is kept for reuse if no image was written since the last call. The cause
+    /// may be a full disk (R5).
+    fn free_unused_space(&mut self) -> Result<(), Interruption> {
         let appended_bytes = self.storage.get_appended_bytes();
         if std::mem::replace(&mut self.appended_bytes, appended_bytes) != appended_bytes {
             return Ok(());
         }
         std::iter::from_fn(|| self.storage.appender.lock().spare_files.pop())
-            .try_for_each(|file| self.delete_file(file))
+            .try_for_each(|file| self.delete_file(file))?;
+        self.free_in_steps(|byte_count| self.storage.appender.lock().shrink_active_file(byte_count))
     }
 
     /// Frees the blocks of `file` in paced steps. Its last close would free them all at once.
-    fn delete_file(&self, mut file: ImageFile) -> Result<(), Interruption> {
+    fn delete_file(&self, file: ImageFile) -> Result<(), Interruption> {
         file.delete()?;
-        while file.shrink_by(DELETION_STEP_BYTES)? > 0 {
+        self.free_in_steps(|byte_count| file.shrink_by(byte_count, 0))
+    }
+
+    /// Calls `free_bytes` at `deletion_rate` while it returns true.
+    fn free_in_steps(
+        &self,
+        free_bytes: impl Fn(u64) -> StorageResult<bool>,
+    ) -> Result<(), Interruption> {
+        while free_bytes(DELETION_STEP_BYTES)? {
             self.pace_bytes(DELETION_STEP_BYTES, self.storage.config.deletion_rate)?;
         }
         Ok(())

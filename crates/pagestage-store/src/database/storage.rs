@@ -40,6 +40,14 @@ pub(super) struct Appender {
 }
 
 impl Appender {
+    /// Frees up to `byte_count` bytes that the active file has kept from an earlier use. Returns
+    /// whether more remain.
+    pub fn shrink_active_file(&mut self, byte_count: u64) -> StorageResult<bool> {
+        (self.active_file.as_ref()).map_or(Ok(false), |file| {
+            file.shrink_by(byte_count, file.get_size_bytes())
+        })
+    }
+
     pub fn seal_active_file(&mut self) {
         if self.active_file.take().is_some() {
             self.active_id.0 += 1;

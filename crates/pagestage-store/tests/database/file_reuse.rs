@@ -1,7 +1,8 @@
 //! Reuse of compacted image files.
 
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 
 use pagestage_proto::*;
 use pagestage_store::testing::wait_until;
@@ -92,4 +93,37 @@ fn spare_file_that_a_snapshot_installation_deleted_is_not_reused() {
     replica.database.checkpoint().unwrap();
     let replica = replica.restart_after_power_loss();
     assert_eq!(replica.read_latest(relation, 0..2), Ok(vec![5, 0]));
+}
+
+#[test]
+fn idle_database_frees_spare_files_and_the_rest_of_a_reused_one() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1; FILE_IMAGE_COUNT]);
+    write_to_reused_file(&mut replica, relation, 3);
+    wait_until(|| {
+        let get_page_count = |path: &PathBuf| Some(path.metadata().ok()?.len() / PAGE_SIZE as u64);
+        let mut page_counts =
+            Vec::from_iter(replica.list_image_files().iter().filter_map(get_page_count));
+        page_counts.sort_unstable();
+        // Each file has a header.
+        (page_counts == [2, 8])
+            .then_some(())
+            .ok_or(format!("files of {page_counts:?} pages"))
+    });
+    assert_eq!(replica.read_latest(relation, 0..2), Ok(vec![3, 2]));
+}
+
+#[test]
+fn reuse_replaces_a_damaged_header() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1; FILE_IMAGE_COUNT]);
+    for path in replica.list_image_files() {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"X", 0).unwrap();
+    }
+    replace_images(&mut replica, relation, 2);
+    replica.append_records([make_write(relation, 0, &[3])]);
+    replica.database.checkpoint().unwrap();
+    let replica = replica.restart_after_power_loss();
+    assert_eq!(replica.read_latest(relation, 0..2), Ok(vec![3, 2]));
 }
