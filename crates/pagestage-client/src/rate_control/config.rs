@@ -26,7 +26,7 @@ impl Default for PacingConfig {
         Self {
             adaptive_rate: true,
             min_rate: ByteSize::mib(16),
-            latency_ratio: 1.2,
+            latency_ratio: 1.15,
             latency_slack: Duration::from_micros(150),
         }
     }

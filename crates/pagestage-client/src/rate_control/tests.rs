@@ -25,6 +25,7 @@ impl Simulation {
     fn new(min_rate_mib: u64, controller_count: usize) -> Self {
         let config = PacingConfig {
             min_rate: ByteSize::mib(min_rate_mib),
+            latency_ratio: 1.2,
             ..PacingConfig::default()
         };
         Self {
@@ -76,7 +77,7 @@ impl Simulation {
     }
 }
 
-/// `base_ms` without bulk work; reaches the default ratio of 1.2 at `limit_rate`.
+/// `base_ms` without bulk work; reaches the simulation's ratio of 1.2 at `limit_rate`.
 fn create_latency_model(base_ms: u64, limit_rate: f64) -> impl Fn(f64) -> Duration {
     move |rate| Duration::from_millis(base_ms).mul_f64(1.0 + 0.2 * rate / limit_rate)
 }

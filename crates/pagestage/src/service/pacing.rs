@@ -11,7 +11,7 @@ use crate::Result;
 /// Builders may cause these multiples of the configured relative and absolute increase of latency.
 /// They also evict the pages of queries from the host's buffers, which outlasts a pause and so raises
 /// the baseline.
-const BUILDER_RATIO_FACTOR: f64 = 0.3;
+const BUILDER_RATIO_FACTOR: f64 = 0.4;
 const BUILDER_SLACK_FACTOR: f64 = 0.6;
 
 /// The builders' floor is lower by this factor, because no credits of the store limit their sum.
