@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use pagestage_proto::{
     FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
 };
-use pagestage_shmem::{CacheAligned, RobustLock, Shared, shared_struct};
+use pagestage_shmem::{CacheAligned, ProcessId, ProcessTable, RobustLock, Shared, shared_struct};
 
 use crate::state::{AtomicState, State};
 use crate::{Persistence, RelationDescriptor};
@@ -40,6 +40,10 @@ shared_struct! {
         pub extension_lock: RobustLock,
         /// The fork + 1 whose extension may be in the log and not yet in `sizes`, or zero.
         pub extending_fork: AtomicU32,
+        /// The new size of that fork.
+        pub extension_block_count: AtomicU32,
+        /// The `ProcessId` that began that extension.
+        pub extending_process: AtomicU32,
         is_provisional: AtomicU32,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
@@ -79,6 +83,17 @@ impl CatalogEntry {
 
     pub fn get_size(&self, fork: Fork) -> Option<u32> {
         self.sizes[usize::from(fork.0)].load(SeqCst).checked_sub(1)
+    }
+
+    /// Returns whether a live or killed process is extending this permanent relation.
+    pub fn has_unfinished_extension(&self) -> bool {
+        self.extending_fork.load(SeqCst) != 0 && self.state.load() == State::Permanent
+    }
+
+    /// Returns whether the process that began the last extension is dead. It reads `/proc`.
+    pub fn is_extender_dead(&self, processes: &ProcessTable) -> bool {
+        ProcessId::from_bits(self.extending_process.load(SeqCst))
+            .is_some_and(|process| processes.is_dead(process))
     }
 
     pub fn get_fork_sizes(&self) -> ForkSizes {

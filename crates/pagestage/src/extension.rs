@@ -1,7 +1,8 @@
 //! Keeps the size of a permanent fork equal in the log and in the catalog (F6).
 //!
 //! A process can be killed between an extension's log record and its size change. The store would
-//! then have blocks that the node does not know of, and they would appear after a restart.
+//! then have blocks that the node does not know of, and they would appear after a restart. Other
+//! nodes may have seen those blocks, so the extension is completed and never undone.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -43,57 +44,41 @@ impl<'a> ExtensionLock<'a> {
         })
     }
 
-    /// Grows `fork` to `block_count`. Returns false if the log is full.
+    /// Grows `fork` to `block_count`. No extension may be unfinished. Returns false if the log is full.
     pub fn extend_fork(&self, fork: Fork, block_count: u32) -> Result<bool> {
-        if !self.undo_unfinished_extension()? {
-            return Ok(false);
-        }
-        let (entry, relation) = (self.entry, self.entry.get_relation());
+        let entry = self.entry;
+        entry.extension_block_count.store(block_count, SeqCst);
+        (entry.extending_process).store(self.process.id().to_bits(), SeqCst);
         entry.extending_fork.store(u32::from(fork.0) + 1, SeqCst);
-        // The blocks exist before the size admits them, so no read precedes their record.
-        let appended = self.append_record(&Record::ExtendFork {
-            relation,
-            fork,
-            block_count,
-        })?;
-        if let Some(lsn) = appended {
-            hit("manager.extend.logged");
-            let new_blocks = entry.get_size(fork).unwrap_or(0)..block_count;
-            self.node
-                .page_lsns
-                .raise_bound(entry, relation, fork, new_blocks, lsn);
-            entry.set_size(fork, Some(block_count));
-        }
+        let result = self.complete_extension();
         entry.extending_fork.store(0, SeqCst);
-        Ok(appended.is_some())
+        result
     }
 
-    /// Removes the blocks that a killed process may have logged. Returns false if the log is full.
-    pub fn undo_unfinished_extension(&self) -> Result<bool> {
+    /// Completes the unfinished extension, if any. Its record may be repeated, which has no effect.
+    /// Returns false if the log is full.
+    pub fn complete_extension(&self) -> Result<bool> {
         let (entry, relation) = (self.entry, self.entry.get_relation());
         let Some(fork_index) = entry.extending_fork.load(SeqCst).checked_sub(1) else {
             return Ok(true);
         };
         let fork = Fork(fork_index as u8);
-        let block_count = entry.get_size(fork).unwrap_or(0);
-        // No record removes a fork, so one that the process was creating remains, empty.
-        for record in [
-            Record::ExtendFork {
-                relation,
-                fork,
-                block_count: 0,
-            },
-            Record::TruncateFork {
-                relation,
-                fork,
-                block_count,
-            },
-        ] {
-            if self.append_record(&record)?.is_none() {
-                return Ok(false);
-            }
-        }
-        entry.compare_and_set_size(fork, None, 0);
+        let block_count = entry.extension_block_count.load(SeqCst);
+        // The blocks exist before the size admits them, so no read precedes their record.
+        let record = Record::ExtendFork {
+            relation,
+            fork,
+            block_count,
+        };
+        let Some(lsn) = self.append_record(&record)? else {
+            return Ok(false);
+        };
+        hit("manager.extend.logged");
+        let new_blocks = entry.get_size(fork).unwrap_or(0)..block_count;
+        self.node
+            .page_lsns
+            .raise_bound(entry, relation, fork, new_blocks, lsn);
+        entry.set_size(fork, Some(block_count));
         entry.extending_fork.store(0, SeqCst);
         Ok(true)
     }

@@ -252,29 +252,41 @@ fn number_of_a_killed_builder_is_free_before_recovery_runs() {
 }
 
 #[test]
-fn logged_extension_of_a_killed_process_is_undone() {
+fn logged_extension_of_a_killed_process_is_completed() {
     let cluster = TestCluster::start(PublishMode::default());
     let mut writer = cluster.spawn_process();
     let table = writer.create_relation(1, RelationKind::Permanent, 0);
-    let kill_extender = || {
+    let kill_extender = |block_count| {
         let _kill = cluster.arm_point("manager.extend.logged", Rule::once(Action::Kill));
         let mut extender = cluster.spawn_process();
-        extender.send_command(Command::Extend(table, 10));
+        extender.send_command(Command::Extend(table, block_count));
         assert!(extender.receive_unless_killed::<()>().is_none());
     };
 
-    // First by the next extension, and then by recovery.
-    let pause = cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
-    kill_extender();
-    writer.run_command(Command::Extend(table, 2));
-    writer.run_command(Command::FlushLog);
-    cluster.assert_stored(table, &[0; 2]);
+    let assert_size = |writer: &mut DatabaseProcess, block_count| {
+        writer.run_command(Command::FlushLog);
+        cluster.assert_stored(table, &vec![0; block_count]);
+    };
 
-    let rule = Rule::once(Action::Trigger).with_skip_count(1);
-    let second_recovery = cluster.arm_point("manager.recovery.process_released", rule);
+    // First by the next extension, and then by recovery. Other nodes never see the fork shrink.
+    let pause = cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
+    kill_extender(10);
+    assert_size(&mut writer, 10);
+    writer.run_command(Command::Extend(table, 2));
+    assert_size(&mut writer, 10);
+
+    // A truncation waits for the completion, or it would find nothing to remove.
+    kill_extender(20);
+    writer.send_command(Command::Truncate(table, 15));
     drop(pause);
-    kill_extender();
-    second_recovery.wait_for_hit(TIMEOUT).unwrap();
-    writer.run_command(Command::FlushLog);
-    cluster.assert_stored(table, &[0; 2]);
+    assert_eq!(writer.receive_reply(), Ok(()));
+    assert_size(&mut writer, 15);
+
+    kill_extender(30);
+    writer.send_command(Command::Describe(table));
+    assert_eq!(
+        writer.receive_reply(),
+        Ok((pagestage::Persistence::Permanent, 30))
+    );
+    assert_size(&mut writer, 30);
 }

@@ -6,12 +6,14 @@ use pagestage_fault::hit;
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 
 use super::{Attachment, Attempt, StorageManager};
+use crate::catalog::CatalogEntry;
 use crate::extension::ExtensionLock;
 use crate::fence::SharedFence;
 use crate::mailbox::Request;
 use crate::node::WAIT_SLICE;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
+use crate::staging::io::Backoff;
 use crate::state::State;
 use crate::{Error, MAX_BLOCK_COUNT, Result};
 
@@ -62,6 +64,22 @@ enum Growth {
 }
 
 impl Attachment {
+    /// Waits until an extension that a killed process began is complete, so that the size does not
+    /// change after the caller has read it. It does not wait for a paused process.
+    pub(super) fn wait_for_killed_extension(&self, entry: &CatalogEntry) -> Result<()> {
+        let mut backoff = Backoff::default();
+        while entry.has_unfinished_extension() {
+            if backoff.is_long() {
+                if !entry.is_extender_dead(self.process.table()) {
+                    break;
+                }
+                self.check_wait()?;
+            }
+            backoff.wait();
+        }
+        Ok(())
+    }
+
     /// Grows `fork` to `compute_target` of its block count, and returns that old block count.
     fn grow_fork(
         &self,
@@ -121,10 +139,16 @@ impl Attachment {
                 return Ok(Attempt::Done(Growth::Done { old_block_count }));
             }
             let is_size_set = if let Some(lock) = &extension_lock {
-                if !lock.extend_fork(fork, block_count)? {
+                // A killed process's extension comes first, and changes the size.
+                let has_predecessor = entry.has_unfinished_extension();
+                let is_logged = match has_predecessor {
+                    true => lock.complete_extension()?,
+                    false => lock.extend_fork(fork, block_count)?,
+                };
+                if !is_logged {
                     return Ok(Attempt::LogFull { page_count: 1 });
                 }
-                true
+                !has_predecessor
             } else if fence.state == State::Permanent {
                 extension_lock =
                     ExtensionLock::acquire(&self.node, &self.process, entry, WAIT_SLICE);

@@ -61,6 +61,7 @@ impl StorageManager {
     pub fn list_relations(&self) -> Result<Vec<RelationDescriptor>> {
         self.inner.wait_for_admission()?;
         let entries = self.inner.node.catalog.entries.iter();
+        (entries.clone()).try_for_each(|entry| self.inner.wait_for_killed_extension(entry))?;
         let mut descriptors: Vec<_> = entries.filter_map(|entry| entry.get_descriptor()).collect();
         descriptors.sort_unstable_by_key(|descriptor| descriptor.relation);
         Ok(descriptors)
@@ -128,11 +129,12 @@ impl Attachment {
         is_match: impl Fn(Persistence) -> bool,
     ) -> Result<Option<RelationDescriptor>> {
         self.wait_for_admission()?;
-        Ok(self
-            .node
-            .catalog
-            .find_number(number, is_match)
-            .map(|(_, descriptor)| descriptor))
+        let catalog = &self.node.catalog;
+        let Some((index, _)) = catalog.find_number(number, &is_match) else {
+            return Ok(None);
+        };
+        self.wait_for_killed_extension(catalog.get_entry(index))?;
+        Ok((catalog.find_number(number, is_match)).map(|(_, descriptor)| descriptor))
     }
 
     #[inline]
@@ -150,6 +152,7 @@ impl Attachment {
             .node
             .catalog
             .get_entry(self.resolve_relation(relation)?.index);
+        self.wait_for_killed_extension(entry)?;
         let size = entry.get_size(fork);
         // No fence is held, so `size` counts only if the entry has not been reused since.
         self.node

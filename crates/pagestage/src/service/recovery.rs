@@ -11,7 +11,6 @@ use super::Core;
 use crate::Result;
 use crate::catalog::CatalogEntry;
 use crate::extension::ExtensionLock;
-use crate::state::State;
 use crate::statistics::Statistic;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,7 +71,7 @@ fn recover_process(core: &Core, process: DeadProcess) {
     hit("manager.recovery.process_released");
 }
 
-/// Returns false if the log is full.
+/// Returns false if a dead process's extension remains unfinished.
 fn recover_extension(core: &Core, entry: &CatalogEntry) -> bool {
     drop(entry.extension_lock.try_take_over(&core.process));
     if entry.extending_fork.load(SeqCst) == 0 {
@@ -80,8 +79,12 @@ fn recover_extension(core: &Core, entry: &CatalogEntry) -> bool {
     }
     // A drop must not precede the records, and the entry must not be reused meanwhile.
     let _registry = core.registry.lock();
-    // A live owner of the lock undoes the extension itself.
-    entry.state.load() != State::Permanent
-        || ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO)
-            .is_none_or(|lock| lock.undo_unfinished_extension() == Ok(true))
+    if !entry.has_unfinished_extension() {
+        return true;
+    }
+    match ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO) {
+        Some(lock) => lock.complete_extension() == Ok(true),
+        // The lock's live owner may be interrupted before it has completed a dead one's extension.
+        None => !entry.is_extender_dead(core.process.table()),
+    }
 }

@@ -17,6 +17,7 @@ use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
 use crate::node::WAIT_SLICE;
+use crate::staging::io::Backoff;
 use crate::state::State;
 use crate::{Error, Persistence, RelationKind, Result};
 
@@ -117,14 +118,19 @@ impl Core {
         let mut shrink = (persistence != Persistence::Permanent)
             .then(|| ForkShrink::begin(self, caller, relation, fork))
             .transpose()?;
+        let (entry, mut backoff) = (self.node.catalog.get_entry(index), Backoff::default());
         let mut attempts = ExclusiveAttempts::new(&self.node, &self.process, index);
         let fence = loop {
             match attempts.try_acquire() {
+                // Recovery would complete a killed process's extension after the truncation.
+                Ok(fence) if entry.has_unfinished_extension() => {
+                    drop(fence);
+                    caller.check_wait().map(|()| backoff.wait())?
+                }
                 Ok(fence) => break fence,
                 Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
             }
         };
-        let entry = self.node.catalog.get_entry(index);
         let (state, removed_blocks) = (
             entry.get_state_of(relation),
             block_count..entry.get_size(fork).unwrap_or(0),

@@ -43,6 +43,7 @@ pub enum Command {
     Append(RelationId, u32, Version),
     /// Grows the relation to this many pages.
     Extend(RelationId, u32),
+    Truncate(RelationId, u32),
     /// Dirties pages in the pool.
     Write(RelationId, Range<u32>, Version),
     /// Replaces each page in the pool with its next version.
@@ -151,6 +152,9 @@ impl Session<'_> {
             }
             Command::Extend(relation, block_count) => {
                 json!(storage.zero_extend(relation, Fork::MAIN, block_count)?)
+            }
+            Command::Truncate(relation, block_count) => {
+                json!(pool.truncate_fork(relation, Fork::MAIN, block_count)?)
             }
             Command::Write(relation, mut blocks, version) => {
                 json!(blocks.try_for_each(|block| self.write_page(relation, block, version))?)
