@@ -131,7 +131,11 @@ impl Maintainer {
 
     fn run_tick(&mut self) -> Result<(), Interruption> {
         self.serve_write_back(TICK_INTERVAL)?;
-        self.free_unused_space()?;
+        match self.free_unused_space() {
+            // A failed truncation must not prevent reclamation.
+            Err(Interruption::Storage(error)) => log_failure(error),
+            result => result?,
+        }
         let position = {
             let state = &self.storage.get_version().state;
             Some((state.horizon_lsn, state.ended_builds.len()))
