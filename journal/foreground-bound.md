@@ -325,11 +325,68 @@ fragmenting its heap. Restarting the cluster halfway through a run without build
   Pacing was the default for a few commits. The promise audit showed that a paced export of a relation that is being replaced
   outlasts the retention and fails where an unpaced one succeeds, so it is now an option.
 
+## Effects that outlast a pause
+
+A controller sees only what stops in its pauses. Unless stated otherwise, the runs below are single ones on the shared 32-core VM.
+
+### The drift is not ageing
+
+In 200 s without builds, the read p99 fell from 3.9 to 2.0 ms. In other runs it followed the CPU time that the host took: about 2.8 ms
+at 1%, and 5.5 ms at 4%. Latency often fell just when the staged files were deleted, which suggested a cost of dirty pages. But
+holding 8 GiB of them in seven alternating phases cost about 5%. Reads of a cached new index cost about 0.2 cores, and had a ratio of 1.05.
+
+### What each kind of disk work costs
+
+Another process switched between these every 2 s, beside 80,000 requests/s. The p99 is the geometric mean over about 40 slots.
+
+| Work | Read p99, ms | Commit p99, ms |
+|---|---|---|
+| None | 2.67 | 6.17 |
+| 150 MiB/s into the page cache | 2.82 | 6.43 |
+| 5,000 direct page reads per second | 3.00 | 6.88 |
+| Overwriting 300 MiB/s, 256 KiB at a time | 3.50 | 7.68 |
+| Appending the same | 3.84 | 8.22 |
+| Appending it 1 MiB at a time | 4.52 | 9.35 |
+| Discarding 300 MiB/s | 3.78 | 8.14 |
+
+### Changes
+
+| Change | Evidence | Effect by itself | Cost |
+|---|---|---|---|
+| Compacted image files are reused | Compaction discarded 80 to 350 MB/s, in waves. | About 15 MB/s of discards | Three files per replica while it is written |
+| The leader caches new extents under load | Queries of the new indexes read 40 to 60 MB/s from the disk. | At most 1 MB/s of reads | Toggled at 110 MB/s, a publish raised append latency by 19% instead of 13% |
+| A builder writes back its own cold pages | Queries spent 0.6 cores in staged writes, a quarter of it spinning on the inode lock. The p99.9 of *cached* reads rose from 6 ms to between 9 and 19. | With a first version, 8 to 14 ms | One more write of some pages; not measured |
+| Compaction batches span relations | One-page relations were copied one per lock and sleep. | The maintenance threads switch 5,000 times per second, not 11,000 to 41,000 | |
+| The builders' floor is halved | Eight builders ran at the floor, above their threshold. | Not measured | |
+| The allowance is 15%, not 20% | Publish ratios averaged about 1.4 while the host was quiet. | Not measured | A lower rate |
+
+`nightly-paired` with one node alternated between the old and new commit, twice on each of four 8-core VMs:
+
+| Mean (range) | Write ratio | Publish ratio | Post-commit ratio | Publish, MB/s | Write phase, s |
+|---|---|---|---|---|---|
+| 04f4363 | 1.52 (1.16-2.33) | 1.46 (1.12-2.04) | 1.22 (0.95-1.66) | 53 (40-69) | 9.4 |
+| 82b7699 | 1.11 (0.87-1.32) | 1.16 (0.95-1.46) | 0.87 (0.71-1.13) | 49 (33-83) | 9.3 |
+
+A post-commit ratio of 0.87 means that the new controls, which begin 1 s after a verification, are slower than the steady state. All
+three ratios fell by about the same factor, so a slower control could explain much of the gain.
+
+The full runs still miss. With the 20% allowance (ec4eb59), `nightly` had 1.91, 1.19 and 4.51, and `finish-together` 0.99 and 1.37. The host became
+quieter during the runs with 1.19 and 0.99. With 15%, one of six passed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)), so these
+runs show no gain from the lower allowance. Only a machine without drift can decide between the two.
+
+### Tried and removed
+
+- **A long-term baseline** (97f5e12). A rise of the baseline over that of the last ten minutes counted against the allowance. Two runs
+  published 50 and 62 MB/s and still failed, because most such rises come from the host.
+- **Half the rate increment** on store nodes. In one run on a busy host, the publish stayed at the floor for 70 s.
+- **Paced writes of 64 KiB.** Toggled at 110 MB/s, the commit p99 was 6.2 ms against 5.7.
+
 ## Not tried
 
 - Issuing bulk writes only between log writes. At this load the log has almost no gaps.
-- Reusing image files instead of freeing them. Their discards are 150 to 300 MB/s in `nightly`.
 - Compression on `SCHED_IDLE` threads that hold no lock, with a deadline after which a normal thread takes over.
-- A lower floor for builders. Eight nodes' floors together are 128 MiB/s, and `finish-together` had 1.6 to 2 times the control's
-  p99 in seconds near that rate.
+- Reusing extent files, which the table of disk work favours.
+- Deleting staged files at the floor whenever no request needs their space. At 32 MiB/s, the stalls of a machine that returns freed
+  memory were a third as long ([docs/scaling.md](../docs/scaling.md#one-publish-into-a-slow-store)), contrary to the earlier attempt. They
+  come 2 s after their cause, too late for the controller.
 - A lease that keeps a paced scan's history, and spreading its reads over the replicas.

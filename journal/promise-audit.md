@@ -174,3 +174,21 @@ A repetition of the 1,000 schedules after that change failed twice (seeds 447 an
 injected I/O error ended with SIGABRT. A core dump showed a TLS handshake inside AWS-LC's random generator, which aborts once the
 library's exit handler has run. Nodes now exit without handlers. Short runs of those seeds aborted 5 times in 342 before that,
 all of them on seed 447, which then passed 532 of 532.
+
+## After the reuse of image files
+
+Two models that wrote none of it audited on VMs, and found no lost data or wrong answer.
+
+| Commit | Calls | Faults | Reused files |
+|---|---|---|---|
+| ec4eb59 | 1,197,518 | 25 power losses, an empty disk, 5 full disks, partitions, pauses and kills | 5,736 |
+| 82b7699 | 323,468 | 17 power losses, while the load stopped and resumed | 1,162 |
+
+The first reproduced two defects, which the second commit fixes. The unused part of a reused file was never freed, which kept a nearly full store
+refusing writes. And a damaged header survived the reuse. These VMs make a rename durable with any fsync, so the order of the directory sync
+was checked only by reading.
+
+One of the next 1,000 schedules failed (seed 474): a lookup returned 6 blocks after an extension to 10 had taken effect. The extending
+process had been killed 0.2 ms into its call. The history was not kept, but the design explains it: recovery logged a truncation, which other
+nodes could observe. The checker is unchanged, and the node now completes such an extension. Size queries and truncations wait
+for that, because a host that had read the old size would otherwise find the fork grown afterwards.
