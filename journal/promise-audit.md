@@ -192,3 +192,6 @@ One of the next 1,000 schedules failed (seed 474): a lookup returned 6 blocks af
 process had been killed 0.2 ms into its call. The history was not kept, but the design explains it: recovery logged a truncation, which other
 nodes could observe. The checker is unchanged, and the node now completes such an extension. Size queries and truncations wait
 for that, because a host that had read the old size would otherwise find the fork grown afterwards.
+
+A model that did not write that change killed 1,254 processes, 976 of them at that point, without a violation. By reading, it found that
+the new waits could outlast a full log or a paused process. Size queries now wait for only one attempt of recovery, which has no test.

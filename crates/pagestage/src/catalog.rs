@@ -42,7 +42,7 @@ shared_struct! {
         pub extending_fork: AtomicU32,
         /// The new size of that fork.
         pub extension_block_count: AtomicU32,
-        /// The `ProcessId` that began that extension.
+        /// The `ProcessId` that began that extension, or zero once recovery has had to postpone it.
         pub extending_process: AtomicU32,
         is_provisional: AtomicU32,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.

@@ -263,6 +263,13 @@ fn logged_extension_of_a_killed_process_is_completed() {
         assert!(extender.receive_unless_killed::<()>().is_none());
     };
 
+    let assert_local_size = |writer: &mut DatabaseProcess, block_count: u32| {
+        writer.send_command(Command::Describe(table));
+        assert_eq!(
+            writer.receive_reply(),
+            Ok((pagestage::Persistence::Permanent, block_count))
+        );
+    };
     let assert_size = |writer: &mut DatabaseProcess, block_count| {
         writer.run_command(Command::FlushLog);
         cluster.assert_stored(table, &vec![0; block_count]);
@@ -274,19 +281,19 @@ fn logged_extension_of_a_killed_process_is_completed() {
     assert_size(&mut writer, 10);
     writer.run_command(Command::Extend(table, 2));
     assert_size(&mut writer, 10);
+    assert_local_size(&mut writer, 10);
 
     // A truncation waits for the completion, or it would find nothing to remove.
     kill_extender(20);
+    let rule = Rule::once(Action::Trigger).with_skip_count(2);
+    let third_recovery = cluster.arm_point("manager.recovery.process_released", rule);
     writer.send_command(Command::Truncate(table, 15));
     drop(pause);
     assert_eq!(writer.receive_reply(), Ok(()));
     assert_size(&mut writer, 15);
 
     kill_extender(30);
-    writer.send_command(Command::Describe(table));
-    assert_eq!(
-        writer.receive_reply(),
-        Ok((pagestage::Persistence::Permanent, 30))
-    );
+    assert_local_size(&mut writer, 30);
+    third_recovery.wait_for_hit(TIMEOUT).unwrap();
     assert_size(&mut writer, 30);
 }

@@ -65,7 +65,7 @@ enum Growth {
 
 impl Attachment {
     /// Waits until an extension that a killed process began is complete, so that the size does not
-    /// change after the caller has read it. It does not wait for a paused process.
+    /// change after the caller has read it. It waits for at most one attempt of recovery.
     pub(super) fn wait_for_killed_extension(&self, entry: &CatalogEntry) -> Result<()> {
         let mut backoff = Backoff::default();
         while entry.has_unfinished_extension() {

@@ -55,12 +55,11 @@ fn recover_process(core: &Core, process: DeadProcess) {
         return mailbox.cancel_request();
     }
     node.log.release_dead(&process);
-    if !node
-        .catalog
-        .entries
-        .iter()
-        .all(|entry| recover_extension(core, entry))
-    {
+    let mut is_recovered = true;
+    for entry in node.catalog.entries.iter() {
+        is_recovered &= recover_extension(core, entry);
+    }
+    if !is_recovered {
         // The next round finds the process again.
         return;
     }
@@ -82,9 +81,16 @@ fn recover_extension(core: &Core, entry: &CatalogEntry) -> bool {
     if !entry.has_unfinished_extension() {
         return true;
     }
-    match ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO) {
-        Some(lock) => lock.complete_extension() == Ok(true),
-        // The lock's live owner may be interrupted before it has completed a dead one's extension.
-        None => !entry.is_extender_dead(core.process.table()),
+    let extender = entry.extending_process.load(SeqCst);
+    let is_recovered =
+        match ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO) {
+            Some(lock) => lock.complete_extension() == Ok(true),
+            // The lock's live owner may be interrupted before it has completed a dead one's extension.
+            None => extender != 0 && !entry.is_extender_dead(core.process.table()),
+        };
+    if !is_recovered {
+        // Lookups must not wait for a full log or a paused process (R5).
+        let _ = (entry.extending_process).compare_exchange(extender, 0, SeqCst, SeqCst);
     }
+    is_recovered
 }

@@ -114,7 +114,7 @@ impl Core {
         block_count: u32,
     ) -> Result<()> {
         let (index, persistence) = self.node.find_live(relation)?;
-        let reservation = self.reserve_record(caller, persistence)?;
+        let mut reservation = self.reserve_record(caller, persistence)?;
         let mut shrink = (persistence != Persistence::Permanent)
             .then(|| ForkShrink::begin(self, caller, relation, fork))
             .transpose()?;
@@ -124,8 +124,10 @@ impl Core {
             match attempts.try_acquire() {
                 // Recovery would complete a killed process's extension after the truncation.
                 Ok(fence) if entry.has_unfinished_extension() => {
-                    drop(fence);
-                    caller.check_wait().map(|()| backoff.wait())?
+                    // Recovery may need the reserved log capacity.
+                    drop((fence, reservation));
+                    caller.check_wait().map(|()| backoff.wait())?;
+                    reservation = self.reserve_record(caller, persistence)?;
                 }
                 Ok(fence) => break fence,
                 Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
