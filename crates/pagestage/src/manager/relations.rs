@@ -130,10 +130,14 @@ impl Attachment {
     ) -> Result<Option<RelationDescriptor>> {
         self.wait_for_admission()?;
         let catalog = &self.node.catalog;
-        let Some((index, _)) = catalog.find_number(number, &is_match) else {
+        let Some((index, descriptor)) = catalog.find_number(number, &is_match) else {
             return Ok(None);
         };
-        self.wait_for_killed_extension(catalog.get_entry(index))?;
+        let entry = catalog.get_entry(index);
+        self.wait_for_killed_extension(entry)?;
+        if entry.get_fork_sizes() == descriptor.fork_sizes {
+            return Ok(Some(descriptor));
+        }
         Ok((catalog.find_number(number, is_match)).map(|(_, descriptor)| descriptor))
     }
 
