@@ -107,7 +107,7 @@ impl StorageManager {
     }
 
     /// Waits until the segment files of a committed, aborted or dropped `relation` are deleted.
-    /// Returns `false` if `timeout` expires first.
+    /// Returns `false` if `timeout` expires first. Under load, the call speeds up a build's deletion.
     pub fn wait_for_cleanup(&self, relation: RelationId, timeout: Duration) -> Result<bool> {
         let start_time = Instant::now();
         loop {

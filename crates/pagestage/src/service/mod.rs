@@ -4,6 +4,7 @@ mod builds;
 mod caller;
 mod cleanup;
 mod context;
+mod deletion;
 mod directories;
 mod heartbeat;
 mod late_records;
@@ -96,7 +97,7 @@ impl Service {
         service.spawn_thread("requests", requests::serve_requests)?;
         service.spawn_thread("recovery", recovery::watch_processes)?;
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
-        service.spawn_thread("deletion", cleanup::delete_segments)?;
+        service.spawn_thread("deletion", deletion::delete_segments)?;
         service.spawn_thread("writeback", writeback::write_back_segments)?;
         service.spawn_thread("pacing", pacing::adapt_rates)?;
         tracing::info!(database = %config.database, %epoch, "the compute node admits processes");

@@ -233,6 +233,7 @@ impl Core {
     /// Waits briefly for the files of `relation` to be deleted, and returns whether they are.
     pub(super) fn await_cleanup(&self, relation: RelationId) -> bool {
         let mut registry = self.registry.lock();
+        registry.space.mark_cleanup_awaited(relation);
         self.registry_changed.wait_while_for(
             &mut registry,
             |registry| registry.space.has_account(relation),

@@ -8,7 +8,7 @@ use pagestage_shmem::ExclusiveFenceGuard;
 
 use super::Core;
 use super::caller::Caller;
-use super::cleanup::shrink_segment;
+use super::deletion::shrink_segment;
 use crate::Result;
 use crate::catalog::CatalogEntry;
 use crate::node::WAIT_SLICE;

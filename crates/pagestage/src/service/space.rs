@@ -44,6 +44,7 @@ pub(super) struct StagingSpace {
 /// The space of one staged relation, until its files are deleted.
 struct Account {
     is_build: bool,
+    is_cleanup_awaited: bool,
     declared_bytes: u64,
     granted_counts: [u32; FORK_COUNT],
     /// The largest `granted_counts` so far. A truncation leaves their files, empty.
@@ -126,6 +127,7 @@ impl StagingSpace {
     pub fn open_account(&mut self, node: &Node, relation: RelationId, declared_bytes: Option<u64>) {
         let account = Account {
             is_build: declared_bytes.is_some(),
+            is_cleanup_awaited: false,
             declared_bytes: declared_bytes.unwrap_or(0),
             granted_counts: [0; FORK_COUNT],
             peak_counts: [0; FORK_COUNT],
@@ -138,6 +140,14 @@ impl StagingSpace {
 
     pub fn has_account(&self, relation: RelationId) -> bool {
         self.accounts.contains_key(&relation)
+    }
+
+    pub fn mark_cleanup_awaited(&mut self, relation: RelationId) {
+        (self.accounts.entry(relation)).and_modify(|account| account.is_cleanup_awaited = true);
+    }
+
+    pub fn is_cleanup_awaited(&self, relation: RelationId) -> bool {
+        self.accounts[&relation].is_cleanup_awaited
     }
 
     /// Lets `fork` of the staged relation in `entry` grow to at least `block_count`.

@@ -4,6 +4,7 @@ mod builds;
 mod concurrency;
 mod fork;
 mod node;
+mod pacing;
 mod relations;
 mod staging;
 mod store_changes;
