@@ -19,9 +19,6 @@ use crate::database::BuildExtents;
 /// Bytes freed by one truncation. Freeing a whole file at once stalls other I/O behind discards.
 const RECLAIM_STEP_BYTES: u64 = 1 << 20;
 
-/// Freed bytes that cost one byte of credit. A discard occupies the disk about half as long as a write.
-const FREED_BYTES_PER_CREDIT: u64 = 2;
-
 pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
     match node.cluster.get_build_extents(build) {
         BuildExtents::Undecided => Disposition::Undecided,
@@ -156,7 +153,8 @@ fn remove_unneeded_extents(
 fn pace_reclamation(node: &BulkNode, freed_bytes: u64, start_time: Instant) -> Result<(), Stopped> {
     let claim = Claim {
         claimant: Claimant::Reclamation,
-        byte_count: (freed_bytes / FREED_BYTES_PER_CREDIT) as u32,
+        // A discard delays commits as much as a write of the same size.
+        byte_count: freed_bytes as u32,
         priority: 1,
         needs_slot: false,
     };
