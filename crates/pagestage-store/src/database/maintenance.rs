@@ -201,8 +201,8 @@ impl Maintainer {
         }
         let config = &self.storage.config;
         let entries = (version.state)
-            .iter_image_batches(COPY_BATCH_SIZE, |image| file_ids.contains(&image.file))
-            .flat_map(|(id, entries)| entries.into_iter().map(move |entry| (id, entry)));
+            .iter_stored_entries()
+            .filter(|(_, (_, image))| file_ids.contains(&image.file));
         // Batches span relations, most of which may have a single page.
         for entries in split_into_batches(entries, COPY_BATCH_SIZE) {
             self.storage.copy_images(&version, &entries)?;

@@ -194,7 +194,12 @@ impl PageIndex {
 
     /// Yields the images that occupy a slot.
     pub fn iter_stored_images(&self) -> impl Iterator<Item = StoredImage> {
-        (self.iter().map(|(_, image)| image)).filter(|image| !image.is_zero())
+        self.iter_stored_entries().map(|(_, image)| image)
+    }
+
+    /// Yields the entries whose images occupy a slot.
+    pub fn iter_stored_entries(&self) -> impl Iterator<Item = PageEntry> {
+        self.iter().filter(|(_, image)| !image.is_zero())
     }
 
     /// Yields the entries after `cursor`, or all without one.

@@ -63,7 +63,7 @@ impl Snapshot {
 
 /// Yields the non-zero images of `state` in stream order.
 fn iter_batches(state: &State) -> impl Iterator<Item = (RelationId, Vec<PageEntry>)> {
-    state.iter_image_batches(BATCH_IMAGE_COUNT, |_| true)
+    state.iter_image_batches(BATCH_IMAGE_COUNT)
 }
 
 impl Storage {

@@ -166,17 +166,20 @@ impl State {
         }
     }
 
-    /// Yields the non-zero images that `is_selected` accepts, at most `batch_size` at a time.
+    /// Yields the entry of every image that occupies a slot.
+    pub fn iter_stored_entries(&self) -> impl Iterator<Item = (RelationId, PageEntry)> {
+        (self.iter_page_indexes())
+            .flat_map(|(id, pages)| pages.iter_stored_entries().map(move |entry| (id, entry)))
+    }
+
+    /// Yields those entries in batches of at most `batch_size`, each of one relation.
     pub fn iter_image_batches(
         &self,
         batch_size: usize,
-        is_selected: impl Fn(&StoredImage) -> bool + Copy,
     ) -> impl Iterator<Item = (RelationId, Vec<PageEntry>)> {
         self.iter_page_indexes().flat_map(move |(id, pages)| {
-            let selected = pages
-                .iter()
-                .filter(move |(_, image)| !image.is_zero() && is_selected(image));
-            split_into_batches(selected, batch_size).map(move |batch| (id, batch))
+            split_into_batches(pages.iter_stored_entries(), batch_size)
+                .map(move |batch| (id, batch))
         })
     }
 
