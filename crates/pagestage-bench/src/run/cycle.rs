@@ -18,6 +18,9 @@ use crate::model::{IndexStage, Promise};
 use crate::report::{BuildSummary, CycleSummary, ResourceUsage, TransferredBytes};
 use crate::resources::{read_device_written_bytes, read_network_sent_bytes, read_process_usage};
 
+/// Time without a backlog that precedes a cycle that has no control interval.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
+
 impl Run<'_> {
     pub(super) fn run_cycle(
         &self,
@@ -49,7 +52,10 @@ impl Run<'_> {
         // The last cycle's indexes are verified after the load has stopped.
         if cycle + 1 < schedule.cycles {
             observations.verified_page_count += self.verify_commits(&attempts)?;
-            load.wait_for_steady_state();
+            load.wait_for_steady_state(match schedule.control_each_cycle {
+                true => schedule.warm_up,
+                false => schedule.warm_up.min(MAX_DRAIN_TIME),
+            });
         }
 
         let bytes = final_bytes.subtract(&initial_bytes);

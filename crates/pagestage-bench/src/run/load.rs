@@ -100,15 +100,15 @@ impl<'a> ForegroundLoad<'a> {
         })
     }
 
-    /// Waits until `run.warm_up` has passed without a backlog of requests, so that an earlier
+    /// Waits until `duration` has passed without a backlog of requests, so that an earlier
     /// stall does not count against the next interval.
-    pub fn wait_for_steady_state(&self) {
+    pub fn wait_for_steady_state(&self, duration: Duration) {
         if !self.has_queries() {
             return;
         }
         let mut start = Timestamp::now();
         loop {
-            sleep_until(start + self.model.plan.workload.run.warm_up);
+            sleep_until(start + duration);
             let last_backlog_time = Timestamp(self.model.run.last_backlog_time.load(SeqCst));
             if last_backlog_time <= start {
                 return;

@@ -293,7 +293,7 @@ impl<'a> Run<'a> {
                 "warm-up and control interval at {:.0} requests/s",
                 observations.load.requests_per_second
             );
-            load.wait_for_steady_state();
+            load.wait_for_steady_state(self.model.plan.workload.run.warm_up);
             // With `start_at`, a longer warm-up shortens the control interval, so that all machines
             // still start their builds together and share time 0.
             self.origin = match start_at {
