@@ -34,6 +34,7 @@
 //! The protocol is in three files: `state.rs` (the state machine), `fence.rs` and `finish.rs`.
 //! Comments cite the invariants of `docs/design.md` by number.
 
+mod backoff;
 mod cache;
 mod catalog;
 mod config;

@@ -6,6 +6,7 @@ use pagestage_fault::hit;
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 
 use super::{Attachment, Attempt, StorageManager};
+use crate::backoff::Backoff;
 use crate::catalog::CatalogEntry;
 use crate::extension::ExtensionLock;
 use crate::fence::SharedFence;
@@ -13,7 +14,6 @@ use crate::mailbox::Request;
 use crate::node::WAIT_SLICE;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
-use crate::staging::io::Backoff;
 use crate::state::State;
 use crate::{Error, MAX_BLOCK_COUNT, Result};
 

@@ -8,11 +8,12 @@ use pagestage_fault::hit;
 use pagestage_proto::{BlockNumber, Fork, Lsn, Page, RelationId};
 
 use super::{Attachment, Attempt, StorageManager};
+use crate::backoff::Backoff;
 use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
-use crate::staging::io::{Backoff, PageStatus, read_run, write_run};
+use crate::staging::io::{PageStatus, read_run, write_run};
 use crate::staging::page_table::PageWord;
 use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::state::State;

@@ -13,11 +13,11 @@ use super::caller::Caller;
 use super::cleanup::CleanupStep;
 use super::registry::Registry;
 use super::shrink::ForkShrink;
+use crate::backoff::Backoff;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
 use crate::node::WAIT_SLICE;
-use crate::staging::io::Backoff;
 use crate::state::State;
 use crate::{Error, Persistence, RelationKind, Result};
 

@@ -7,7 +7,6 @@
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Release, SeqCst};
-use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use pagestage_fault::hit;
@@ -17,6 +16,7 @@ use pagestage_shmem::{ProcessHandle, ProcessId};
 use super::file::SegmentFile;
 use super::page_table::{PageTable, PageWord};
 use super::segment::{MAX_RUN_BLOCKS, Run, convert_to_bytes};
+use crate::backoff::Backoff;
 
 /// The result of reading one page.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,31 +27,6 @@ pub(crate) enum PageStatus {
         owner: Option<ProcessId>,
     },
     Corrupt,
-}
-
-/// Waits for a page lock. Contention is rare, because a host writes a page under its buffer lock.
-#[derive(Default)]
-pub(crate) struct Backoff {
-    attempt_count: u32,
-}
-
-impl Backoff {
-    const YIELD_ATTEMPTS: u32 = 16;
-
-    pub fn wait(&mut self) {
-        self.attempt_count = self.attempt_count.saturating_add(1);
-        match self.attempt_count.checked_sub(Self::YIELD_ATTEMPTS) {
-            None => std::thread::yield_now(),
-            Some(sleep_count) => {
-                std::thread::sleep(Duration::from_micros(20 << sleep_count.min(8)))
-            }
-        }
-    }
-
-    /// Returns whether the wait is long enough to justify a check of the owner in `/proc`.
-    pub fn is_long(&self) -> bool {
-        self.attempt_count >= Self::YIELD_ATTEMPTS
-    }
 }
 
 /// Writes `pages` to the blocks of `run`.
@@ -90,6 +65,8 @@ pub(crate) fn write_run(
     result
 }
 
+/// Contention is rare, because a host writes a page under its buffer lock.
+///
 /// F6: the lock of a dead owner is taken over, because this write replaces its unfinished one.
 fn lock_page(word: &AtomicU64, process: &ProcessHandle) {
     let locked = PageWord::from_owner(process.id());
