@@ -195,3 +195,16 @@ for that, because a host that had read the old size would otherwise find the for
 
 A model that did not write that change killed 1,254 processes, 976 of them at that point, without a violation. By reading, it found that
 the new waits could outlast a full log or a paused process. Size queries now wait for only one attempt of recovery, which has no test.
+
+That gave a wrong answer. With a full log, recovery could not repeat the record, so a size query returned 2 blocks while the store had 10
+(`size_query_agrees_with_the_store_while_the_log_is_full`). The options were compared by reading, and only the last was built:
+
+| Option | Result |
+|---|---|
+| Repeat the record in bulk capacity, as a drop does | Builds can fill that capacity too. |
+| Set the size at once and append the record later | `flush_log` could return before the record exists. |
+| Decide whether the killed process appended its record | Needs no capacity and no lock. |
+
+The extender now stores its reserved log chunk in the catalog entry before it appends. After its death, the record is in the log if and only if
+that chunk is at an unread position or has another owner. The first process that needs the size completes or discards the extension. Recovery does
+so before it releases the dead process's fence hold, so truncation needs no wait of its own, and recovery no longer scans the catalog.

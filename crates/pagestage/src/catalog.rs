@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use pagestage_proto::{
     FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
 };
-use pagestage_shmem::{CacheAligned, ProcessId, ProcessTable, RobustLock, Shared, shared_struct};
+use pagestage_shmem::{CacheAligned, RobustLock, Shared, shared_struct};
 
 use crate::state::{AtomicState, State};
 use crate::{Persistence, RelationDescriptor};
@@ -38,12 +38,10 @@ shared_struct! {
         pub allocated_block_counts: [AtomicU32; FORK_COUNT],
         /// Spans the log record and the size change of an extension of a permanent relation.
         pub extension_lock: RobustLock,
-        /// The fork + 1 whose extension may be in the log and not yet in `sizes`, or zero.
-        pub extending_fork: AtomicU32,
-        /// The new size of that fork.
+        /// The new size of the fork of `pending_extension`.
         pub extension_block_count: AtomicU32,
-        /// The `ProcessId` that began that extension, or zero once recovery has had to postpone it.
-        pub extending_process: AtomicU32,
+        /// An encoded `PendingExtension`, or zero.
+        pub pending_extension: AtomicU64,
         is_provisional: AtomicU32,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
@@ -85,23 +83,17 @@ impl CatalogEntry {
         self.sizes[usize::from(fork.0)].load(SeqCst).checked_sub(1)
     }
 
-    /// Returns whether a live or killed process is extending this permanent relation.
-    pub fn has_unfinished_extension(&self) -> bool {
-        self.extending_fork.load(SeqCst) != 0 && self.state.load() == State::Permanent
-    }
-
-    /// Returns whether the process that began the last extension is dead. It reads `/proc`.
-    pub fn is_extender_dead(&self, processes: &ProcessTable) -> bool {
-        ProcessId::from_bits(self.extending_process.load(SeqCst))
-            .is_some_and(|process| processes.is_dead(process))
-    }
-
     pub fn get_fork_sizes(&self) -> ForkSizes {
         Fork::ALL.map(|fork| self.get_size(fork))
     }
 
     pub fn set_size(&self, fork: Fork, size: Option<u32>) {
         self.sizes[usize::from(fork.0)].store(encode_size(size), SeqCst);
+    }
+
+    /// Creates `fork` if needed, and raises its size to at least `block_count`.
+    pub fn raise_size(&self, fork: Fork, block_count: u32) {
+        self.sizes[usize::from(fork.0)].fetch_max(encode_size(Some(block_count)), SeqCst);
     }
 
     /// Sets the block count of `fork` if its size is still `expected`.
@@ -200,7 +192,7 @@ impl Catalog {
         {
             word.store(0, SeqCst);
         }
-        entry.extending_fork.store(0, SeqCst);
+        entry.pending_extension.store(0, SeqCst);
         entry.set_visibility(descriptor.visibility);
         entry.base_lsn.store(lsn.0, SeqCst);
         entry.last_written_lsn.store(lsn.0, SeqCst);

@@ -1,20 +1,91 @@
 //! Keeps the size of a permanent fork equal in the log and in the catalog (F6).
 //!
-//! A process can be killed between an extension's log record and its size change. The store would
-//! then have blocks that the node does not know of, and they would appear after a restart. Other
-//! nodes may have seen those blocks, so the extension is completed and never undone.
+//! A process can be killed between an extension's log record and its size change. Other nodes may
+//! have seen the new blocks, so that extension must be completed. One without a record must not be.
+//!
+//! The extender therefore announces its reserved log chunk in the catalog entry before it appends.
+//! After its death, that chunk shows whether the record is in the log. Any process can then resolve
+//! the extension, without a lock or log capacity, and all reach the same result.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagestage_fault::hit;
 use pagestage_proto::{Fork, Lsn, Record};
-use pagestage_shmem::{LockGuard, ProcessHandle};
+use pagestage_shmem::{LockGuard, ProcessHandle, ProcessId};
 
 use crate::Result;
 use crate::catalog::CatalogEntry;
 use crate::log::LogClass;
 use crate::node::Node;
+
+/// An extension that may be in the log and not yet in the catalog.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct PendingExtension {
+    pub process: ProcessId,
+    fork: Fork,
+    /// The log chunk that `process` reserved. The maximum log capacities limit it to 20 bits.
+    chunk_index: u32,
+}
+
+impl PendingExtension {
+    #[inline]
+    pub fn load(entry: &CatalogEntry) -> Option<Self> {
+        let bits = entry.pending_extension.load(SeqCst);
+        Some(Self {
+            process: ProcessId::from_bits(bits as u32)?,
+            fork: Fork((bits >> 32) as u8),
+            chunk_index: (bits >> 40) as u32,
+        })
+    }
+
+    fn to_bits(self) -> u64 {
+        u64::from(self.chunk_index) << 40
+            | u64::from(self.fork.0) << 32
+            | u64::from(self.process.to_bits())
+    }
+}
+
+impl Node {
+    /// Resolves the pending extension of `entry` if its process is dead, which it checks in `/proc`.
+    /// The caller holds the fence of `entry` shared.
+    #[cold]
+    pub fn resolve_killed_extension(&self, entry: &CatalogEntry) {
+        if let Some(extension) = PendingExtension::load(entry)
+            && self.processes.is_dead(extension.process)
+        {
+            self.resolve_extension(entry, extension);
+        }
+    }
+
+    /// Completes a dead process's `extension` if its record is in the log, and otherwise discards it.
+    ///
+    /// Calls may overlap. A shared hold of the fence must span each, so that no truncation or reuse
+    /// of `entry` precedes the size change of a slow caller.
+    pub fn resolve_extension(&self, entry: &CatalogEntry, extension: PendingExtension) {
+        let block_count = entry.extension_block_count.load(SeqCst);
+        let is_logged = (self.log).has_published_chunk(extension.process, extension.chunk_index);
+        // After another call has resolved `extension`, the next one overwrites the block count and
+        // recovery frees the chunk, so both values count only if it is still pending.
+        if PendingExtension::load(entry) != Some(extension) {
+            return;
+        }
+        if is_logged {
+            // `get_last_lsn` can omit the record only if it is acknowledged during that call.
+            let lsn_bound = self.log.get_last_lsn().max(self.log.get_durable_lsn());
+            self.apply_extension(entry, extension.fork, block_count, lsn_bound);
+        }
+        let _ = (entry.pending_extension).compare_exchange(extension.to_bits(), 0, SeqCst, SeqCst);
+    }
+
+    /// The LSN bound is raised before the size admits the blocks, so no read precedes their record.
+    fn apply_extension(&self, entry: &CatalogEntry, fork: Fork, block_count: u32, lsn: Lsn) {
+        let new_blocks = entry.get_size(fork).unwrap_or(0)..block_count;
+        self.page_lsns
+            .raise_bound(entry, entry.get_relation(), fork, new_blocks, lsn);
+        entry.raise_size(fork, block_count);
+    }
+}
 
 /// The right to extend one permanent relation. It blocks no read or write.
 pub(crate) struct ExtensionLock<'a> {
@@ -25,7 +96,8 @@ pub(crate) struct ExtensionLock<'a> {
 }
 
 impl<'a> ExtensionLock<'a> {
-    /// The caller keeps `entry` from being reused, with the fence or the registry lock.
+    /// The caller holds the fence of `entry` shared. The extension of a killed previous owner is
+    /// resolved, which can change the size.
     pub fn acquire(
         node: &'a Node,
         process: &'a ProcessHandle,
@@ -36,6 +108,9 @@ impl<'a> ExtensionLock<'a> {
             .extension_lock
             .lock_with_timeout(process, timeout)
             .ok()?;
+        if let Some(extension) = PendingExtension::load(entry) {
+            node.resolve_extension(entry, extension);
+        }
         Some(Self {
             node,
             process,
@@ -44,50 +119,28 @@ impl<'a> ExtensionLock<'a> {
         })
     }
 
-    /// Grows `fork` to `block_count`. No extension may be unfinished. Returns false if the log is full.
+    /// Grows `fork` to `block_count`. Returns false if the log is full.
     pub fn extend_fork(&self, fork: Fork, block_count: u32) -> Result<bool> {
-        let entry = self.entry;
-        entry.extension_block_count.store(block_count, SeqCst);
-        (entry.extending_process).store(self.process.id().to_bits(), SeqCst);
-        entry.extending_fork.store(u32::from(fork.0) + 1, SeqCst);
-        let result = self.complete_extension();
-        entry.extending_fork.store(0, SeqCst);
-        result
-    }
-
-    /// Completes the unfinished extension, if any. Its record may be repeated, which has no effect.
-    /// Returns false if the log is full.
-    pub fn complete_extension(&self) -> Result<bool> {
-        let (entry, relation) = (self.entry, self.entry.get_relation());
-        let Some(fork_index) = entry.extending_fork.load(SeqCst).checked_sub(1) else {
-            return Ok(true);
-        };
-        let fork = Fork(fork_index as u8);
-        let block_count = entry.extension_block_count.load(SeqCst);
-        // The blocks exist before the size admits them, so no read precedes their record.
-        let record = Record::ExtendFork {
-            relation,
-            fork,
-            block_count,
-        };
-        let Some(lsn) = self.append_record(&record)? else {
+        let (node, entry) = (self.node, self.entry);
+        let reserved = (node.log).reserve(self.process, LogClass::Foreground, 1, Duration::ZERO);
+        let Some(mut reservation) = node.convert_log_result(reserved)? else {
             return Ok(false);
         };
+        let extension = PendingExtension {
+            process: self.process.id(),
+            fork,
+            chunk_index: reservation.get_next_chunk(),
+        };
+        entry.extension_block_count.store(block_count, SeqCst);
+        entry.pending_extension.store(extension.to_bits(), SeqCst);
+        let lsn = reservation.append(&Record::ExtendFork {
+            relation: entry.get_relation(),
+            fork,
+            block_count,
+        });
         hit("manager.extend.logged");
-        let new_blocks = entry.get_size(fork).unwrap_or(0)..block_count;
-        self.node
-            .page_lsns
-            .raise_bound(entry, relation, fork, new_blocks, lsn);
-        entry.set_size(fork, Some(block_count));
-        entry.extending_fork.store(0, SeqCst);
+        node.apply_extension(entry, fork, block_count, lsn);
+        entry.pending_extension.store(0, SeqCst);
         Ok(true)
-    }
-
-    fn append_record(&self, record: &Record) -> Result<Option<Lsn>> {
-        let appended =
-            self.node
-                .log
-                .append(self.process, LogClass::Foreground, record, Duration::ZERO);
-        self.node.convert_log_result(appended)
     }
 }

@@ -99,8 +99,12 @@ impl<'a> SharedFence<'a> {
         first_block: BlockNumber,
         page_count: usize,
     ) -> Result<Range<u32>> {
-        let block_count = self.entry.get_size(fork).unwrap_or(0);
+        let mut block_count = self.entry.get_size(fork).unwrap_or(0);
         let end = u64::from(first_block.0) + page_count as u64;
+        if end > block_count.into() {
+            self.access.node.resolve_killed_extension(self.entry);
+            block_count = self.entry.get_size(fork).unwrap_or(0);
+        }
         if end > block_count.into() {
             let (relation, block) = (
                 self.access.relation,

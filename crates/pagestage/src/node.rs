@@ -24,7 +24,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 7,
+    version: 8,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.

@@ -24,6 +24,7 @@ macro_rules! test_in_both_modes {
 mod cache;
 mod crashes;
 mod eviction;
+mod extensions;
 mod harness;
 mod integrity;
 mod mutations;

@@ -93,6 +93,10 @@ impl ChunkPool {
         &self.headers[chunk as usize]
     }
 
+    pub(super) fn is_owned_by(&self, chunk: u32, process: ProcessId) -> bool {
+        self.get_header(chunk).owner.load(Acquire) == process.to_bits()
+    }
+
     pub(super) fn get_capacity(&self, class: LogClass) -> usize {
         self.ranges[class as usize].len()
     }

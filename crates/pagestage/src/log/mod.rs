@@ -23,7 +23,7 @@ use pagestage_proto::{
     hash_page,
 };
 use pagestage_shmem::{
-    CacheAligned, DeadProcess, Event, Layout, Placement, ProcessHandle, Region, Shared,
+    CacheAligned, DeadProcess, Event, Layout, Placement, ProcessHandle, ProcessId, Region, Shared,
     shared_struct,
 };
 
@@ -227,6 +227,7 @@ impl NodeLog {
     }
 
     /// Reserves capacity for `record` and appends it.
+    #[cfg(test)]
     pub(crate) fn append(
         &self,
         process: &ProcessHandle,
@@ -315,16 +316,29 @@ impl NodeLog {
         self.state.is_closed.load(Acquire) != 0
     }
 
-    /// Frees the capacity that `process` had reserved. The records that it appended remain.
-    pub(crate) fn release_dead(&self, process: &DeadProcess) {
-        // The chunks of earlier positions already belong to the log writer.
+    /// Yields the first chunk of each record that the log writer has not read. The chunks of earlier
+    /// records already belong to the log writer.
+    fn iter_unread_chunks(&self) -> impl Iterator<Item = u32> {
         let unread_positions =
             self.state.read_position.load(Acquire)..self.sequence.get_end_position();
-        let published_chunks: Vec<u32> = unread_positions
-            .filter_map(|position| self.sequence.get(position))
-            .collect();
+        unread_positions.filter_map(|position| self.sequence.get(position))
+    }
+
+    /// Returns whether `dead_process` appended a record that starts at `chunk_index`, which it had
+    /// reserved. The result is valid only before [`NodeLog::release_dead`] of that process.
+    pub(crate) fn has_published_chunk(&self, dead_process: ProcessId, chunk_index: u32) -> bool {
+        // In this order: the log writer changes the owner before it advances the read position.
+        self.iter_unread_chunks().any(|chunk| chunk == chunk_index)
+            || !self.chunks.is_owned_by(chunk_index, dead_process)
+    }
+
+    /// Frees the capacity that `process` had reserved. The records that it appended remain.
+    pub(crate) fn release_dead(&self, process: &DeadProcess) {
+        let published_chunks: Vec<u32> = self.iter_unread_chunks().collect();
         self.chunks
             .free_unpublished(process.id(), &published_chunks);
+        // `process` may have been killed between an append and its notification.
+        self.state.record_appended.notify_all();
     }
 }
 
@@ -335,6 +349,11 @@ pub(crate) struct Reservation<'a> {
 }
 
 impl Reservation<'_> {
+    /// Returns the index of the chunk that the next record takes, if it takes only one.
+    pub(crate) fn get_next_chunk(&self) -> u32 {
+        *self.chunks.last().expect("the log reservation is empty")
+    }
+
     /// Appends `record` without waiting (F1).
     ///
     /// # Panics

@@ -7,8 +7,8 @@ use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 
 use super::{Attachment, Attempt, StorageManager};
 use crate::backoff::Backoff;
-use crate::catalog::CatalogEntry;
-use crate::extension::ExtensionLock;
+use crate::catalog::CatalogIndex;
+use crate::extension::{ExtensionLock, PendingExtension};
 use crate::fence::SharedFence;
 use crate::mailbox::Request;
 use crate::node::WAIT_SLICE;
@@ -37,6 +37,11 @@ impl StorageManager {
         fork: Fork,
         block_count: u32,
     ) -> Result<BlockNumber> {
+        if block_count == 0 {
+            // The call returns the size without taking the extension lock.
+            let index = self.inner.resolve_relation(relation)?.index;
+            self.inner.resolve_pending_extension(index)?;
+        }
         let compute_target = |old_count| u64::from(old_count) + u64::from(block_count);
         self.inner
             .grow_fork(relation, fork, compute_target)
@@ -64,13 +69,27 @@ enum Growth {
 }
 
 impl Attachment {
-    /// Waits until an extension that a killed process began is complete, so that the size does not
-    /// change after the caller has read it. It waits for at most one attempt of recovery.
-    pub(super) fn wait_for_killed_extension(&self, entry: &CatalogEntry) -> Result<()> {
-        let mut backoff = Backoff::default();
-        while entry.has_unfinished_extension() {
+    /// Resolves the extension of a killed process in the entry at `index`, so that the size does not
+    /// change after the caller has read it. It waits for neither log capacity nor a live extender.
+    pub(super) fn resolve_pending_extension(&self, index: CatalogIndex) -> Result<()> {
+        let (node, mut backoff) = (&self.node, Backoff::default());
+        let entry = node.catalog.get_entry(index);
+        // A later extension is concurrent with the caller, which may read the size before it.
+        let Some(extension) = PendingExtension::load(entry) else {
+            return Ok(());
+        };
+        while PendingExtension::load(entry) == Some(extension) {
             if backoff.is_long() {
-                if !entry.is_extender_dead(self.process.table()) {
+                if !node.processes.is_dead(extension.process) {
+                    break;
+                }
+                // Another thread's truncation can hold `handles` while it waits for log capacity.
+                // Recovery then resolves the extension.
+                if let Some(_handles) = self.handles.try_lock()
+                    && let Ok(_fence) =
+                        (node.fences).acquire_shared(index.0 as usize, &self.process, WAIT_SLICE)
+                {
+                    node.resolve_extension(entry, extension);
                     break;
                 }
                 self.check_wait()?;
@@ -139,16 +158,10 @@ impl Attachment {
                 return Ok(Attempt::Done(Growth::Done { old_block_count }));
             }
             let is_size_set = if let Some(lock) = &extension_lock {
-                // A killed process's extension comes first, and changes the size.
-                let has_predecessor = entry.has_unfinished_extension();
-                let is_logged = match has_predecessor {
-                    true => lock.complete_extension()?,
-                    false => lock.extend_fork(fork, block_count)?,
-                };
-                if !is_logged {
+                if !lock.extend_fork(fork, block_count)? {
                     return Ok(Attempt::LogFull { page_count: 1 });
                 }
-                !has_predecessor
+                true
             } else if fence.state == State::Permanent {
                 extension_lock =
                     ExtensionLock::acquire(&self.node, &self.process, entry, WAIT_SLICE);

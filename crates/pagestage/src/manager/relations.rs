@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use pagestage_proto::{Fork, RelationId, RelationNumber};
 
 use super::{Attachment, StorageManager, check_fork};
+use crate::catalog::CatalogIndex;
 use crate::mailbox::{Request, Response};
 use crate::state::State;
 use crate::{Persistence, RelationDescriptor, RelationKind, Result};
@@ -61,7 +62,9 @@ impl StorageManager {
     pub fn list_relations(&self) -> Result<Vec<RelationDescriptor>> {
         self.inner.wait_for_admission()?;
         let entries = self.inner.node.catalog.entries.iter();
-        (entries.clone()).try_for_each(|entry| self.inner.wait_for_killed_extension(entry))?;
+        for index in 0..entries.len() as u32 {
+            self.inner.resolve_pending_extension(CatalogIndex(index))?;
+        }
         let mut descriptors: Vec<_> = entries.filter_map(|entry| entry.get_descriptor()).collect();
         descriptors.sort_unstable_by_key(|descriptor| descriptor.relation);
         Ok(descriptors)
@@ -133,9 +136,12 @@ impl Attachment {
         let Some((index, descriptor)) = catalog.find_number(number, &is_match) else {
             return Ok(None);
         };
+        self.resolve_pending_extension(index)?;
         let entry = catalog.get_entry(index);
-        self.wait_for_killed_extension(entry)?;
-        if entry.get_fork_sizes() == descriptor.fork_sizes {
+        // The relation is checked last: if the entry was reused, the sizes are another relation's.
+        if entry.get_fork_sizes() == descriptor.fork_sizes
+            && entry.get_relation() == descriptor.relation
+        {
             return Ok(Some(descriptor));
         }
         Ok((catalog.find_number(number, is_match)).map(|(_, descriptor)| descriptor))
@@ -152,11 +158,9 @@ impl Attachment {
 
     fn get_size(&self, relation: RelationId, fork: Fork) -> Result<Option<u32>> {
         check_fork(fork)?;
-        let entry = self
-            .node
-            .catalog
-            .get_entry(self.resolve_relation(relation)?.index);
-        self.wait_for_killed_extension(entry)?;
+        let index = self.resolve_relation(relation)?.index;
+        self.resolve_pending_extension(index)?;
+        let entry = self.node.catalog.get_entry(index);
         let size = entry.get_size(fork);
         // No fence is held, so `size` counts only if the entry has not been reused since.
         self.node

@@ -1,6 +1,5 @@
 //! Recovery from dead processes (F6), and other periodic checks.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagestage_fault::hit;
@@ -9,8 +8,8 @@ use pagestage_shmem::DeadProcess;
 
 use super::Core;
 use crate::Result;
-use crate::catalog::CatalogEntry;
-use crate::extension::ExtensionLock;
+use crate::catalog::CatalogIndex;
+use crate::extension::PendingExtension;
 use crate::statistics::Statistic;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,19 +49,12 @@ fn recover_process(core: &Core, process: DeadProcess) {
     // Read first: a request in progress may yet begin or join a build.
     let has_request = mailbox.get_caller().is_some();
     core.abort_builds_of(process.id());
+    recover_extension(core, &process);
     node.fences.release_dead(&process);
     if has_request {
         return mailbox.cancel_request();
     }
     node.log.release_dead(&process);
-    let mut is_recovered = true;
-    for entry in node.catalog.entries.iter() {
-        is_recovered &= recover_extension(core, entry);
-    }
-    if !is_recovered {
-        // The next round finds the process again.
-        return;
-    }
     tracing::warn!(pid = process.pid(), "recovered the locks of a dead process");
     node.processes.release_dead(process);
     node.statistics
@@ -70,27 +62,17 @@ fn recover_process(core: &Core, process: DeadProcess) {
     hit("manager.recovery.process_released");
 }
 
-/// Returns false if a dead process's extension remains unfinished.
-fn recover_extension(core: &Core, entry: &CatalogEntry) -> bool {
+/// Precedes the release of the fence hold of `process`, which excludes a truncation and reuse of the
+/// entry, and of its log chunk, which shows whether it logged the extension.
+fn recover_extension(core: &Core, process: &DeadProcess) {
+    let Some(index) = core.node.fences.get_shared_hold(process.id()) else {
+        return;
+    };
+    let entry = core.node.catalog.get_entry(CatalogIndex(index as u32));
+    if let Some(extension) = PendingExtension::load(entry)
+        && extension.process == process.id()
+    {
+        core.node.resolve_extension(entry, extension);
+    }
     drop(entry.extension_lock.try_take_over(&core.process));
-    if entry.extending_fork.load(SeqCst) == 0 {
-        return true;
-    }
-    // A drop must not precede the records, and the entry must not be reused meanwhile.
-    let _registry = core.registry.lock();
-    if !entry.has_unfinished_extension() {
-        return true;
-    }
-    let extender = entry.extending_process.load(SeqCst);
-    let is_recovered =
-        match ExtensionLock::acquire(&core.node, &core.process, entry, Duration::ZERO) {
-            Some(lock) => lock.complete_extension() == Ok(true),
-            // The lock's live owner may be interrupted before it has completed a dead one's extension.
-            None => extender != 0 && !entry.is_extender_dead(core.process.table()),
-        };
-    if !is_recovered {
-        // Lookups must not wait for a full log or a paused process (R5).
-        let _ = (entry.extending_process).compare_exchange(extender, 0, SeqCst, SeqCst);
-    }
-    is_recovered
 }

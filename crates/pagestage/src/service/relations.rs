@@ -13,7 +13,6 @@ use super::caller::Caller;
 use super::cleanup::CleanupStep;
 use super::registry::Registry;
 use super::shrink::ForkShrink;
-use crate::backoff::Backoff;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
@@ -114,25 +113,19 @@ impl Core {
         block_count: u32,
     ) -> Result<()> {
         let (index, persistence) = self.node.find_live(relation)?;
-        let mut reservation = self.reserve_record(caller, persistence)?;
+        let reservation = self.reserve_record(caller, persistence)?;
         let mut shrink = (persistence != Persistence::Permanent)
             .then(|| ForkShrink::begin(self, caller, relation, fork))
             .transpose()?;
-        let (entry, mut backoff) = (self.node.catalog.get_entry(index), Backoff::default());
         let mut attempts = ExclusiveAttempts::new(&self.node, &self.process, index);
         let fence = loop {
             match attempts.try_acquire() {
-                // Recovery would complete a killed process's extension after the truncation.
-                Ok(fence) if entry.has_unfinished_extension() => {
-                    // Recovery may need the reserved log capacity.
-                    drop((fence, reservation));
-                    caller.check_wait().map(|()| backoff.wait())?;
-                    reservation = self.reserve_record(caller, persistence)?;
-                }
                 Ok(fence) => break fence,
                 Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
             }
         };
+        // No extension is pending: recovery resolves one before it releases the extender's hold.
+        let entry = self.node.catalog.get_entry(index);
         let (state, removed_blocks) = (
             entry.get_state_of(relation),
             block_count..entry.get_size(fork).unwrap_or(0),

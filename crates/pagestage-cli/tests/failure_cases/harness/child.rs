@@ -43,6 +43,8 @@ pub enum Command {
     Append(RelationId, u32, Version),
     /// Grows the relation to this many pages.
     Extend(RelationId, u32),
+    /// Adds this many zero pages; replies `BlockNumber`, the first of them.
+    Allocate(RelationId, u32),
     Truncate(RelationId, u32),
     /// Dirties pages in the pool.
     Write(RelationId, Range<u32>, Version),
@@ -60,6 +62,8 @@ pub enum Command {
     /// Like `Read`, for the latest relation with this number in the first node's database.
     ReadRemote(u64),
     FlushLog,
+    /// Replies `bool`: whether the log has capacity for one page.
+    HasLogSpace,
     /// Replies `Statistics`.
     GetStatistics,
 }
@@ -153,6 +157,9 @@ impl Session<'_> {
             Command::Extend(relation, block_count) => {
                 json!(storage.zero_extend(relation, Fork::MAIN, block_count)?)
             }
+            Command::Allocate(relation, block_count) => {
+                json!(storage.allocate_blocks(relation, Fork::MAIN, block_count)?)
+            }
             Command::Truncate(relation, block_count) => {
                 json!(pool.truncate_fork(relation, Fork::MAIN, block_count)?)
             }
@@ -174,6 +181,7 @@ impl Session<'_> {
                 json!(self.read_remote_relation(RelationNumber(number))?)
             }
             Command::FlushLog => json!(storage.flush_log().map(drop)?),
+            Command::HasLogSpace => json!(storage.has_log_space(1)?),
             Command::GetStatistics => json!(storage.get_statistics()),
         })
     }

@@ -37,6 +37,15 @@ impl TestClusterBuilder {
         self
     }
 
+    pub fn with_log_pages(mut self, page_count: u32) -> Self {
+        let capacity = page_count * PAGE_SIZE as u32;
+        merge_tables(
+            &mut self.0.compute_overrides,
+            &toml! { log.foreground_capacity = capacity },
+        );
+        self
+    }
+
     pub fn with_mutation(mut self, mutation: Mutation) -> Self {
         self.0
             .environment
