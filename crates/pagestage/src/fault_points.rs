@@ -58,6 +58,7 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.delete.before_unlink",
     "manager.delete.unlinked",
     "manager.recovery.process_found",
+    "manager.recovery.fences_released",
     "manager.recovery.process_released",
     "manager.heartbeat.before_send",
 ];

@@ -275,25 +275,45 @@ fn logged_extension_of_a_killed_process_is_completed() {
         cluster.assert_stored(table, &vec![0; block_count]);
     };
 
-    // First by the next extension, and then by recovery. Other nodes never see the fork shrink.
-    let pause = cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
+    let pause_recovery =
+        || cluster.arm_point("manager.recovery.process_found", Rule::once(Action::Pause));
+    let finish_recovery = |pause| {
+        let release = cluster.observe_point("manager.recovery.process_released");
+        drop(pause);
+        release.wait_for_hit(TIMEOUT).unwrap();
+    };
+
+    // By the next extension. Other nodes never see the fork shrink.
+    let pause = pause_recovery();
     kill_extender(10);
     assert_size(&mut writer, 10);
     writer.run_command(Command::Extend(table, 2));
     assert_size(&mut writer, 10);
     assert_local_size(&mut writer, 10);
+    finish_recovery(pause);
 
-    // A truncation waits for the completion, or it would find nothing to remove.
+    // By recovery, before it admits a truncation, which would otherwise find nothing to remove.
+    let pause = pause_recovery();
     kill_extender(20);
-    let rule = Rule::once(Action::Trigger).with_skip_count(2);
-    let third_recovery = cluster.arm_point("manager.recovery.process_released", rule);
+    let fence_timeout = cluster.observe_point("manager.fence.timed_out");
     writer.send_command(Command::Truncate(table, 15));
+    fence_timeout.wait_for_hit(TIMEOUT).unwrap();
+    assert!(!writer.has_reply());
+    let release_pause = cluster.arm_point(
+        "manager.recovery.fences_released",
+        Rule::once(Action::Pause),
+    );
     drop(pause);
     assert_eq!(writer.receive_reply(), Ok(()));
+    finish_recovery(release_pause);
     assert_size(&mut writer, 15);
+    assert_local_size(&mut writer, 15);
 
+    // By a size query that precedes recovery.
+    let pause = pause_recovery();
     kill_extender(30);
     assert_local_size(&mut writer, 30);
-    third_recovery.wait_for_hit(TIMEOUT).unwrap();
+    finish_recovery(pause);
     assert_size(&mut writer, 30);
+    assert_local_size(&mut writer, 30);
 }

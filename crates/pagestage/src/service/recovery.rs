@@ -51,6 +51,7 @@ fn recover_process(core: &Core, process: DeadProcess) {
     core.abort_builds_of(process.id());
     recover_extension(core, &process);
     node.fences.release_dead(&process);
+    hit("manager.recovery.fences_released");
     if has_request {
         return mailbox.cancel_request();
     }
