@@ -19,6 +19,11 @@ use crate::database::BuildExtents;
 /// Bytes freed by one truncation. Freeing a whole file at once stalls other I/O behind discards.
 const RECLAIM_STEP_BYTES: u64 = 1 << 20;
 
+/// Under load, space that is not needed yet is freed at the backlog divided by this time, and at
+/// least at this rate. It would otherwise take all the latency that publishes may cause.
+const BACKGROUND_RECLAIM_TIME: Duration = Duration::from_mins(5);
+const MIN_BACKGROUND_RECLAIM_RATE: u64 = 32 << 20;
+
 pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
     match node.cluster.get_build_extents(build) {
         BuildExtents::Undecided => Disposition::Undecided,
@@ -149,7 +154,7 @@ fn remove_unneeded_extents(
     Ok(())
 }
 
-/// Waits for the credits and the `reclaim_rate` of a step that began at `start_time` (R6).
+/// Waits for the credits and the rate of a step that began at `start_time` (R6).
 fn pace_reclamation(node: &BulkNode, freed_bytes: u64, start_time: Instant) -> Result<(), Stopped> {
     let claim = Claim {
         claimant: Claimant::Reclamation,
@@ -159,8 +164,20 @@ fn pace_reclamation(node: &BulkNode, freed_bytes: u64, start_time: Instant) -> R
         needs_slot: false,
     };
     node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
-    let seconds = freed_bytes as f64 / node.config.reclaim_rate.0 as f64;
+    let mut rate = node.config.reclaim_rate.0;
+    if node.admission.has_foreground_load() {
+        let backlog_bytes = node.metrics.reclaim_backlog_bytes.get() as u64;
+        let available_bytes = node.storage.measure_available_bytes();
+        rate = rate.min(compute_background_rate(backlog_bytes, available_bytes).unwrap_or(rate));
+    }
+    let seconds = freed_bytes as f64 / rate as f64;
     node.sleep(Duration::from_secs_f64(seconds).saturating_sub(start_time.elapsed()))
+}
+
+/// Returns `None` if new extents may soon need the space.
+fn compute_background_rate(backlog_bytes: u64, available_bytes: u64) -> Option<u64> {
+    (backlog_bytes < available_bytes)
+        .then(|| MIN_BACKGROUND_RECLAIM_RATE.max(backlog_bytes / BACKGROUND_RECLAIM_TIME.as_secs()))
 }
 
 fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopped> {
@@ -177,4 +194,17 @@ fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopp
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn background_rate_grows_with_the_backlog_and_ends_when_space_is_scarce() {
+        assert_eq!(compute_background_rate(1 << 30, 1 << 40), Some(32 << 20));
+        assert_eq!(compute_background_rate(300 << 30, 1 << 40), Some(1 << 30));
+        assert_eq!(compute_background_rate(2 << 30, 1 << 30), None);
+        assert_eq!(compute_background_rate(0, 0), None);
+    }
 }

@@ -128,9 +128,15 @@ impl ExtentStorage {
     }
 
     pub fn is_full(&self) -> bool {
-        self.get_stored_bytes() >= self.quota_bytes
-            || rustix::fs::statvfs(&self.directory)
-                .is_ok_and(|space| space.f_bavail * space.f_frsize < self.min_free_bytes)
+        self.measure_available_bytes() == 0
+    }
+
+    /// Returns the bytes of new extents that the quota and the file system admit.
+    pub fn measure_available_bytes(&self) -> u64 {
+        let free_bytes = rustix::fs::statvfs(&self.directory)
+            .map_or(u64::MAX, |space| space.f_bavail * space.f_frsize);
+        (free_bytes.saturating_sub(self.min_free_bytes))
+            .min(self.quota_bytes.saturating_sub(self.get_stored_bytes()))
     }
 
     pub fn list_builds(&self) -> Vec<BuildId> {
