@@ -381,12 +381,78 @@ runs show no gain from the lower allowance. Only a machine without drift can dec
 - **Half the rate increment** on store nodes. In one run on a busy host, the publish stayed at the floor for 70 s.
 - **Paced writes of 64 KiB.** Toggled at 110 MB/s, the commit p99 was 6.2 ms against 5.7.
 
+## Work that can wait
+
+A controller gives any work the whole allowance, although nothing is gained by deleting a file sooner. And the stalls of a machine that
+returns freed memory come 2 s after their cause, too late for the controller. Under load, a build's files are therefore deleted at the floor.
+
+`slowed-store` with 2 GiB alternated between the two commits' compute nodes, on one cluster whose store ran the new commit. A first
+run on the new VMs had a control p99 of 87 ms, and is left out.
+
+| Compute node | Post-commit ratio | Slowest request then, ms | Publish ratio |
+|---|---|---|---|
+| f94be69 | 8.5, 8.1, 19.2 | 213, 133, 265 | 4.01, 1.56, 2.48 |
+| 60359f7 | 1.13, 1.08, 0.98 | 64, 58, 44 | 1.08, 1.26, 1.72 |
+
+The publish path is the same in both, so the last column shows the noise. The cost is that disk space and page cache stay in use for
+up to an hour, and that the kernel may write dirty pages that a fast deletion would have dropped. At 150 GB the rate is 42 MB/s, and a fixed
+32 MiB/s had a ratio of 1.86 on such a VM, so the largest builds will still show there. The benchmark waits for the deletion after its
+post-commit interval, which speeds it up outside any measured interval.
+
+In the second cycle of `nightly`, reclamation discarded 260 to 450 MB/s while the last publishes ran at about 30 MB/s. It now pays a full
+credit per byte, as the table of disk work suggests, and has a background rate too.
+
+### Tried without gain
+
+All were toggled every 2 s on the shared 32-core VM, at 88,000 to 102,000 requests/s. Each group is one run, with 40 to 64 slots per row.
+
+| Setting | Read p99, ms | Commit p99, ms |
+|---|---|---|
+| No other work | 5.57 | 10.68 |
+| Two cores of computation, in bursts of 2 ms | 7.70 | 13.99 |
+| The same, yielding every 25 us; every 150 us; in `SCHED_IDLE` | 7.24; 6.80; 6.57 | 13.39; 12.60; 12.21 |
+| Real builders, almost stopped | 5.01 | 9.80 |
+| At up to 150 MB/s per node | 6.60 | 12.49 |
+| The same, yielding like publishers | 6.39 | 12.38 |
+| No other work | 2.89 | 6.29 |
+| One stream of 128 KiB appends at 234 MiB/s; overwrites at 242 | 3.10; 3.20 | 6.84; 6.94 |
+| The same in the idle I/O class, at 194; at 204 | 3.07; 3.21 | 6.63; 7.01 |
+| No builds | 3.16 | 6.57 |
+| All threads of the commit path, with its connection threads, at nice -15 | 2.93 | 5.80 |
+| One append in flight: alone; at nice -15; in `SCHED_FIFO`; with 100 us slices | 4.48; 3.79; 4.34; 5.17 | 8.92; 7.48; 8.19; 9.97 |
+
+Yielding hides 40% of a pure computation, but nothing measurable of a real builder. Overwrites were no cheaper than appends here, so
+extent files are not reused. Priority for the commit path gains 10% and needs a privilege.
+
+The calibration does not overstate the capacity: steps of 12 s gave loads of 91,000 and 90,000 requests/s, and steps of 2 s gave 96,000 and 92,000.
+
+### The controller is not the limit
+
+A publish was toggled between fixed rates beside 92,000 requests/s. Each slot includes the tail of the one before.
+
+| Publish, MB/s | 16 | 81 | 150 | 270 |
+|---|---|---|---|---|
+| Read p99, ms | 4.99 | 4.85 | 5.27 | 7.15 |
+| Commit p99, ms | 10.0 | 9.5 | 10.4 | 13.1 |
+
+In the same run, the read p99 doubled when the host began to take 2 to 4% of the CPU time. That is more than any of these rates cost.
+
+The curve suggested that a steadier controller would publish twice as fast. To test that without drift, the per-tick latencies that
+all nodes recorded in 100 s without builds were replayed through a model of the controllers, with an assumed convex effect of the rate.
+
+| Simulated variant | Rate, MB/s | Latency factor in the slowest ticks |
+|---|---|---|
+| Unchanged | 143 | 1.105 |
+| Gain 0.15 instead of 0.5 | 94 | 1.053 |
+| The same, on the median of five windows | 131 | 1.093 |
+| Median of five windows | 159 | 1.131 |
+| No decrease while either of the last two pauses was as slow | 174 | 1.152 |
+| Allowance 25%; 35% | 196; 243 | 1.184; 1.268 |
+
+All 18 variants lay on one curve of rate against latency, so none did more than a different allowance would. The trace came from a steady host.
+
 ## Not tried
 
-- Issuing bulk writes only between log writes. At this load the log has almost no gaps.
 - Compression on `SCHED_IDLE` threads that hold no lock, with a deadline after which a normal thread takes over.
-- Reusing extent files, which the table of disk work favours.
-- Deleting staged files at the floor whenever no request needs their space. At 32 MiB/s, the stalls of a machine that returns freed
-  memory were a third as long ([docs/scaling.md](../docs/scaling.md#one-publish-into-a-slow-store)), contrary to the earlier attempt. They
-  come 2 s after their cause, too late for the controller.
+- Reusing staged files, so that their page cache is never freed.
 - A lease that keeps a paced scan's history, and spreading its reads over the replicas.
