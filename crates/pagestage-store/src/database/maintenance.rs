@@ -1,6 +1,7 @@
 //! The background thread of a replica: it schedules and paces write-back, checkpoints,
 //! reclamation and scrubbing.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -29,6 +30,8 @@ const MAX_SPARE_FILES: usize = 2;
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// Minimum ratio of the time between catalog scans to the duration of one.
 const SCAN_IDLE_FACTOR: u32 = 20;
+/// The same while writes continue, until they have filled half of a file.
+const WRITTEN_SCAN_IDLE_FACTOR: u32 = 200;
 
 /// Limit of that time, because a scan may have waited for a snapshot installation.
 const MAX_SCAN_INTERVAL: Duration = Duration::from_mins(5);
@@ -96,11 +99,13 @@ struct Maintainer {
     storage: Arc<Storage>,
     wakeups: Receiver<()>,
     /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
-    /// either changes.
-    reclaimed_position: Option<(Lsn, usize)>,
-    next_reclaim_time: Instant,
-    /// [`Storage::get_appended_bytes`] in the last tick.
-    appended_bytes: u64,
+    /// either changes. The third value is `is_written`, on which the choice of files depends.
+    reclaimed_position: Option<(Lsn, usize, bool)>,
+    last_scan: Range<Instant>,
+    /// [`Storage::get_appended_bytes`] after the last reclamation.
+    reclaimed_appended_bytes: u64,
+    /// Whether an image was written in the last tick. If not, the cause may be a full disk (R5).
+    is_written: bool,
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
 }
@@ -112,8 +117,9 @@ impl Maintainer {
             storage,
             wakeups,
             reclaimed_position: None,
-            next_reclaim_time: now,
-            appended_bytes: 0,
+            last_scan: now..now,
+            reclaimed_appended_bytes: 0,
+            is_written: false,
             scrub_cursor: None,
             scrub_end_time: now,
         }
@@ -130,7 +136,9 @@ impl Maintainer {
     }
 
     fn run_tick(&mut self) -> Result<(), Interruption> {
+        let appended_bytes = self.storage.get_appended_bytes();
         self.serve_write_back(TICK_INTERVAL)?;
+        self.is_written = self.storage.get_appended_bytes() != appended_bytes;
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -138,14 +146,25 @@ impl Maintainer {
         }
         let position = {
             let state = &self.storage.get_version().state;
-            Some((state.horizon_lsn, state.ended_builds.len()))
+            Some((state.horizon_lsn, state.ended_builds.len(), self.is_written))
         };
-        if position != self.reclaimed_position && Instant::now() >= self.next_reclaim_time {
+        if position != self.reclaimed_position && self.is_scan_due() {
             self.reclaim_space()?;
             self.reclaimed_position = position;
         }
         self.continue_scrub();
         Ok(self.flush_if_due()?)
+    }
+
+    fn is_scan_due(&self) -> bool {
+        let new_bytes = self.storage.get_appended_bytes() - self.reclaimed_appended_bytes;
+        let idle_factor =
+            match self.is_written && new_bytes < self.storage.config.image_file_size.as_u64() / 2 {
+                true => WRITTEN_SCAN_IDLE_FACTOR,
+                false => SCAN_IDLE_FACTOR,
+            };
+        let Range { start, end } = self.last_scan;
+        start.elapsed() >= MAX_SCAN_INTERVAL.min((end - start) * idle_factor)
     }
 
     /// Serves write-back requests for `duration`. Paced tasks wait here, so they never postpone
@@ -183,6 +202,7 @@ impl Maintainer {
     /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
     fn reclaim_space(&mut self) -> Result<(), Interruption> {
         let result = self.compact_files();
+        self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
         if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
             self.storage.punch_garbage()?;
         }
@@ -193,9 +213,8 @@ impl Maintainer {
     fn compact_files(&mut self) -> Result<(), Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
-        let CompactionPlan { version, file_ids } = self.storage.plan_compaction();
-        self.next_reclaim_time =
-            start_time + MAX_SCAN_INTERVAL.min(start_time.elapsed() * SCAN_IDLE_FACTOR);
+        let CompactionPlan { version, file_ids } = self.storage.plan_compaction(self.is_written);
+        self.last_scan = start_time..Instant::now();
         if file_ids.is_empty() {
             return Ok(());
         }
@@ -237,11 +256,9 @@ impl Maintainer {
         self.delete_file(file)
     }
 
-    /// Frees the space that is kept for reuse if no image was written since the last call. The cause
-    /// may be a full disk (R5).
-    fn free_unused_space(&mut self) -> Result<(), Interruption> {
-        let appended_bytes = self.storage.get_appended_bytes();
-        if std::mem::replace(&mut self.appended_bytes, appended_bytes) != appended_bytes {
+    /// Frees the space that is kept for reuse once writes have stopped.
+    fn free_unused_space(&self) -> Result<(), Interruption> {
+        if self.is_written {
             return Ok(());
         }
         std::iter::from_fn(|| self.storage.appender.lock().spare_files.pop())

@@ -12,6 +12,7 @@ mod apply;
 mod build;
 mod checkpoint;
 mod command;
+mod compaction_policy;
 mod config;
 mod error;
 mod format;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use pagestage_proto::RelationId;
 
+use super::compaction_policy::{FileUsage, select_files};
 use super::error::StorageResult;
 use super::images::{FileId, ImageFile, SlotSet};
 use super::page_index::PageEntry;
@@ -24,7 +25,7 @@ enum Removal<ImageKey, ChangeKey> {
     Relation,
 }
 
-/// The files of one version that are more than half garbage.
+/// The files of one version to compact.
 pub(super) struct CompactionPlan {
     pub version: Arc<Version>,
     /// Sealed files, so `version` has every reference to them that can still exist.
@@ -75,7 +76,7 @@ impl Storage {
     }
 
     /// Selects the files to compact, and seals the active file if it is one of them.
-    pub fn plan_compaction(&self) -> CompactionPlan {
+    pub fn plan_compaction(&self, is_written: bool) -> CompactionPlan {
         // The slot counts are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
         let slot_counts: Vec<_> = files
@@ -86,15 +87,14 @@ impl Storage {
         for image in self.get_version().state.iter_stored_images() {
             *live_counts.entry(image.file).or_default() += 1;
         }
-        let file_ids: BTreeSet<FileId> = slot_counts
-            .into_iter()
-            .filter(|(id, slot_count)| {
-                live_counts
-                    .get(id)
-                    .is_none_or(|live_count| live_count * 2 < *slot_count)
-            })
-            .map(|(id, _)| id)
-            .collect();
+        let usages = slot_counts.into_iter().map(|(id, slot_count)| FileUsage {
+            id,
+            slot_count,
+            live_count: live_counts
+                .get(&id)
+                .map_or(0, |count| slot_count.min(*count)),
+        });
+        let file_ids = select_files(usages.collect(), is_written);
 
         let mut appender = self.appender.lock();
         if file_ids.contains(&appender.active_id) {

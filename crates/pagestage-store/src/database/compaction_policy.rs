@@ -1,0 +1,65 @@
+//! Selects the image files to compact. See journal/foreground-bound.md, "The store does age".
+
+use std::collections::BTreeSet;
+
+use super::images::FileId;
+
+/// The slots of one image file, and how many of them are referenced.
+pub(super) struct FileUsage {
+    pub id: FileId,
+    pub slot_count: u64,
+    pub live_count: u64,
+}
+
+/// Returns files that are more than half garbage.
+///
+/// While the database `is_written`, garbage grows, so a later compaction copies less. A file then
+/// waits until it is three quarters garbage, unless more than half of all slots are garbage.
+pub(super) fn select_files(mut files: Vec<FileUsage>, is_written: bool) -> BTreeSet<FileId> {
+    let count_garbage = |file: &FileUsage| file.slot_count - file.live_count;
+    let get_live_fraction =
+        |file: &FileUsage| file.live_count as f64 / file.slot_count.max(1) as f64;
+    let live_count: u64 = files.iter().map(|file| file.live_count).sum();
+    let mut garbage_count: u64 = files.iter().map(count_garbage).sum();
+    files.sort_by(|first, second| get_live_fraction(first).total_cmp(&get_live_fraction(second)));
+    let selected_files = files.iter().take_while(|file| {
+        let can_wait = is_written && garbage_count <= live_count;
+        garbage_count -= count_garbage(file);
+        get_live_fraction(file) < if can_wait { 0.25 } else { 0.5 }
+    });
+    selected_files.map(|file| file.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the selected indexes among files of 100 slots.
+    fn select_indexes(live_counts: &[u64], is_written: bool) -> Vec<u32> {
+        let files = (0..).zip(live_counts).map(|(id, &live_count)| FileUsage {
+            id: FileId(id),
+            slot_count: 100,
+            live_count,
+        });
+        Vec::from_iter(
+            select_files(files.collect(), is_written)
+                .iter()
+                .map(|id| id.0),
+        )
+    }
+
+    #[test]
+    fn idle_database_compacts_every_file_that_is_mostly_garbage() {
+        assert_eq!(select_indexes(&[49, 100, 0, 50, 24, 100], false), [0, 2, 4]);
+    }
+
+    #[test]
+    fn written_database_waits_for_more_garbage() {
+        assert_eq!(select_indexes(&[49, 100, 0, 50, 24, 100], true), [2, 4]);
+    }
+
+    #[test]
+    fn written_database_compacts_its_emptiest_files_until_half_of_all_slots_are_live() {
+        assert_eq!(select_indexes(&[45, 30, 48, 40], true), [1, 3]);
+    }
+}
