@@ -132,6 +132,7 @@ impl<'a> ExtensionLock<'a> {
             chunk_index: reservation.get_next_chunk(),
         };
         entry.extension_block_count.store(block_count, SeqCst);
+        // Nothing may fail from here to the append: a released chunk would count as published.
         entry.pending_extension.store(extension.to_bits(), SeqCst);
         let lsn = reservation.append(&Record::ExtendFork {
             relation: entry.get_relation(),

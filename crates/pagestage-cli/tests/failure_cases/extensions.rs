@@ -175,3 +175,43 @@ fn first_size_after_a_killed_extension_is_final() {
         }
     }
 }
+
+#[test]
+fn truncation_follows_the_extensions_of_two_unrecovered_processes() {
+    let cluster = start_cluster();
+    let [mut writer, mut second_extender] = cluster.spawn_processes();
+    let table = create_table(&mut writer, 1);
+    let recovery_pause = kill_extender(&cluster, table, "manager.extend.logged");
+    let _kill = cluster.arm_point("manager.extend.logged", Rule::once(Action::Kill));
+    second_extender.send_command(Command::Extend(table, 20));
+    assert!(second_extender.receive_unless_killed::<()>().is_none());
+
+    let fence_timeout = cluster.observe_point("manager.fence.timed_out");
+    writer.send_command(Command::Truncate(table, 15));
+    fence_timeout.wait_for_hit(TIMEOUT).unwrap();
+    drop(recovery_pause);
+    assert_eq!(writer.receive_reply(), Ok(()));
+    assert_eq!(get_block_count(&mut writer, table), 15, "F6 violated");
+    writer.run_command(Command::FlushLog);
+    cluster.assert_stored(table, &[0; 15]);
+}
+
+#[test]
+fn recovery_keeps_the_pending_extension_of_a_live_successor() {
+    let cluster = start_cluster();
+    let [mut writer, mut successor] = cluster.spawn_processes();
+    let table = create_table(&mut writer, 1);
+    let recovery_pause = kill_extender(&cluster, table, "manager.extend.logged");
+    let rule = Rule::once(Action::Pause).with_pid(successor.get_pid());
+    let append_pause = cluster.arm_point("log.append.before_publish", rule);
+    successor.send_command(Command::Extend(table, 20));
+    append_pause.wait_for_hit(TIMEOUT).unwrap();
+    run_recovery(&cluster, recovery_pause);
+
+    let _kill = cluster.arm_point("manager.extend.logged", Rule::once(Action::Kill));
+    drop(append_pause);
+    assert!(successor.receive_unless_killed::<()>().is_none());
+    assert_eq!(get_block_count(&mut writer, table), 20, "F6 violated");
+    writer.run_command(Command::FlushLog);
+    cluster.assert_stored(table, &[0; 20]);
+}
