@@ -176,6 +176,18 @@ fn first_size_after_a_killed_extension_is_final() {
     }
 }
 
+#[track_caller]
+fn assert_zero_blocks(
+    cluster: &TestCluster,
+    writer: &mut DatabaseProcess,
+    table: RelationId,
+    block_count: u32,
+) {
+    assert_eq!(get_block_count(writer, table), block_count, "F6 violated");
+    writer.run_command(Command::FlushLog);
+    cluster.assert_stored(table, &vec![0; block_count as usize]);
+}
+
 #[test]
 fn truncation_follows_the_extensions_of_two_unrecovered_processes() {
     let cluster = start_cluster();
@@ -189,11 +201,15 @@ fn truncation_follows_the_extensions_of_two_unrecovered_processes() {
     let fence_timeout = cluster.observe_point("manager.fence.timed_out");
     writer.send_command(Command::Truncate(table, 15));
     fence_timeout.wait_for_hit(TIMEOUT).unwrap();
+    let rule = Rule::once(Action::Trigger).with_skip_count(1);
+    let second_release = cluster.arm_point("manager.recovery.process_released", rule);
     drop(recovery_pause);
     assert_eq!(writer.receive_reply(), Ok(()));
-    assert_eq!(get_block_count(&mut writer, table), 15, "F6 violated");
-    writer.run_command(Command::FlushLog);
-    cluster.assert_stored(table, &[0; 15]);
+    assert_zero_blocks(&cluster, &mut writer, table, 15);
+
+    second_release.wait_for_hit(TIMEOUT).unwrap();
+    writer.run_command(Command::Extend(table, 30));
+    assert_zero_blocks(&cluster, &mut writer, table, 30);
 }
 
 #[test]
@@ -211,7 +227,5 @@ fn recovery_keeps_the_pending_extension_of_a_live_successor() {
     let _kill = cluster.arm_point("manager.extend.logged", Rule::once(Action::Kill));
     drop(append_pause);
     assert!(successor.receive_unless_killed::<()>().is_none());
-    assert_eq!(get_block_count(&mut writer, table), 20, "F6 violated");
-    writer.run_command(Command::FlushLog);
-    cluster.assert_stored(table, &[0; 20]);
+    assert_zero_blocks(&cluster, &mut writer, table, 20);
 }

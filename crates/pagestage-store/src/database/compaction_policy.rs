@@ -13,9 +13,9 @@ pub(super) struct FileUsage {
 
 /// Returns files that are more than half garbage.
 ///
-/// While the database `is_written`, garbage grows, so a later compaction copies less. A file then
+/// While a database is written, a later compaction copies less. With `can_defer`, a file therefore
 /// waits until it is three quarters garbage, unless more than half of all slots are garbage.
-pub(super) fn select_files(mut files: Vec<FileUsage>, is_written: bool) -> BTreeSet<FileId> {
+pub(super) fn select_files(mut files: Vec<FileUsage>, can_defer: bool) -> BTreeSet<FileId> {
     let count_garbage = |file: &FileUsage| file.slot_count - file.live_count;
     let get_live_fraction =
         |file: &FileUsage| file.live_count as f64 / file.slot_count.max(1) as f64;
@@ -23,7 +23,7 @@ pub(super) fn select_files(mut files: Vec<FileUsage>, is_written: bool) -> BTree
     let mut garbage_count: u64 = files.iter().map(count_garbage).sum();
     files.sort_by(|first, second| get_live_fraction(first).total_cmp(&get_live_fraction(second)));
     let selected_files = files.iter().take_while(|file| {
-        let can_wait = is_written && garbage_count <= live_count;
+        let can_wait = can_defer && garbage_count <= live_count;
         garbage_count -= count_garbage(file);
         get_live_fraction(file) < if can_wait { 0.25 } else { 0.5 }
     });
@@ -35,14 +35,14 @@ mod tests {
     use super::*;
 
     /// Returns the selected indexes among files of 100 slots.
-    fn select_indexes(live_counts: &[u64], is_written: bool) -> Vec<u32> {
+    fn select_indexes(live_counts: &[u64], can_defer: bool) -> Vec<u32> {
         let files = (0..).zip(live_counts).map(|(id, &live_count)| FileUsage {
             id: FileId(id),
             slot_count: 100,
             live_count,
         });
         Vec::from_iter(
-            select_files(files.collect(), is_written)
+            select_files(files.collect(), can_defer)
                 .iter()
                 .map(|id| id.0),
         )

@@ -31,7 +31,7 @@ const READER_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// Minimum ratio of the time between catalog scans to the duration of one.
 const SCAN_IDLE_FACTOR: u32 = 20;
 /// The same while writes continue, until they have filled half of a file.
-const WRITTEN_SCAN_IDLE_FACTOR: u32 = 200;
+const DEFERRED_SCAN_IDLE_FACTOR: u32 = 200;
 
 /// Limit of that time, because a scan may have waited for a snapshot installation.
 const MAX_SCAN_INTERVAL: Duration = Duration::from_mins(5);
@@ -99,13 +99,13 @@ struct Maintainer {
     storage: Arc<Storage>,
     wakeups: Receiver<()>,
     /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
-    /// either changes. The third value is `is_written`, on which the choice of files depends.
+    /// either changes. The third value is `can_defer`, on which the choice of files depends.
     reclaimed_position: Option<(Lsn, usize, bool)>,
     last_scan: Range<Instant>,
     /// [`Storage::get_appended_bytes`] after the last reclamation.
     reclaimed_appended_bytes: u64,
-    /// Whether an image was written in the last tick. If not, the cause may be a full disk (R5).
-    is_written: bool,
+    /// Whether space may be freed later: an image was written in the last tick, and the disk has room (R5).
+    can_defer: bool,
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
 }
@@ -119,7 +119,7 @@ impl Maintainer {
             reclaimed_position: None,
             last_scan: now..now,
             reclaimed_appended_bytes: 0,
-            is_written: false,
+            can_defer: false,
             scrub_cursor: None,
             scrub_end_time: now,
         }
@@ -138,7 +138,10 @@ impl Maintainer {
     fn run_tick(&mut self) -> Result<(), Interruption> {
         let appended_bytes = self.storage.get_appended_bytes();
         self.serve_write_back(TICK_INTERVAL)?;
-        self.is_written = self.storage.get_appended_bytes() != appended_bytes;
+        self.can_defer = self.storage.get_appended_bytes() != appended_bytes
+            && rustix::fs::statvfs(&self.storage.directory).is_ok_and(|space| {
+                space.f_bavail * space.f_frsize > self.storage.config.low_space_threshold.0
+            });
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -146,7 +149,7 @@ impl Maintainer {
         }
         let position = {
             let state = &self.storage.get_version().state;
-            Some((state.horizon_lsn, state.ended_builds.len(), self.is_written))
+            Some((state.horizon_lsn, state.ended_builds.len(), self.can_defer))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
             self.reclaim_space()?;
@@ -159,8 +162,8 @@ impl Maintainer {
     fn is_scan_due(&self) -> bool {
         let new_bytes = self.storage.get_appended_bytes() - self.reclaimed_appended_bytes;
         let idle_factor =
-            match self.is_written && new_bytes < self.storage.config.image_file_size.as_u64() / 2 {
-                true => WRITTEN_SCAN_IDLE_FACTOR,
+            match self.can_defer && new_bytes < self.storage.config.image_file_size.as_u64() / 2 {
+                true => DEFERRED_SCAN_IDLE_FACTOR,
                 false => SCAN_IDLE_FACTOR,
             };
         let Range { start, end } = self.last_scan;
@@ -213,7 +216,7 @@ impl Maintainer {
     fn compact_files(&mut self) -> Result<(), Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
-        let CompactionPlan { version, file_ids } = self.storage.plan_compaction(self.is_written);
+        let CompactionPlan { version, file_ids } = self.storage.plan_compaction(self.can_defer);
         self.last_scan = start_time..Instant::now();
         if file_ids.is_empty() {
             return Ok(());
@@ -256,9 +259,9 @@ impl Maintainer {
         self.delete_file(file)
     }
 
-    /// Frees the space that is kept for reuse once writes have stopped.
+    /// Frees the space that is kept for reuse once writes have stopped or the disk is nearly full.
     fn free_unused_space(&self) -> Result<(), Interruption> {
-        if self.is_written {
+        if self.can_defer {
             return Ok(());
         }
         std::iter::from_fn(|| self.storage.appender.lock().spare_files.pop())

@@ -76,7 +76,7 @@ impl Storage {
     }
 
     /// Selects the files to compact, and seals the active file if it is one of them.
-    pub fn plan_compaction(&self, is_written: bool) -> CompactionPlan {
+    pub fn plan_compaction(&self, can_defer: bool) -> CompactionPlan {
         // The slot counts are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
         let slot_counts: Vec<_> = files
@@ -94,7 +94,7 @@ impl Storage {
                 .get(&id)
                 .map_or(0, |count| slot_count.min(*count)),
         });
-        let file_ids = select_files(usages.collect(), is_written);
+        let file_ids = select_files(usages.collect(), can_defer);
 
         let mut appender = self.appender.lock();
         if file_ids.contains(&appender.active_id) {

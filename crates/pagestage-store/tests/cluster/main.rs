@@ -1,5 +1,6 @@
 //! Store clusters on loopback sockets, driven through the client.
 
+mod compaction;
 mod harness;
 mod membership;
 mod random_faults;
