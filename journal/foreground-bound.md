@@ -451,8 +451,24 @@ all nodes recorded in 100 s without builds were replayed through a model of the 
 
 All 18 variants lay on one curve of rate against latency, so none did more than a different allowance would. The trace came from a steady host.
 
+## The store does age
+
+[The earlier conclusion](#the-drift-is-not-ageing) rested on one run, in which the host's drift was the larger effect. A host slows user and
+system time alike, so their ratio cancels it. In five of seven runs that ratio rose by 4 to 18%, with or without builds.
+
+In a run of eight compute nodes without builds, the maintenance threads used 0.84 cores after 25 s and 1.57 after 120 s, while the other large
+groups of threads stayed level. Each of 24 replicas scanned 49,000 relations about every second. Compaction starts only when a file is half garbage,
+which at this write rate can be after the control interval, so its cost counted against the builds.
+
+While a database is written, it is now scanned once per half file of new images, and a file waits until it is three quarters garbage. In `finish-together`,
+the threads then used 0.47 to 0.83 cores in seven samples, at lower loads than before. In `nightly` at about 91,000 requests/s, the disk wrote 315 MB/s
+between builds, against 400 at 93,500. These are single runs, the two changes were not measured alone, and no gain in the p99 ratio is established.
+
+The first version deferred compaction whenever writes continued. The promise audit showed that a slow writer then kept a store too full for extents.
+
 ## Not tried
 
 - Compression on `SCHED_IDLE` threads that hold no lock, with a deadline after which a normal thread takes over.
+- Counting each image file's live slots incrementally, which would remove most scans.
 - Reusing staged files, so that their page cache is never freed.
 - A lease that keeps a paced scan's history, and spreading its reads over the replicas.

@@ -208,3 +208,15 @@ That gave a wrong answer. With a full log, recovery could not repeat the record,
 The extender now stores its reserved log chunk in the catalog entry before it appends. After its death, the record is in the log if and only if
 that chunk is at an unread position or has another owner. The first process that needs the size completes or discards the extension. Recovery does
 so before it releases the dead process's fence hold, so truncation needs no wait of its own, and recovery no longer scans the catalog.
+
+## After background deletion and deferred compaction
+
+Models that wrote none of it audited on VMs, and found no lost data or wrong answer. They did not cover PostgreSQL.
+
+| Commit | Calls | Faults |
+|---|---|---|
+| b96b564 | 389,630 | 15 power losses, 14 partitions, 1,075 killed clients; separately, 19,735 killed extenders |
+| 0c7ba43 | 404,711 | 23 power losses, 9 partitions, pauses and kills; separately, full disks |
+
+The first found that the rewritten test of killed extensions had lost the case of two unrecovered processes, which is back. The second found that a
+writer of 5 pages/s kept 200 MiB of garbage on a store below `bulk.min_free_space`, so that a build aborted. A nearly full disk now defers nothing.
