@@ -217,6 +217,11 @@ Models that wrote none of it audited on VMs, and found no lost data or wrong ans
 |---|---|---|
 | b96b564 | 389,630 | 15 power losses, 14 partitions, 1,075 killed clients; separately, 19,735 killed extenders |
 | 0c7ba43 | 404,711 | 23 power losses, 9 partitions, pauses and kills; separately, full disks |
+| a9287c3 | 408,293 | 20 power losses, 11 partitions, pauses and kills, while free space fell and rose |
 
 The first found that the rewritten test of killed extensions had lost the case of two unrecovered processes, which is back. The second found that a
 writer of 5 pages/s kept 200 MiB of garbage on a store below `bulk.min_free_space`, so that a build aborted. A nearly full disk now defers nothing.
+
+The third found that compacting that whole backlog filled all three disks, and delayed a publish by 41 s: no file was freed until all were copied.
+One round now copies at most a sixteenth of the free space. It also saw `damaged_extents` count extents that a crash had torn before their
+acknowledgement, or during their deletion. That false alert remains.

@@ -1,7 +1,5 @@
 //! Selects the image files to compact. See journal/foreground-bound.md, "The store does age".
 
-use std::collections::BTreeSet;
-
 use super::images::FileId;
 
 /// The slots of one image file, and how many of them are referenced.
@@ -11,46 +9,67 @@ pub(super) struct FileUsage {
     pub live_count: u64,
 }
 
-/// Returns files that are more than half garbage.
+/// Returns files that are more than half garbage, emptiest first.
 ///
 /// While a database is written, a later compaction copies less. With `can_defer`, a file therefore
 /// waits until it is three quarters garbage, unless more than half of all slots are garbage.
-pub(super) fn select_files(mut files: Vec<FileUsage>, can_defer: bool) -> BTreeSet<FileId> {
+pub(super) fn select_files(mut files: Vec<FileUsage>, can_defer: bool) -> Vec<FileUsage> {
     let count_garbage = |file: &FileUsage| file.slot_count - file.live_count;
     let get_live_fraction =
         |file: &FileUsage| file.live_count as f64 / file.slot_count.max(1) as f64;
     let live_count: u64 = files.iter().map(|file| file.live_count).sum();
     let mut garbage_count: u64 = files.iter().map(count_garbage).sum();
     files.sort_by(|first, second| get_live_fraction(first).total_cmp(&get_live_fraction(second)));
-    let selected_files = files.iter().take_while(|file| {
+    let selected_files = files.into_iter().take_while(|file| {
         let can_wait = can_defer && garbage_count <= live_count;
         garbage_count -= count_garbage(file);
         get_live_fraction(file) < if can_wait { 0.25 } else { 0.5 }
     });
-    selected_files.map(|file| file.id).collect()
+    selected_files.collect()
+}
+
+/// Returns how many of the first `files` one round compacts: at least one, and otherwise those whose
+/// copies take at most `max_slot_count`. A round frees nothing until it has copied all of them.
+pub(super) fn count_round_files(files: &[FileUsage], max_slot_count: u64) -> usize {
+    let mut copy_count = 0;
+    let fitting_files = files.iter().enumerate().take_while(|(index, file)| {
+        copy_count += file.live_count;
+        *index == 0 || copy_count <= max_slot_count
+    });
+    fitting_files.count()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Returns the selected indexes among files of 100 slots.
-    fn select_indexes(live_counts: &[u64], can_defer: bool) -> Vec<u32> {
-        let files = (0..).zip(live_counts).map(|(id, &live_count)| FileUsage {
+    /// Returns files of 100 slots.
+    fn create_files(live_counts: &[u64]) -> Vec<FileUsage> {
+        Vec::from_iter((0..).zip(live_counts).map(|(id, &live_count)| FileUsage {
             id: FileId(id),
             slot_count: 100,
             live_count,
-        });
-        Vec::from_iter(
-            select_files(files.collect(), can_defer)
-                .iter()
-                .map(|id| id.0),
-        )
+        }))
+    }
+
+    fn select_indexes(live_counts: &[u64], can_defer: bool) -> Vec<u32> {
+        let files = select_files(create_files(live_counts), can_defer);
+        files.iter().map(|file| file.id.0).collect()
+    }
+
+    #[test]
+    fn round_has_one_file_and_the_others_whose_copies_fit() {
+        let files = create_files(&[10, 20, 30]);
+        assert_eq!(
+            [0, 29, 30, 60].map(|limit| count_round_files(&files, limit)),
+            [1, 1, 2, 3]
+        );
+        assert_eq!(count_round_files(&[], 0), 0);
     }
 
     #[test]
     fn idle_database_compacts_every_file_that_is_mostly_garbage() {
-        assert_eq!(select_indexes(&[49, 100, 0, 50, 24, 100], false), [0, 2, 4]);
+        assert_eq!(select_indexes(&[49, 100, 0, 50, 24, 100], false), [2, 4, 0]);
     }
 
     #[test]

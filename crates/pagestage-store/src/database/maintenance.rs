@@ -22,6 +22,9 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Images that compaction copies while it excludes the apply thread.
 const COPY_BATCH_SIZE: usize = 16;
 
+/// The copies of one round take at most the free space divided by this, because replicas share the disk.
+const FREE_SPACE_DIVISOR: u64 = 16;
+
 /// Bytes that one truncation of a deleted file frees.
 const DELETION_STEP_BYTES: u64 = 1 << 20;
 /// Compacted files that a database keeps for reuse while it is being written.
@@ -78,7 +81,7 @@ impl Drop for MaintenanceThread {
 pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
     match Maintainer::new(Arc::clone(storage), crossbeam_channel::never()).reclaim_space() {
         Err(Interruption::Storage(error)) => Err(error),
-        Ok(()) | Err(Interruption::Shutdown) => Ok(()),
+        Ok(_) | Err(Interruption::Shutdown) => Ok(()),
     }
 }
 
@@ -139,9 +142,7 @@ impl Maintainer {
         let appended_bytes = self.storage.get_appended_bytes();
         self.serve_write_back(TICK_INTERVAL)?;
         self.can_defer = self.storage.get_appended_bytes() != appended_bytes
-            && rustix::fs::statvfs(&self.storage.directory).is_ok_and(|space| {
-                space.f_bavail * space.f_frsize > self.storage.config.low_space_threshold.0
-            });
+            && self.measure_free_bytes() > self.storage.config.low_space_threshold.0;
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -152,11 +153,16 @@ impl Maintainer {
             Some((state.horizon_lsn, state.ended_builds.len(), self.can_defer))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
-            self.reclaim_space()?;
-            self.reclaimed_position = position;
+            let is_complete = self.reclaim_space()?;
+            self.reclaimed_position = position.filter(|_| is_complete);
         }
         self.continue_scrub();
         Ok(self.flush_if_due()?)
+    }
+
+    fn measure_free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.storage.directory)
+            .map_or(0, |space| space.f_bavail * space.f_frsize)
     }
 
     fn is_scan_due(&self) -> bool {
@@ -203,7 +209,7 @@ impl Maintainer {
     }
 
     /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
-    fn reclaim_space(&mut self) -> Result<(), Interruption> {
+    fn reclaim_space(&mut self) -> Result<bool, Interruption> {
         let result = self.compact_files();
         self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
         if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
@@ -213,13 +219,23 @@ impl Maintainer {
     }
 
     /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
-    fn compact_files(&mut self) -> Result<(), Interruption> {
+    /// Returns false if such files remain.
+    fn compact_files(&mut self) -> Result<bool, Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
-        let CompactionPlan { version, file_ids } = self.storage.plan_compaction(self.can_defer);
-        self.last_scan = start_time..Instant::now();
+        let max_slot_count = self.measure_free_bytes() / FREE_SPACE_DIVISOR / PAGE_SIZE as u64;
+        let CompactionPlan {
+            version,
+            file_ids,
+            is_partial,
+        } = self.storage.plan_compaction(self.can_defer, max_slot_count);
+        self.last_scan = start_time..if is_partial {
+            start_time
+        } else {
+            Instant::now()
+        };
         if file_ids.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let config = &self.storage.config;
         let entries = (version.state)
@@ -236,7 +252,7 @@ impl Maintainer {
         for file in self.storage.release_files(&file_ids)? {
             self.retire_file(file)?;
         }
-        Ok(())
+        Ok(!is_partial)
     }
 
     /// Keeps a released file for reuse, or deletes it.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pagestage_proto::RelationId;
 
-use super::compaction_policy::{FileUsage, select_files};
+use super::compaction_policy::{FileUsage, count_round_files, select_files};
 use super::error::StorageResult;
 use super::images::{FileId, ImageFile, SlotSet};
 use super::page_index::PageEntry;
@@ -30,6 +30,8 @@ pub(super) struct CompactionPlan {
     pub version: Arc<Version>,
     /// Sealed files, so `version` has every reference to them that can still exist.
     pub file_ids: BTreeSet<FileId>,
+    /// Whether further files remain for another round.
+    pub is_partial: bool,
 }
 
 impl Storage {
@@ -76,7 +78,7 @@ impl Storage {
     }
 
     /// Selects the files to compact, and seals the active file if it is one of them.
-    pub fn plan_compaction(&self, can_defer: bool) -> CompactionPlan {
+    pub fn plan_compaction(&self, can_defer: bool, max_slot_count: u64) -> CompactionPlan {
         // The slot counts are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
         let slot_counts: Vec<_> = files
@@ -94,7 +96,9 @@ impl Storage {
                 .get(&id)
                 .map_or(0, |count| slot_count.min(*count)),
         });
-        let file_ids = select_files(usages.collect(), can_defer);
+        let selected_files = select_files(usages.collect(), can_defer);
+        let file_count = count_round_files(&selected_files, max_slot_count);
+        let file_ids = BTreeSet::from_iter(selected_files[..file_count].iter().map(|file| file.id));
 
         let mut appender = self.appender.lock();
         if file_ids.contains(&appender.active_id) {
@@ -103,6 +107,7 @@ impl Storage {
         CompactionPlan {
             version: self.get_version(),
             file_ids,
+            is_partial: file_count < selected_files.len(),
         }
     }
 
