@@ -464,6 +464,10 @@ While a database is written, it is now scanned once per half file of new images,
 the threads then used 0.47 to 0.83 cores in seven samples, at lower loads than before. In `nightly` at about 91,000 requests/s, the disk wrote 315 MB/s
 between builds, against 400 at 93,500. These are single runs, the two changes were not measured alone, and no gain in the p99 ratio is established.
 
+Both default workloads then passed once, while the host took no CPU time. Four other runs failed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)).
+In one of them the host took only 1%, and the second cycle's p99 tripled, which is unexplained. Just before these changes, `nightly` had 1.94 and
+`finish-together` 3.11.
+
 The first version deferred compaction whenever writes continued. The promise audit showed that a slow writer then kept a store too full for extents.
 
 ## Not tried

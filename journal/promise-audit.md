@@ -218,6 +218,7 @@ Models that wrote none of it audited on VMs, and found no lost data or wrong ans
 | b96b564 | 389,630 | 15 power losses, 14 partitions, 1,075 killed clients; separately, 19,735 killed extenders |
 | 0c7ba43 | 404,711 | 23 power losses, 9 partitions, pauses and kills; separately, full disks |
 | a9287c3 | 408,293 | 20 power losses, 11 partitions, pauses and kills, while free space fell and rose |
+| b560250 | 203,680 | 13 power losses, 10 partitions, pauses and kills; separately, 200 new schedules |
 
 The first found that the rewritten test of killed extensions had lost the case of two unrecovered processes, which is back. The second found that a
 writer of 5 pages/s kept 200 MiB of garbage on a store below `bulk.min_free_space`, so that a build aborted. A nearly full disk now defers nothing.
@@ -225,3 +226,6 @@ writer of 5 pages/s kept 200 MiB of garbage on a store below `bulk.min_free_spac
 The third found that compacting that whole backlog filled all three disks, and delayed a publish by 41 s: no file was freed until all were copied.
 One round now copies at most a sixteenth of the free space. It also saw `damaged_extents` count extents that a crash had torn before their
 acknowledgement, or during their deletion. That false alert remains.
+
+In the fourth, the lowest free space of that scenario was 1,891 MiB instead of 4. But 28 databases together still filled one disk for some seconds, and with 40 a
+publish took 5 s. The limit should be shared by a node's replicas.
