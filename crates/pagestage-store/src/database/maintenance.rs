@@ -161,8 +161,7 @@ impl Maintainer {
     }
 
     fn measure_free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.storage.directory)
-            .map_or(0, |space| space.f_bavail * space.f_frsize)
+        crate::disk::measure_free_bytes(&self.storage.directory).unwrap_or(0)
     }
 
     fn is_scan_due(&self) -> bool {

@@ -15,6 +15,12 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
     )
 }
 
+/// Returns the bytes that an unprivileged process can allocate on the file system of `path`.
+pub(crate) fn measure_free_bytes(path: &Path) -> io::Result<u64> {
+    let space = rustix::fs::statvfs(path)?;
+    Ok(space.f_bavail * space.f_frsize)
+}
+
 pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }

@@ -133,8 +133,7 @@ impl ExtentStorage {
 
     /// Returns the bytes of new extents that the quota and the file system admit.
     pub fn measure_available_bytes(&self) -> u64 {
-        let free_bytes = rustix::fs::statvfs(&self.directory)
-            .map_or(u64::MAX, |space| space.f_bavail * space.f_frsize);
+        let free_bytes = crate::disk::measure_free_bytes(&self.directory).unwrap_or(u64::MAX);
         (free_bytes.saturating_sub(self.min_free_bytes))
             .min(self.quota_bytes.saturating_sub(self.get_stored_bytes()))
     }
