@@ -32,7 +32,7 @@ define_metrics! {
     throttled_requests: Counter = "Credit requests that ended without a grant",
     expired_credits: Counter = "Grants whose extent did not arrive",
     reclaim_backlog_bytes: Gauge = "Size of the extents that wait for deletion",
-    damaged_extents: Counter = "Copies that failed a read or a checksum",
+    damaged_extents: Counter = "Copies that failed a read or a checksum, other than those that a crash tore",
     repaired_extents: Counter = "Copies that this node rebuilt from other nodes",
     under_replicated_extents: Gauge = "Extents of led databases with too few good copies",
 }

@@ -138,7 +138,11 @@ fn remove_unneeded_extents(
         .map(|descriptor| (descriptor.id, descriptor))
         .collect();
     for extent in node.storage.list_extents(build) {
-        let is_needed = match (descriptors.get(&extent.header().id), &successors) {
+        let descriptor = descriptors.get(&extent.header().id);
+        if descriptor.is_some_and(|descriptor| descriptor.holders.contains(&node.id)) {
+            node.storage.mark_acknowledged(&extent);
+        }
+        let is_needed = match (descriptor, &successors) {
             (None, _) => false,
             (Some(_), None) => true,
             (Some(descriptor), Some(inventory)) => {

@@ -32,6 +32,8 @@ pub(super) struct StoredExtent {
     file: FileId,
     offset: u64,
     is_damaged: AtomicBool,
+    /// Recovery found the damage, so a crash may have interrupted the write or the deletion of the copy.
+    may_be_torn: AtomicBool,
     is_removed: AtomicBool,
 }
 
@@ -42,6 +44,7 @@ impl StoredExtent {
             file,
             offset,
             is_damaged: AtomicBool::new(false),
+            may_be_torn: AtomicBool::new(false),
             is_removed: AtomicBool::new(false),
         }
     }
@@ -276,10 +279,14 @@ impl ExtentStorage {
             // replacement, and the damaged one must not win.
             let is_duplicate = (build.extents.read()).contains_key(&extent.header().id.sequence);
             let copy = &mut buffer[..extent.get_stored_bytes() as usize];
-            if (index_from_end == 0 || is_duplicate)
-                && let Err(error) = self.verify_copy(&extent, copy)
-            {
-                self.report_damage(&extent, error);
+            if index_from_end == 0 || is_duplicate {
+                extent.may_be_torn.store(true, Ordering::SeqCst);
+                if let Err(error) = self.verify_copy(&extent, copy) {
+                    self.report_damage(&extent, error);
+                }
+                extent
+                    .may_be_torn
+                    .store(extent.is_damaged(), Ordering::SeqCst);
             }
             if !(is_duplicate && extent.is_damaged()) {
                 self.insert_extent(build, extent);

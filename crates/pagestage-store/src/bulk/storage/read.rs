@@ -99,13 +99,38 @@ impl ExtentStorage {
         if extent.is_removed.load(Ordering::SeqCst) {
             return StoreError::ExtentNotFound(id);
         }
-        let path = extent.file.to_path(&self.directory);
-        let detail = format!("extent {} in {}: {cause}", id.sequence, path.display());
+        let detail = self.describe_damage(extent, cause);
         if !extent.is_damaged.swap(true, Ordering::SeqCst) {
-            tracing::warn!(detail, "found a damaged extent");
-            self.metrics.damaged_extents.inc();
+            if extent.may_be_torn.load(Ordering::SeqCst) {
+                tracing::info!(detail, "found an extent that a crash may have torn");
+            } else {
+                self.count_damage(&detail);
+            }
             self.inventory_version.fetch_add(1, Ordering::SeqCst);
         }
         StoreError::Corrupt { detail }
+    }
+
+    /// Records that `extent` was once durable, so a crash does not explain what recovery found.
+    pub fn mark_acknowledged(&self, extent: &StoredExtent) {
+        if extent.may_be_torn.swap(false, Ordering::SeqCst) {
+            self.count_damage(
+                &self.describe_damage(extent, "it failed verification after a restart"),
+            );
+        }
+    }
+
+    fn describe_damage(&self, extent: &StoredExtent, cause: impl Display) -> String {
+        let path = extent.file.to_path(&self.directory);
+        format!(
+            "extent {} in {}: {cause}",
+            extent.header().id.sequence,
+            path.display()
+        )
+    }
+
+    fn count_damage(&self, detail: &str) {
+        tracing::warn!(detail, "found a damaged extent");
+        self.metrics.damaged_extents.inc();
     }
 }

@@ -84,6 +84,23 @@ fn recovery_skips_a_damaged_header_and_does_not_list_a_torn_extent() {
 }
 
 #[test]
+fn damage_that_recovery_finds_is_counted_only_once_a_commit_lists_the_copy() {
+    let mut cluster = TestCluster::start(1);
+    cluster.commit_build(&cluster.upload_pages(8));
+    let extent = cluster.get_committed_extents().remove(0);
+    let committed_builds = std::mem::take(&mut cluster.log.lock().builds);
+    cluster.stop_node(0);
+    cluster.damage_copy(0, extent.id, Some(5));
+    cluster.start_node(0).unwrap();
+
+    let damage_count = cluster.get_store(0).node.metrics.damaged_extents.clone();
+    assert!(cluster.verify_copy(0, &extent, 0).is_err());
+    assert_eq!(damage_count.get(), 0);
+    cluster.log.lock().builds = committed_builds;
+    wait_until(|| damage_count.get() == 1);
+}
+
+#[test]
 fn unknown_format_version_is_refused_untouched() {
     let mut cluster = TestCluster::start(1);
     let extent = cluster.upload_pages(8).get_extents().remove(0);
