@@ -27,8 +27,13 @@ struct Replica {
 impl Replica {
     fn create_empty() -> Self {
         let directory = TempDir::new().unwrap();
-        let database =
-            Database::open(directory.path(), DATABASE, &DatabaseConfig::default()).unwrap();
+        let database = Database::open(
+            directory.path(),
+            DATABASE,
+            &DatabaseConfig::default(),
+            Default::default(),
+        )
+        .unwrap();
         Self {
             database,
             directory,
@@ -145,6 +150,7 @@ pub fn create_snapshots_target() -> Target {
             replica.directory.path(),
             DATABASE,
             &DatabaseConfig::default(),
+            Default::default(),
         ) {
             read_all(&database);
         }

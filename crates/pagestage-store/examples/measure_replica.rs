@@ -50,7 +50,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             .nth(1)
             .ok_or("usage: measure_replica DIRECTORY")?,
     )?;
-    let database = Database::open(directory.path(), DATABASE, &DatabaseConfig::default())?;
+    let database = Database::open(
+        directory.path(),
+        DATABASE,
+        &DatabaseConfig::default(),
+        Default::default(),
+    )?;
     database.apply(
         1,
         Command::Attach {

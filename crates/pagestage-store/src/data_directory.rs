@@ -11,6 +11,7 @@ use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId};
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
+use crate::database::SharedSpace;
 use crate::disk::sync_parent;
 use crate::lifecycle::Lifecycle;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
@@ -36,6 +37,7 @@ pub(crate) struct DataDirectory {
     reserve: File,
     reserve_bytes: u64,
     space: RwLock<DiskSpace>,
+    shared_space: Arc<SharedSpace>,
     lifecycle: Arc<Lifecycle>,
 }
 
@@ -74,12 +76,15 @@ impl DataDirectory {
         let reserve_bytes = config.replication.disk_reserve.as_u64();
         let space =
             RwLock::new(measure_space(&directory).map_err(NodeError::for_file("measure", &path))?);
+        // Reclamation must begin before the node refuses either extents or logged pages (R5).
+        let min_free_space = (config.replication.min_free_space).max(config.bulk.min_free_space);
         let opened = Self {
             path,
             directory,
             reserve,
             reserve_bytes,
             space,
+            shared_space: Arc::new(SharedSpace::new(min_free_space.0.saturating_mul(2))),
             lifecycle,
         };
         create_directory(&opened.get_log_path())?;
@@ -101,6 +106,10 @@ impl DataDirectory {
 
     pub(crate) fn get_database_path(&self, database: DatabaseId) -> PathBuf {
         self.path.join(format!("databases/{database}"))
+    }
+
+    pub(crate) fn get_shared_space(&self) -> Arc<SharedSpace> {
+        Arc::clone(&self.shared_space)
     }
 
     /// Returns the result of the last [`Self::refresh_space`].

@@ -32,14 +32,14 @@ impl DatabaseReplica {
         origin: Origin,
     ) -> Result<Arc<Self>, NodeError> {
         let path = context.directory.get_database_path(id);
-        // Reclamation must begin before the node refuses either extents or logged pages (R5).
-        let min_free_space = config
-            .replication
-            .min_free_space
-            .max(config.bulk.min_free_space);
-        let mut database_config = config.database.clone();
-        database_config.low_space_threshold.0 = min_free_space.0.saturating_mul(2);
-        let open_database = || Ok(Database::open(&path, id, &database_config)?);
+        let open_database = || {
+            Ok(Database::open(
+                &path,
+                id,
+                &config.database,
+                context.directory.get_shared_space(),
+            )?)
+        };
         let database = Arc::new(open_or_replace(&path, config.has_peers(), open_database)?);
         Ok(Arc::new(Self {
             id,

@@ -28,17 +28,6 @@ pub(super) fn select_files(mut files: Vec<FileUsage>, can_defer: bool) -> Vec<Fi
     selected_files.collect()
 }
 
-/// Returns how many of the first `files` one round compacts: at least one, and otherwise those whose
-/// copies take at most `max_slot_count`. A round frees nothing until it has copied all of them.
-pub(super) fn count_round_files(files: &[FileUsage], max_slot_count: u64) -> usize {
-    let mut copy_count = 0;
-    let fitting_files = files.iter().enumerate().take_while(|(index, file)| {
-        copy_count += file.live_count;
-        *index == 0 || copy_count <= max_slot_count
-    });
-    fitting_files.count()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -55,16 +44,6 @@ mod tests {
     fn select_indexes(live_counts: &[u64], can_defer: bool) -> Vec<u32> {
         let files = select_files(create_files(live_counts), can_defer);
         files.iter().map(|file| file.id.0).collect()
-    }
-
-    #[test]
-    fn round_has_one_file_and_the_others_whose_copies_fit() {
-        let files = create_files(&[10, 20, 30]);
-        assert_eq!(
-            [0, 29, 30, 60].map(|limit| count_round_files(&files, limit)),
-            [1, 1, 2, 3]
-        );
-        assert_eq!(count_round_files(&[], 0), 0);
     }
 
     #[test]

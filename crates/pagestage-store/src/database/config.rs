@@ -33,10 +33,6 @@ pub struct DatabaseConfig {
     /// Time between the end of one scrub and the start of the next.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
-    /// With at most this much free space, a replica keeps no space for later reuse or compaction. It is
-    /// no key: the node derives it from its own limits.
-    #[serde(skip)]
-    pub low_space_threshold: ByteSize,
 }
 
 impl Default for DatabaseConfig {
@@ -52,7 +48,6 @@ impl Default for DatabaseConfig {
             deletion_rate: ByteSize::mib(128),
             scrub_rate: ByteSize::mib(4),
             scrub_interval: Duration::from_hours(24),
-            low_space_threshold: ByteSize(0),
         }
     }
 }

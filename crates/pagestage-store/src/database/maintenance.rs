@@ -1,6 +1,7 @@
 //! The background thread of a replica: it schedules and paces write-back, checkpoints,
 //! reclamation and scrubbing.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -10,9 +11,9 @@ use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_proto::{Lsn, PAGE_SIZE};
 
+use super::compaction_policy::FileUsage;
 use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
-use super::reclaim::CompactionPlan;
 use super::repair::ScrubCursor;
 use super::state::split_into_batches;
 use super::storage::Storage;
@@ -22,8 +23,8 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Images that compaction copies while it excludes the apply thread.
 const COPY_BATCH_SIZE: usize = 16;
 
-/// The copies of one round take at most the free space divided by this, because replicas share the disk.
-const FREE_SPACE_DIVISOR: u64 = 16;
+/// Time between two attempts to reserve space for a compaction.
+const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Bytes that one truncation of a deleted file frees.
 const DELETION_STEP_BYTES: u64 = 1 << 20;
@@ -81,7 +82,7 @@ impl Drop for MaintenanceThread {
 pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
     match Maintainer::new(Arc::clone(storage), crossbeam_channel::never()).reclaim_space() {
         Err(Interruption::Storage(error)) => Err(error),
-        Ok(_) | Err(Interruption::Shutdown) => Ok(()),
+        Ok(()) | Err(Interruption::Shutdown) => Ok(()),
     }
 }
 
@@ -141,8 +142,8 @@ impl Maintainer {
     fn run_tick(&mut self) -> Result<(), Interruption> {
         let appended_bytes = self.storage.get_appended_bytes();
         self.serve_write_back(TICK_INTERVAL)?;
-        self.can_defer = self.storage.get_appended_bytes() != appended_bytes
-            && self.measure_free_bytes() > self.storage.config.low_space_threshold.0;
+        self.can_defer =
+            self.storage.get_appended_bytes() != appended_bytes && !self.is_low_on_space();
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -153,8 +154,8 @@ impl Maintainer {
             Some((state.horizon_lsn, state.ended_builds.len(), self.can_defer))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
-            let is_complete = self.reclaim_space()?;
-            self.reclaimed_position = position.filter(|_| is_complete);
+            self.reclaim_space()?;
+            self.reclaimed_position = position;
         }
         self.continue_scrub();
         Ok(self.flush_if_due()?)
@@ -162,6 +163,10 @@ impl Maintainer {
 
     fn measure_free_bytes(&self) -> u64 {
         crate::disk::measure_free_bytes(&self.storage.directory).unwrap_or(0)
+    }
+
+    fn is_low_on_space(&self) -> bool {
+        self.measure_free_bytes() <= self.storage.space.low_space_bytes
     }
 
     fn is_scan_due(&self) -> bool {
@@ -208,7 +213,7 @@ impl Maintainer {
     }
 
     /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
-    fn reclaim_space(&mut self) -> Result<bool, Interruption> {
+    fn reclaim_space(&mut self) -> Result<(), Interruption> {
         let result = self.compact_files();
         self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
         if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
@@ -218,24 +223,30 @@ impl Maintainer {
     }
 
     /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
-    /// Returns false if such files remain.
-    fn compact_files(&mut self) -> Result<bool, Interruption> {
+    fn compact_files(&mut self) -> Result<(), Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
-        let max_slot_count = self.measure_free_bytes() / FREE_SPACE_DIVISOR / PAGE_SIZE as u64;
-        let CompactionPlan {
-            version,
-            file_ids,
-            is_partial,
-        } = self.storage.plan_compaction(self.can_defer, max_slot_count);
-        self.last_scan = start_time..if is_partial {
-            start_time
-        } else {
-            Instant::now()
-        };
-        if file_ids.is_empty() {
-            return Ok(true);
+        let files = self.storage.plan_compaction(self.can_defer);
+        self.last_scan = start_time..Instant::now();
+        let mut remaining_files = files.as_slice();
+        while !remaining_files.is_empty() {
+            let file_count = self.compact_first_files(remaining_files)?;
+            remaining_files = &remaining_files[file_count..];
         }
+        Ok(())
+    }
+
+    /// Compacts as many of `files` as the free space permits, and returns their number.
+    fn compact_first_files(&self, files: &[FileUsage]) -> Result<usize, Interruption> {
+        let copy_bytes = files.iter().map(|file| file.live_count * PAGE_SIZE as u64);
+        let Some(reservation) =
+            (self.storage.space).try_reserve_copies(copy_bytes, self.measure_free_bytes())
+        else {
+            return self.serve_write_back(RESERVATION_RETRY_DELAY).map(|()| 0);
+        };
+        let file_ids =
+            BTreeSet::from_iter(files[..reservation.file_count].iter().map(|file| file.id));
+        let version = self.storage.get_version();
         let config = &self.storage.config;
         let entries = (version.state)
             .iter_stored_entries()
@@ -248,10 +259,12 @@ impl Maintainer {
         }
         // Its descriptors would defer the freeing of every file's blocks to one moment.
         drop(version);
+        // The free space now accounts for the copies.
+        drop(reservation);
         for file in self.storage.release_files(&file_ids)? {
             self.retire_file(file)?;
         }
-        Ok(!is_partial)
+        Ok(file_ids.len())
     }
 
     /// Keeps a released file for reuse, or deletes it.
@@ -265,8 +278,9 @@ impl Maintainer {
             // A long-lived view, such as a snapshot's, must still be able to read the images.
             Err(file) => return Ok(file.delete()?),
         };
+        let is_low_on_space = self.is_low_on_space();
         let mut appender = self.storage.appender.lock();
-        if appender.spare_files.len() < MAX_SPARE_FILES {
+        if appender.spare_files.len() < MAX_SPARE_FILES && !is_low_on_space {
             appender.spare_files.push(file);
             return Ok(());
         }

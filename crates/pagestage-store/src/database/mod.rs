@@ -7,6 +7,7 @@
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
 //! | `header`, `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
 //! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
+//! | `compaction_policy`, `shared_space` | Which files to compact, and how many at once |
 
 mod apply;
 mod build;
@@ -25,6 +26,7 @@ mod page_index;
 mod reclaim;
 mod relation;
 mod repair;
+mod shared_space;
 mod snapshot;
 mod state;
 mod storage;
@@ -48,6 +50,7 @@ pub use self::error::StorageError;
 use self::horizon::HorizonTracker;
 use self::maintenance::MaintenanceThread;
 pub use self::repair::ImageKey;
+pub use self::shared_space::SharedSpace;
 pub use self::snapshot::Snapshot;
 pub use self::state::{BuildExtents, WriterInfo};
 use self::storage::Storage;
@@ -99,9 +102,10 @@ impl Database {
         directory: &Path,
         id: DatabaseId,
         config: &DatabaseConfig,
+        space: Arc<SharedSpace>,
     ) -> Result<Self, StorageError> {
         let version = checkpoint::recover_version(directory, id)?;
-        let storage = Arc::new(Storage::new(directory, config, version));
+        let storage = Arc::new(Storage::new(directory, config, space, version));
         Ok(Self {
             maintenance: MaintenanceThread::spawn(&storage)?,
             storage,

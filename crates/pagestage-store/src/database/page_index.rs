@@ -192,11 +192,6 @@ impl PageIndex {
         self.leaves.values().flat_map(|leaf| leaf.iter_entries())
     }
 
-    /// Yields the images that occupy a slot.
-    pub fn iter_stored_images(&self) -> impl Iterator<Item = StoredImage> {
-        self.iter_stored_entries().map(|(_, image)| image)
-    }
-
     /// Yields the entries whose images occupy a slot.
     pub fn iter_stored_entries(&self) -> impl Iterator<Item = PageEntry> {
         self.iter().filter(|(_, image)| !image.is_zero())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pagestage_proto::RelationId;
 
-use super::compaction_policy::{FileUsage, count_round_files, select_files};
+use super::compaction_policy::{FileUsage, select_files};
 use super::error::StorageResult;
 use super::images::{FileId, ImageFile, SlotSet};
 use super::page_index::PageEntry;
@@ -23,15 +23,6 @@ enum Removal<ImageKey, ChangeKey> {
     Image(ImageKey),
     Change(ChangeKey),
     Relation,
-}
-
-/// The files of one version to compact.
-pub(super) struct CompactionPlan {
-    pub version: Arc<Version>,
-    /// Sealed files, so `version` has every reference to them that can still exist.
-    pub file_ids: BTreeSet<FileId>,
-    /// Whether further files remain for another round.
-    pub is_partial: bool,
 }
 
 impl Storage {
@@ -77,8 +68,8 @@ impl Storage {
         })
     }
 
-    /// Selects the files to compact, and seals the active file if it is one of them.
-    pub fn plan_compaction(&self, can_defer: bool, max_slot_count: u64) -> CompactionPlan {
+    /// Returns the files to compact, emptiest first. They are sealed, so they gain no reference.
+    pub fn plan_compaction(&self, can_defer: bool) -> Vec<FileUsage> {
         // The slot counts are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
         let slot_counts: Vec<_> = files
@@ -97,18 +88,15 @@ impl Storage {
                 .map_or(0, |count| slot_count.min(*count)),
         });
         let selected_files = select_files(usages.collect(), can_defer);
-        let file_count = count_round_files(&selected_files, max_slot_count);
-        let file_ids = BTreeSet::from_iter(selected_files[..file_count].iter().map(|file| file.id));
 
         let mut appender = self.appender.lock();
-        if file_ids.contains(&appender.active_id) {
+        if selected_files
+            .iter()
+            .any(|file| file.id == appender.active_id)
+        {
             appender.seal_active_file();
         }
-        CompactionPlan {
-            version: self.get_version(),
-            file_ids,
-            is_partial: file_count < selected_files.len(),
-        }
+        selected_files
     }
 
     /// Copies images of `version` to the active file.

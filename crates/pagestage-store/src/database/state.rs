@@ -143,8 +143,7 @@ impl State {
 
     /// Yields every image that occupies a slot.
     pub fn iter_stored_images(&self) -> impl Iterator<Item = StoredImage> {
-        self.iter_page_indexes()
-            .flat_map(|(_, pages)| pages.iter_stored_images())
+        self.iter_stored_entries().map(|(_, (_, image))| image)
     }
 
     /// Returns the page index of a stored generation or an open build.

@@ -17,6 +17,7 @@ use super::config::DatabaseConfig;
 use super::error::{StorageError, StorageResult};
 use super::images::{FileId, ImageBatch, ImageFile};
 use super::repair::ImageKey;
+use super::shared_space::SharedSpace;
 use super::state::State;
 
 /// A catalog with the files that hold its images. It stays readable after they are unlinked.
@@ -60,6 +61,7 @@ impl Appender {
 pub(super) struct Storage {
     pub directory: PathBuf,
     pub config: DatabaseConfig,
+    pub space: Arc<SharedSpace>,
     /// Serializes syncs, checkpoints, pruning and snapshot installation.
     pub checkpoints: Mutex<CheckpointHistory>,
     /// Serializes changes to `current`. Never held across an fsync while commands are applied.
@@ -79,7 +81,12 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    pub fn new(directory: &Path, config: &DatabaseConfig, version: Version) -> Self {
+    pub fn new(
+        directory: &Path,
+        config: &DatabaseConfig,
+        space: Arc<SharedSpace>,
+        version: Version,
+    ) -> Self {
         let active_id = version
             .files
             .get_max()
@@ -87,6 +94,7 @@ impl Storage {
         Self {
             directory: directory.to_owned(),
             config: config.clone(),
+            space,
             checkpoints: Mutex::default(),
             appender: Mutex::new(Appender {
                 active_id,

@@ -268,7 +268,12 @@ fn damaged_checkpoint_is_refused_and_no_file_is_deleted() {
     let image_path = replica.list_image_files().remove(0);
     drop(replica.database);
     overwrite_byte(&replica.directory.path().join("checkpoint"), 30);
-    let result = Database::open(replica.directory.path(), DATABASE, &replica.config);
+    let result = Database::open(
+        replica.directory.path(),
+        DATABASE,
+        &replica.config,
+        Default::default(),
+    );
     assert!(matches!(result, Err(StorageError::Corrupt { .. })));
     assert!(fs::exists(image_path).unwrap());
 }
@@ -324,7 +329,13 @@ fn replay_needs_no_more_space_than_the_replica_had() {
     replica.database.checkpoint().unwrap();
     replica.append_records([make_write(relation, 2, &[3, 4])]);
     drop(replica.database);
-    replica.database = Database::open(replica.directory.path(), DATABASE, &replica.config).unwrap();
+    replica.database = Database::open(
+        replica.directory.path(),
+        DATABASE,
+        &replica.config,
+        Default::default(),
+    )
+    .unwrap();
     replica.replay_log();
     assert_eq!(count_allocated_pages(&replica), 4);
     assert_eq!(replica.read_latest(relation, 0..4), Ok(vec![1, 2, 3, 4]));

@@ -83,7 +83,8 @@ impl Replica {
             checkpoint_interval: Duration::MAX,
             ..DatabaseConfig::default()
         };
-        let database = Database::open(directory.path(), DATABASE, &config).unwrap();
+        let database =
+            Database::open(directory.path(), DATABASE, &config, Default::default()).unwrap();
         Self {
             database,
             directory,
@@ -104,7 +105,13 @@ impl Replica {
             pagestage_fault::PowerLoss::DiscardAll,
         );
         pagestage_fault::discard_unsynced_writes(faults, self.directory.path(), loss).unwrap();
-        let database = Database::open(self.directory.path(), DATABASE, &self.config).unwrap();
+        let database = Database::open(
+            self.directory.path(),
+            DATABASE,
+            &self.config,
+            Default::default(),
+        )
+        .unwrap();
         assert!(database.get_applied_index() >= durable_index);
         let replica = Self { database, ..self };
         replica.replay_log();
