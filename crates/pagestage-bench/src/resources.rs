@@ -4,8 +4,8 @@ use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use procfs::ProcResult;
 use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats, ProcResult};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -92,4 +92,11 @@ pub fn read_network_sent_bytes() -> Option<u64> {
             .map(|interface| interface.sent_bytes)
             .sum(),
     )
+}
+
+/// Returns the microseconds since boot for which the average core was runnable, but a virtual machine's
+/// host did not run it.
+pub fn read_steal_time_us() -> Option<u64> {
+    let statistics = KernelStats::current().ok()?;
+    (statistics.total.steal_ms()? * 1000).checked_div(statistics.cpu_time.len() as u64)
 }

@@ -45,6 +45,9 @@ pub struct Report {
     /// The median over the cycles, for the worst node and class.
     #[serde(default)]
     pub median_p99_ratios: BTreeMap<IntervalKind, f64>,
+    /// The share of this machine's CPU time that its host took, in the interval where it was highest.
+    #[serde(default)]
+    pub max_steal_fraction: f64,
     pub fence_hold: Percentiles,
     pub roofline: Roofline,
     pub load: LoadSummary,
@@ -62,7 +65,7 @@ pub struct Report {
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct LoadSummary {
     pub requests_per_second: f64,
-    /// The closed-loop throughput without builds, if the run measured it.
+    /// The highest open-loop rate without builds, if the run measured it.
     pub capacity_requests_per_second: Option<f64>,
 }
 
@@ -183,6 +186,8 @@ pub struct TimelinePoint {
     pub durable_write_p99_ms: Option<f64>,
     pub publish_rate: f64,
     pub logged_write_rate: f64,
+    #[serde(default)]
+    pub steal_fraction: f64,
 }
 
 /// The output of `bench compare`.

@@ -177,9 +177,10 @@ impl Display for Report {
             writeln!(formatter, "{}\n", self.create_latency_table())?;
             writeln!(
                 formatter,
-                "Load:         {:.0} requests/s; worst p99 ratio {}",
+                "Load:         {:.0} requests/s; worst p99 ratio {}; CPU steal time up to {:.1}%",
                 self.load.requests_per_second,
-                format_number(self.worst_p99_ratio, 2)
+                format_number(self.worst_p99_ratio, 2),
+                self.max_steal_fraction * 100.0
             )?;
             if self.cycles.len() > 1 {
                 let ratios = (self.median_p99_ratios.iter())

@@ -13,12 +13,12 @@ use super::target::Target;
 use crate::clock::Timestamp;
 use crate::plan::NodePlan;
 use crate::report::{NodeCounters, ResourceUsage};
-use crate::resources::{measure_disk_usage, read_process_usage};
+use crate::resources::{measure_disk_usage, read_process_usage, read_steal_time_us};
 
 /// The period of traffic samples, and so the finest resolution of the timeline.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Uncompressed bytes that all nodes have sent to the store since they started.
+/// Uncompressed bytes that all nodes have sent to the store since they started, and the steal time.
 #[derive(Debug, Clone, Copy)]
 pub struct TrafficSample {
     pub time: Timestamp,
@@ -26,6 +26,7 @@ pub struct TrafficSample {
     pub published_bytes: u64,
     /// Pages of permanent relations.
     pub logged_bytes: u64,
+    pub steal_time_us: u64,
 }
 
 /// One attachment to each compute node of the run.
@@ -60,6 +61,7 @@ impl Monitor {
             time: Timestamp::now(),
             published_bytes: 0,
             logged_bytes: 0,
+            steal_time_us: read_steal_time_us().unwrap_or(0),
         };
         for attachment in &self.attachments {
             let statistics = attachment.storage().get_statistics();

@@ -1,5 +1,6 @@
 //! Computes the report from what a run observed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -116,6 +117,10 @@ impl Run<'_> {
                 .filter_map(|row| row.p99_ratio)
                 .max_by(f64::total_cmp),
             median_p99_ratios: compute_median_ratios(&latencies),
+            max_steal_fraction: find_max_steal_fraction(
+                &observations.traffic,
+                &observations.intervals,
+            ),
             fence_hold,
             roofline: self.roofline.clone(),
             load: observations.load,
@@ -137,34 +142,53 @@ impl Run<'_> {
         traffic: &[TrafficSample],
     ) -> TimelinePoint {
         let start = self.origin + slot_duration * slot;
-        let compute_rate = |get_bytes| {
-            (interpolate_counter(traffic, start + slot_duration, get_bytes)
-                - interpolate_counter(traffic, start, get_bytes))
-                / slot_duration.as_secs_f64()
-        };
+        let span = start..start + slot_duration;
         TimelinePoint {
             seconds: self.get_run_seconds(start + slot_duration / 2),
             remote_read_p99_ms: aggregator.get_slot_p99_ms(RequestClass::RemoteRead, slot),
             durable_write_p99_ms: aggregator.get_slot_p99_ms(RequestClass::DurableWrite, slot),
-            publish_rate: compute_rate(|sample| sample.published_bytes),
-            logged_write_rate: compute_rate(|sample| sample.logged_bytes),
+            publish_rate: compute_rate(traffic, &span, |sample| sample.published_bytes),
+            logged_write_rate: compute_rate(traffic, &span, |sample| sample.logged_bytes),
+            steal_fraction: compute_steal_fraction(traffic, &span),
         }
     }
+}
+
+fn find_max_steal_fraction(samples: &[TrafficSample], intervals: &[Interval]) -> f64 {
+    (intervals.iter())
+        .map(|interval| compute_steal_fraction(samples, &interval.span))
+        .fold(0.0, f64::max)
+}
+
+fn compute_steal_fraction(samples: &[TrafficSample], span: &Range<Timestamp>) -> f64 {
+    compute_rate(samples, span, |sample| sample.steal_time_us) / 1e6
+}
+
+/// Returns a counter's increase per second during `span`.
+fn compute_rate(
+    samples: &[TrafficSample],
+    span: &Range<Timestamp>,
+    get_counter: fn(&TrafficSample) -> u64,
+) -> f64 {
+    let [start_value, end_value] =
+        [span.start, span.end].map(|time| interpolate_counter(samples, time, get_counter));
+    (end_value - start_value) / (span.end - span.start).as_secs_f64()
 }
 
 /// Returns a counter's value at `time`, linear between samples and constant outside them.
 fn interpolate_counter(
     samples: &[TrafficSample],
     time: Timestamp,
-    get_bytes: fn(&TrafficSample) -> u64,
+    get_counter: fn(&TrafficSample) -> u64,
 ) -> f64 {
     let (earlier, later) = samples.split_at(samples.partition_point(|sample| sample.time <= time));
     match (earlier.last(), later.first()) {
         (Some(before), Some(after)) => {
             let fraction = (time - before.time).div_duration_f64(after.time - before.time);
-            get_bytes(before) as f64 + fraction * (get_bytes(after) - get_bytes(before)) as f64
+            get_counter(before) as f64
+                + fraction * get_counter(after).saturating_sub(get_counter(before)) as f64
         }
-        (before, after) => before.or(after).map_or(0, get_bytes) as f64,
+        (before, after) => before.or(after).map_or(0, get_counter) as f64,
     }
 }
 
@@ -239,5 +263,30 @@ pub fn add_failures(report: &mut Report, model: &Model) {
             "foreground latency is outside the bound, or a control interval was disturbed or has under 100 samples"
                 .to_owned(),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::latency::IntervalKind;
+
+    #[test]
+    fn steal_fraction_is_that_of_the_worst_interval() {
+        let to_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+        let samples = [(0, 0), (2, 250_000), (4, 1_250_000), (5, 2_250_000)].map(
+            |(seconds, steal_time_us)| TrafficSample {
+                time: to_time(seconds),
+                published_bytes: 0,
+                logged_bytes: 0,
+                steal_time_us,
+            },
+        );
+        let intervals = [0..2, 2..3, 3..3].map(|seconds| Interval {
+            kind: IntervalKind::Write,
+            cycle: 0,
+            span: to_time(seconds.start)..to_time(seconds.end),
+        });
+        assert_eq!(find_max_steal_fraction(&samples, &intervals), 0.5);
     }
 }
