@@ -12,7 +12,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
-use crate::disk::{free_deleted_file, is_disk_full, sync_directory};
+use crate::disk::{free_deleted_file, is_disk_full, sync_directory, write_in_small_folios};
 use crate::lifecycle::Lifecycle;
 
 /// Makes the page cache of the files in `directory` agree with the disk.
@@ -198,7 +198,7 @@ impl Write for LogCursor {
             .directory
             .retry_while_full(is_disk_full, || {
                 check_io("store.log.write")?;
-                self.handle.file.write_all_at(data, self.offset)
+                write_in_small_folios(&self.handle.file, data, self.offset)
             })?;
         self.offset += data.len() as u64;
         Ok(data.len())

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{IoContext, StorageResult};
 use super::header::{Magic, encode_header, read_header};
+use crate::disk::write_in_small_folios;
 
 const IMAGE_MAGIC: &Magic = b"PGSTIMGS";
 const FILE_SUFFIX: &str = ".images";
@@ -183,7 +184,7 @@ impl ImageFile {
     /// Writes `batch` at the end of the file. After an error the same slots are still free.
     pub fn append_batch(&self, batch: &ImageBatch) -> StorageResult<()> {
         check_io("database.images.write")
-            .and_then(|()| self.file.write_all_at(&batch.data, self.get_size_bytes()))
+            .and_then(|()| write_in_small_folios(&self.file, &batch.data, self.get_size_bytes()))
             .with_path("write", &self.path)?;
         self.slot_count.store(batch.next_slot, Ordering::Release);
         Ok(())
