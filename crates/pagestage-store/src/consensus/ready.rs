@@ -48,6 +48,7 @@ impl Replica {
     /// produced them.
     pub(super) fn process_ready(&mut self) {
         self.release_if_caught_up();
+        self.announce_commit_index();
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             let ready_number = ready.number();
@@ -79,6 +80,19 @@ impl Replica {
                     group.fetch_entries(indexes, context);
                 }
             });
+        }
+    }
+
+    /// Broadcasts the commit index once the whole log is committed. Until then it travels with the
+    /// appends and heartbeats, which halves the messages of a busy group.
+    fn announce_commit_index(&mut self) {
+        let log = &self.node.raft.raft_log;
+        if self.is_leader()
+            && log.committed > self.announced_commit_index
+            && log.committed == log.last_index()
+        {
+            self.announced_commit_index = log.committed;
+            self.node.raft.bcast_append();
         }
     }
 

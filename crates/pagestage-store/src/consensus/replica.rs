@@ -64,6 +64,7 @@ pub(super) struct Replica {
     pub(super) reads: ReadProgress,
     pub(super) pending_writes: VecDeque<PendingWrite>,
     pub(super) durable_term: u64,
+    pub(super) announced_commit_index: u64,
     /// `None` once the replica is closed.
     pub(super) apply_queue: Option<Sender<ApplyBatch>>,
     /// The last term whose leader this incarnation has seen, or zero.
@@ -93,6 +94,8 @@ impl Replica {
             max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
             check_quorum: true,
             pre_vote: true,
+            // See `announce_commit_index`.
+            skip_bcast_commit: true,
             ..raft::Config::default()
         };
         Ok(Self {
@@ -115,6 +118,7 @@ impl Replica {
             reads: ReadProgress::default(),
             pending_writes: VecDeque::new(),
             apply_queue: Some(apply_queue),
+            announced_commit_index: 0,
             last_leader_term: 0,
             suspicion: None,
             next_transfer_tick: 0,
