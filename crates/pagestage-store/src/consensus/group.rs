@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
@@ -11,7 +12,9 @@ use pagestage_proto::{StoreError, StoreNodeId, encode};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 
+use super::apply_delay::ApplyDelay;
 use super::log_store::{LogWrite, Removal, StoredReplica};
+use super::peer_link::send_after;
 use super::quarantine::Quarantine;
 use super::recovery::{Origin, apply_entry, recover_log};
 use super::replica::{ApplyBatch, Replica};
@@ -25,6 +28,9 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Least factor by which the retention limit rises while a follower is catching up.
 const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+
+/// Bounds the time for which a follower that catches up reports no progress.
+const MAX_MERGED_BATCHES: usize = 64;
 
 /// This node's replica of a Raft group.
 pub(crate) struct Group {
@@ -89,7 +95,7 @@ impl Group {
 
     /// Runs `event` and what Raft asks for as a result. Returns `None` if the replica is closed.
     pub(super) fn update_replica<T>(&self, event: impl FnOnce(&mut Replica) -> T) -> Option<T> {
-        self.run_event(&mut self.replica.lock(), event)
+        send_after(|| self.run_event(&mut self.replica.lock(), event))
     }
 
     fn run_event<T>(
@@ -123,7 +129,20 @@ impl Group {
     }
 
     fn apply_batches(&self, batches: &Receiver<ApplyBatch>) {
-        while let Some(batch) = self.context.lifecycle.receive_item(batches) {
+        let mut delay = ApplyDelay::new(Instant::now());
+        while let Some(mut batch) = self.context.lifecycle.receive_item(batches) {
+            // Followers of the metadata group serve requests.
+            if self.id != GroupId::Metadata
+                && batch.iter().all(|(_, callback)| callback.is_none())
+                && self.check_leadership().is_err()
+            {
+                thread::sleep(delay.get_next_batch_time() - Instant::now());
+                batch.extend(batches.try_iter().take(MAX_MERGED_BATCHES).flatten());
+                delay.record_batch(
+                    Instant::now(),
+                    batch.iter().map(|(entry, _)| entry.data.len()),
+                );
+            }
             if let Err(error) = self.apply_batch(batch) {
                 self.context
                     .lifecycle
@@ -210,10 +229,12 @@ impl Group {
                 && replica.node.raft.lead_transferee.is_none()
                 && replica.count_unapplied_bytes() < max_unapplied_bytes
         })?;
-        self.run_event(&mut replica, |replica| {
-            replica.propose_entry(data, Box::new(callback))
+        send_after(move || {
+            self.run_event(&mut replica, |replica| {
+                replica.propose_entry(data, Box::new(callback))
+            })
+            .unwrap_or_else(|| Err(replica.build_redirect()))
         })
-        .unwrap_or_else(|| Err(replica.build_redirect()))
     }
 
     /// Proposes `command` and waits until this replica has applied it.

@@ -2,9 +2,10 @@
 //!
 //! There is no Raft thread. Each [`Group`] keeps its Raft state behind a mutex, and the thread
 //! that has an event (a proposal, a peer's message, a completed fsync, a tick) advances the group
-//! itself. Nothing under that mutex blocks: writes go to the log writer, messages to the senders,
+//! itself. Nothing under that mutex blocks: writes go to the log writer, messages to the peer links,
 //! committed entries to the group's apply thread and reads of old entries to the log reader.
 
+mod apply_delay;
 mod election;
 mod engine_panic;
 mod file_system;
@@ -13,6 +14,7 @@ mod log_store;
 mod membership;
 mod message;
 mod network;
+mod peer_link;
 mod quarantine;
 mod ready;
 mod recovery;
