@@ -409,3 +409,32 @@ fn postponed_deletion_continues_when_a_build_needs_the_space() {
     node.stage_build(NUMBER, 12).finish(|_| Ok(())).unwrap();
     assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 12]));
 }
+
+#[test]
+fn build_takes_the_space_of_a_deleted_segment_before_the_deletion_ends() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.staging.quota = convert_to_size(16));
+    let arm_pause = |point| {
+        (faults
+            .controller
+            .arm_point(point, Rule::always(Action::Pause)))
+        .unwrap()
+    };
+    let unlink_pause = arm_pause("manager.delete.unlinked");
+    node.stage_build(NUMBER, 16).finish(|_| Ok(())).unwrap();
+    unlink_pause.wait_for_hit(TIMEOUT).unwrap();
+    let truncate_pause = arm_pause("manager.delete.before_truncate");
+    drop(unlink_pause);
+    truncate_pause.wait_for_hit(TIMEOUT).unwrap();
+
+    let get_reserved_bytes = || node.manager.get_statistics().staging_reserved_bytes;
+    assert_eq!(get_reserved_bytes(), convert_to_size(12).0);
+    node.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 4]));
+    drop(truncate_pause);
+    wait_until(|| {
+        (get_reserved_bytes() == 0)
+            .then_some(())
+            .ok_or("space is still reserved")
+    });
+}

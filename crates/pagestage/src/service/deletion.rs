@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pagestage_client::rate_control::{CONGESTION_POLL_INTERVAL, STEP_URGENCY};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::RelationId;
+use parking_lot::MutexGuard;
 
 use super::Core;
 use super::registry::Registry;
@@ -37,21 +38,19 @@ struct Deletion {
     relation: RelationId,
     is_build: bool,
     remaining_segments: VecDeque<Run>,
-    tree_nodes: Vec<u32>,
     /// Bytes per second; see [`BACKGROUND_DELETION_TIME`].
     background_rate: u64,
     next_background_step_time: Instant,
 }
 
 impl Deletion {
-    fn new(node: &Node, files: StagedFiles, tree_nodes: Vec<u32>) -> Self {
+    fn new(node: &Node, files: StagedFiles) -> Self {
         let remaining_segments = VecDeque::from_iter(files.list_runs(node, usize::MAX));
         let total_bytes: u64 = remaining_segments.iter().map(Run::count_bytes).sum();
         Self {
             relation: files.relation,
             is_build: files.is_build,
             remaining_segments,
-            tree_nodes,
             background_rate: (total_bytes / BACKGROUND_DELETION_TIME.as_secs())
                 .max(node.config.pacing.min_rate.0),
             next_background_step_time: Instant::now(),
@@ -94,6 +93,8 @@ pub(super) fn delete_segments(core: &Core) -> Result<()> {
         // at once when that process closes it.
         if shrink_segment(core, &path, 0) {
             unlink_segment(&path);
+            (core.registry.lock().space).refund_segment(node, deletion.relation, segment);
+            core.registry_changed.notify_all();
             deletion.remaining_segments.pop_front();
         }
         deletions.push_back(deletion);
@@ -106,7 +107,14 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
     let mut registry = core.registry.lock();
     while !core.node.is_stopped() {
         while let Some((files, tree_nodes)) = registry.space.take_deletion() {
-            deletions.push_back(Deletion::new(&core.node, files, tree_nodes));
+            // A request that takes the refunded space also needs these.
+            MutexGuard::unlocked(&mut registry, || {
+                for &index in &tree_nodes {
+                    core.node.tree_nodes[index as usize].clear();
+                }
+            });
+            registry.space.recycle_tree_nodes(&tree_nodes);
+            deletions.push_back(Deletion::new(&core.node, files));
         }
         let mut timeout = IDLE_TIMEOUT;
         for (index, deletion) in deletions.iter().enumerate() {
@@ -158,13 +166,10 @@ fn unlink_segment(path: &Path) {
 }
 
 fn complete_deletion(core: &Core, deletion: Deletion) {
-    for &index in &deletion.tree_nodes {
-        core.node.tree_nodes[index as usize].clear();
-    }
     core.node.header.deletion_count.fetch_add(1, SeqCst);
     core.registry
         .lock()
         .space
-        .close_account(&core.node, deletion.relation, deletion.tree_nodes);
+        .close_account(&core.node, deletion.relation);
     core.registry_changed.notify_all();
 }

@@ -49,12 +49,15 @@ struct Account {
     granted_counts: [u32; FORK_COUNT],
     /// The largest `granted_counts` so far. A truncation leaves their files, empty.
     peak_counts: [u32; FORK_COUNT],
+    /// The part of `granted_counts` whose files have been deleted.
+    deleted_bytes: u64,
     tree_nodes: Vec<u32>,
 }
 
 impl Account {
     fn get_granted_bytes(&self) -> u64 {
-        self.granted_counts.into_iter().map(convert_to_bytes).sum()
+        let total_bytes: u64 = self.granted_counts.into_iter().map(convert_to_bytes).sum();
+        total_bytes - self.deleted_bytes
     }
 
     fn get_charged_bytes(&self) -> u64 {
@@ -131,6 +134,7 @@ impl StagingSpace {
             declared_bytes: declared_bytes.unwrap_or(0),
             granted_counts: [0; FORK_COUNT],
             peak_counts: [0; FORK_COUNT],
+            deleted_bytes: 0,
             tree_nodes: Vec::new(),
         };
         self.accounts.insert(relation, account);
@@ -280,7 +284,7 @@ impl StagingSpace {
         tree_nodes: &[u32],
     ) {
         self.shrinking_relations.remove(&relation);
-        self.recycled_tree_nodes.extend(tree_nodes);
+        self.recycle_tree_nodes(tree_nodes);
         // A relation that was deleted meanwhile has been refunded in full.
         if let Some(account) = self.accounts.get_mut(&relation) {
             self.charged_bytes -= account.get_charged_bytes();
@@ -341,8 +345,31 @@ impl StagingSpace {
         ))
     }
 
-    /// Refunds the space of a deleted relation, and recycles its cleared `tree_nodes`.
-    pub fn close_account(&mut self, node: &Node, relation: RelationId, tree_nodes: Vec<u32>) {
+    /// `tree_nodes` must have been cleared.
+    pub fn recycle_tree_nodes(&mut self, tree_nodes: &[u32]) {
+        self.recycled_tree_nodes.extend(tree_nodes);
+    }
+
+    /// Refunds a deleted `segment`, and what `relation` declared but never used.
+    pub fn refund_segment(&mut self, node: &Node, relation: RelationId, segment: &Run) {
+        // The truncation will refund some of the same blocks.
+        if self.is_shrinking(relation) {
+            return;
+        }
+        let account = (self.accounts.get_mut(&relation)).expect("a relation is deleted once");
+        let granted_end =
+            (segment.blocks.end).min(account.granted_counts[usize::from(segment.fork.0)]);
+        let freed_bytes = convert_to_bytes(granted_end.saturating_sub(segment.blocks.start));
+        self.charged_bytes -= account.get_charged_bytes();
+        account.declared_bytes = 0;
+        account.deleted_bytes += freed_bytes;
+        self.charged_bytes += account.get_charged_bytes();
+        self.granted_bytes -= freed_bytes;
+        self.publish_gauges(node);
+    }
+
+    /// Refunds the remaining space of a deleted relation.
+    pub fn close_account(&mut self, node: &Node, relation: RelationId) {
         let account = self
             .accounts
             .remove(&relation)
@@ -351,7 +378,6 @@ impl StagingSpace {
         self.last_writeback_times.remove(&relation);
         self.charged_bytes -= account.get_charged_bytes();
         self.granted_bytes -= account.get_granted_bytes();
-        self.recycled_tree_nodes.extend(tree_nodes);
         self.pending_deletion_count -= 1;
         self.publish_gauges(node);
     }
