@@ -15,6 +15,7 @@ use super::compaction_policy::FileUsage;
 use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
 use super::repair::ScrubCursor;
+use super::shared_space::CopyReservation;
 use super::state::split_into_batches;
 use super::storage::Storage;
 
@@ -82,7 +83,7 @@ impl Drop for MaintenanceThread {
 pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
     match Maintainer::new(Arc::clone(storage), crossbeam_channel::never()).reclaim_space() {
         Err(Interruption::Storage(error)) => Err(error),
-        Ok(()) | Err(Interruption::Shutdown) => Ok(()),
+        Ok(_) | Err(Interruption::Shutdown) => Ok(()),
     }
 }
 
@@ -154,8 +155,8 @@ impl Maintainer {
             Some((state.horizon_lsn, state.ended_builds.len(), self.can_defer))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
-            self.reclaim_space()?;
-            self.reclaimed_position = position;
+            let is_complete = self.reclaim_space()?;
+            self.reclaimed_position = position.filter(|_| is_complete);
         }
         self.continue_scrub();
         Ok(self.flush_if_due()?)
@@ -213,7 +214,7 @@ impl Maintainer {
     }
 
     /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
-    fn reclaim_space(&mut self) -> Result<(), Interruption> {
+    fn reclaim_space(&mut self) -> Result<bool, Interruption> {
         let result = self.compact_files();
         self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
         if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
@@ -223,26 +224,44 @@ impl Maintainer {
     }
 
     /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
-    fn compact_files(&mut self) -> Result<(), Interruption> {
+    /// Returns false if such files remain.
+    fn compact_files(&mut self) -> Result<bool, Interruption> {
         let start_time = Instant::now();
         self.storage.prune_catalog()?;
         let files = self.storage.plan_compaction(self.can_defer);
         self.last_scan = start_time..Instant::now();
-        let mut remaining_files = files.as_slice();
-        while !remaining_files.is_empty() {
-            let file_count = self.compact_first_files(remaining_files)?;
-            remaining_files = &remaining_files[file_count..];
+        if files.is_empty() {
+            return Ok(true);
         }
-        Ok(())
+        let file_count = self.compact_first_files(&files)?;
+        if (1..files.len()).contains(&file_count) {
+            // Space is scarce, so the next round does not wait. It scans again, to skip what was dropped.
+            self.last_scan.end = start_time;
+        }
+        Ok(file_count == files.len())
+    }
+
+    /// Waits up to one tick for the compactions of other replicas.
+    fn reserve_copies(
+        &self,
+        files: &[FileUsage],
+    ) -> Result<Option<CopyReservation<'_>>, Interruption> {
+        let deadline = Instant::now() + TICK_INTERVAL;
+        loop {
+            let copy_bytes = files.iter().map(|file| file.live_count * PAGE_SIZE as u64);
+            let reservation =
+                (self.storage.space).try_reserve_copies(copy_bytes, self.measure_free_bytes());
+            if reservation.is_some() || Instant::now() >= deadline {
+                return Ok(reservation);
+            }
+            self.serve_write_back(RESERVATION_RETRY_DELAY)?;
+        }
     }
 
     /// Compacts as many of `files` as the free space permits, and returns their number.
     fn compact_first_files(&self, files: &[FileUsage]) -> Result<usize, Interruption> {
-        let copy_bytes = files.iter().map(|file| file.live_count * PAGE_SIZE as u64);
-        let Some(reservation) =
-            (self.storage.space).try_reserve_copies(copy_bytes, self.measure_free_bytes())
-        else {
-            return self.serve_write_back(RESERVATION_RETRY_DELAY).map(|()| 0);
+        let Some(reservation) = self.reserve_copies(files)? else {
+            return Ok(0);
         };
         let file_ids =
             BTreeSet::from_iter(files[..reservation.file_count].iter().map(|file| file.id));
