@@ -61,7 +61,7 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
             let round = Round::probe_members(node, &mut unreachable_since);
             for (build, manifest) in builds {
                 // A long round outlasts some builds, and each failed copy of one would cost credits.
-                if let BuildExtents::Reclaimable = node.cluster.get_build_extents(build) {
+                if is_reclaimable(node, build) {
                     continue;
                 }
                 let audit = (previous_audits.remove(&build))
@@ -75,6 +75,10 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
         (node.metrics.under_replicated_extents).set(counts.sum::<usize>() as i64);
         *node.audited_topology.lock() = Some(topology_version);
     }
+}
+
+fn is_reclaimable(node: &BulkNode, build: BuildId) -> bool {
+    node.cluster.get_build_extents(build) == BuildExtents::Reclaimable
 }
 
 impl<'a> Round<'a> {
@@ -178,6 +182,10 @@ impl<'a> Round<'a> {
                 && let Some(plan) = take_plan()
             {
                 if let Err(error) = self.execute_plan(plan, deadline) {
+                    // Its holders have deleted it, which is no corruption.
+                    if is_reclaimable(self.node, plan.extent.id.build) {
+                        break;
+                    }
                     tracing::warn!(extent = ?plan.extent.id, %error, "cannot repair an extent");
                     // An extent without an intact source does not affect the other extents.
                     let lacks_source = matches!(
