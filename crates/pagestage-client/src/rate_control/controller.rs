@@ -182,15 +182,19 @@ impl RateController {
     fn begin_period(&mut self, index: u64) {
         let ended = std::mem::take(&mut self.period);
         self.period.index = index;
-        if !ended.has_bulk_work
-            && let Some(latency) = compute_median(ended.work_latencies)
+        // The whole period is more precise than its pause, but includes other nodes' bulk work.
+        let idle_latency = compute_median(ended.work_latencies).filter(|_| !ended.has_bulk_work);
+        if let Some(latency) = idle_latency
+            .into_iter()
+            .chain(ended.pause_latency)
+            .reduce(f64::min)
         {
-            // The whole period is more precise than its pause, but includes other nodes' bulk work.
-            self.record_baseline(latency.min(ended.pause_latency.unwrap_or(latency)));
+            self.record_baseline(latency);
         }
     }
 
     fn record_baseline(&mut self, latency: f64) {
+        tracing::trace!(self.name, latency, "measured a baseline");
         self.baselines.push_front(latency);
         self.baselines.truncate(BASELINE_PERIOD_COUNT);
     }

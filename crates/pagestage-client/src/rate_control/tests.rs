@@ -266,3 +266,28 @@ fn unused_rate_of_earlier_work_does_not_delay_a_decrease() {
     let rate = simulation.run_load(3, 1, create_latency_model(2, 60.0 * MIB));
     assert!(rate < 140.0 * MIB, "{} MiB/s", rate / MIB);
 }
+
+#[test]
+fn baseline_follows_when_no_work_is_pending_during_the_pauses() {
+    let mut controller = RateController::new("test", PacingConfig::default());
+    let mut rate = 0.0;
+    for tick in (0..30 * PERIOD_TICKS - 1).map(Tick) {
+        let has_started = tick.get_period() >= 20;
+        let mut samples = LatencySamples::default();
+        let latency = Duration::from_millis(if has_started { 4 } else { 2 });
+        (0..20).for_each(|_| samples.add_sample(latency));
+        let is_active = has_started && tick.get_phase() == Phase::Work;
+        let byte_count = u64::from(is_active) * rate as u64 / TICKS_PER_SECOND as u64;
+        rate = controller
+            .advance(
+                tick,
+                &samples,
+                BulkUsage {
+                    is_active,
+                    byte_count,
+                },
+            )
+            .unwrap();
+    }
+    assert!(rate > INITIAL_RATE, "{} MiB/s", rate / MIB);
+}
