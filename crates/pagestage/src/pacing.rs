@@ -102,6 +102,7 @@ impl Pacing {
     /// Congestion never lowers the builders' throughput: they wait for its end only while their
     /// unused rate still accumulates.
     fn try_admit_builder_at(&self, byte_count: u64, now: u64) -> Result<(), Duration> {
+        // The balance at the start of a pause is used at once, before the baseline is measured.
         let urgency = self.builders.compute_fill(BUILDER_BURST_NANOS, now);
         if (0.0..1.0).contains(&urgency) && self.is_congested(urgency) {
             return Err(CONGESTION_POLL_INTERVAL);
@@ -161,12 +162,12 @@ impl RateLimiter {
         self.try_admit_at(byte_count, 0, get_monotonic_nanos())
     }
 
-    /// Returns the balance as a fraction of the bucket. It is at least 1 if the bucket is full.
-    fn compute_fill(&self, min_burst_nanos: u64, now: u64) -> f64 {
+    /// Returns the balance as a fraction of what the rate adds in `period_nanos`, or 1 without a rate.
+    fn compute_fill(&self, period_nanos: u64, now: u64) -> f64 {
         let balance_nanos = now.wrapping_sub(self.zero_time.load(Relaxed)) as i64;
         match self.rate.load(Relaxed) {
             0 => 1.0,
-            rate => balance_nanos as f64 / compute_burst_nanos(rate, min_burst_nanos) as f64,
+            _ => balance_nanos as f64 / period_nanos as f64,
         }
     }
 

@@ -104,6 +104,8 @@ fn compute_median(mut values: Vec<f64>) -> Option<f64> {
 pub struct RateController {
     name: &'static str,
     config: PacingConfig,
+    initial_rate: f64,
+    rate_increment: f64,
     presence: ForegroundPresence,
     pause_window: Window,
     work_window: Window,
@@ -119,9 +121,18 @@ pub struct RateController {
 impl RateController {
     /// Returns a controller that has no baseline yet. `name` identifies it in trace messages.
     pub fn new(name: &'static str, config: PacingConfig) -> Self {
+        Self::with_rate_divisor(name, config, 1)
+    }
+
+    /// Like [`Self::new`], but the floor, the initial rate and the increment are divided by `divisor`.
+    pub fn with_rate_divisor(name: &'static str, mut config: PacingConfig, divisor: u64) -> Self {
+        config.min_rate.0 = config.min_rate.0.div_ceil(divisor);
+        let initial_rate = INITIAL_RATE / divisor as f64;
         Self {
             name,
             config,
+            initial_rate,
+            rate_increment: RATE_INCREMENT / divisor as f64,
             presence: ForegroundPresence::default(),
             pause_window: Window::default(),
             work_window: Window::default(),
@@ -130,7 +141,7 @@ impl RateController {
             saturation: SaturationDetector::default(),
             used_rate: 0.0,
             average_rate: 0.0,
-            rate: INITIAL_RATE.max(config.min_rate.0 as f64),
+            rate: initial_rate.max(config.min_rate.0 as f64),
         }
     }
 
@@ -199,10 +210,18 @@ impl RateController {
         self.baselines.truncate(BASELINE_PERIOD_COUNT);
     }
 
+    fn compute_median_baseline(&self) -> Option<f64> {
+        compute_median(self.baselines.iter().copied().collect())
+    }
+
+    fn compute_threshold(&self, baseline: f64) -> f64 {
+        (baseline * self.config.latency_ratio)
+            .max(baseline + self.config.latency_slack.as_secs_f64())
+    }
+
     fn compute_baseline(&self) -> Option<f64> {
         let iter_latest = |count| self.baselines.iter().copied().take(count);
-        let median = compute_median(iter_latest(BASELINE_PERIOD_COUNT).collect())?;
-        Some(median.clamp(
+        Some(self.compute_median_baseline()?.clamp(
             iter_latest(RISE_PERIOD_COUNT).reduce(f64::min)?,
             iter_latest(FALL_PERIOD_COUNT).reduce(f64::max)?,
         ))
@@ -216,8 +235,7 @@ impl RateController {
         let Some(baseline) = self.compute_baseline() else {
             return;
         };
-        let threshold = (baseline * self.config.latency_ratio)
-            .max(baseline + self.config.latency_slack.as_secs_f64());
+        let threshold = self.compute_threshold(baseline);
         let factor = (threshold / latency)
             .powf(GAIN)
             .clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR);
@@ -226,13 +244,19 @@ impl RateController {
             true => self.rate * MIN_RATE_FACTOR,
             false => self
                 .rate
-                .min(INITIAL_RATE.max(self.rate * UNUSED_RATE_DECAY)),
+                .min(self.initial_rate.max(self.rate * UNUSED_RATE_DECAY)),
         };
-        let max_rate = decayed_rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
+        let mut max_rate = decayed_rate.max(MAX_UNUSED_RATE_FACTOR * self.used_rate);
+        // Effects of the work itself can outlast a pause. A higher rate would then raise the baseline again.
+        if (self.compute_median_baseline())
+            .is_some_and(|median| latency > self.compute_threshold(median))
+        {
+            max_rate = max_rate.min(self.rate.max(self.initial_rate).max(self.average_rate));
+        }
         // Near the floor a stall cannot lower the rate, so stalls of any cause have similar rates.
         let ceiling = (self.saturation.advance(latency / threshold, self.used_rate))
             .filter(|ceiling| ceiling * MIN_RATE_FACTOR > self.get_min_rate());
-        self.rate = (self.rate * factor + RATE_INCREMENT)
+        self.rate = (self.rate * factor + self.rate_increment)
             .min(max_rate)
             .min(ceiling.unwrap_or(f64::MAX))
             .max(self.get_min_rate());

@@ -291,3 +291,19 @@ fn baseline_follows_when_no_work_is_pending_during_the_pauses() {
     }
     assert!(rate > INITIAL_RATE, "{} MiB/s", rate / MIB);
 }
+
+#[test]
+fn few_slow_pauses_do_not_raise_the_rate() {
+    let mut simulation = Simulation::new(1, 1);
+    let get_latency = create_latency_model(2, 200.0 * MIB);
+    simulation.run_load(30, 1, &get_latency);
+    let (tick, max_rate) = (Cell::new(simulation.tick), Cell::new(0.0));
+    simulation.run_load(8, 1, |rate| {
+        max_rate.set(rate.max(max_rate.get()));
+        match tick.replace(tick.get().get_next()).get_phase() {
+            Phase::Work => get_latency(rate),
+            _ => Duration::from_millis(3),
+        }
+    });
+    assert_near(max_rate.get(), 200.0 * MIB);
+}

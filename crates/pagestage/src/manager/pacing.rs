@@ -21,8 +21,9 @@ const FULLY_PACED_PAGES_PER_ADDED_PAGE: usize = 3;
 /// rate in bytes would otherwise stop a builder that reads each page hundreds of times.
 const MAX_WAIT_TO_RUN_RATIO: u32 = 7;
 
-/// Limit of one wait, which no interrupt ends.
-const MAX_WAIT: Duration = Duration::from_millis(50);
+/// Limit of one wait, which no interrupt ends. It outlasts the pause in which baselines are measured.
+/// Each process does one batch in this time, whatever the node's rate.
+const MAX_WAIT: Duration = Duration::from_millis(400);
 
 /// What an attachment has done since its last wait.
 pub(super) struct BuilderBatch {

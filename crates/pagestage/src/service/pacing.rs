@@ -1,6 +1,5 @@
 //! Adapts the rates of builders, publishers and deletion to the latency of the node's queries (R6).
 
-use bytesize::ByteSize;
 use pagestage_client::rate_control::{
     BulkUsage, CongestionEstimator, PacingConfig, RateController, Tick,
 };
@@ -14,8 +13,9 @@ use crate::Result;
 const BUILDER_RATIO_FACTOR: f64 = 0.4;
 const BUILDER_SLACK_FACTOR: f64 = 0.6;
 
-/// The builders' floor is lower by this factor, because no credits of the store limit their sum.
-const BUILDER_FLOOR_DIVISOR: u64 = 2;
+/// The builders' floor, initial rate and increment are lower by this factor, because no credits of the
+/// store limit their sum.
+const BUILDER_RATE_DIVISOR: u64 = 2;
 
 /// The multiple of both for deletion. It is below 1, so deletion yields to the publishes of all nodes.
 const DELETION_ALLOWANCE_FACTOR: f64 = 0.6;
@@ -32,15 +32,15 @@ pub(super) fn adapt_rates(core: &Core) -> Result<()> {
         &core.deletion_limiter,
     ];
     let builder_config = PacingConfig {
-        min_rate: ByteSize(config.min_rate.0.div_ceil(BUILDER_FLOOR_DIVISOR)),
         latency_slack: config.scale_allowance(BUILDER_SLACK_FACTOR).latency_slack,
         ..config.scale_allowance(BUILDER_RATIO_FACTOR)
     };
     let deletion_config = config.scale_allowance(DELETION_ALLOWANCE_FACTOR);
     let publisher_config = config.scale_allowance(PUBLISHER_ALLOWANCE_FACTOR);
     let mut controllers = [
-        ["builders by reads", "builders by flushes"]
-            .map(|name| RateController::new(name, builder_config)),
+        ["builders by reads", "builders by flushes"].map(|name| {
+            RateController::with_rate_divisor(name, builder_config, BUILDER_RATE_DIVISOR)
+        }),
         ["publishers by reads", "publishers by flushes"]
             .map(|name| RateController::new(name, publisher_config)),
         ["deletion by reads", "deletion by flushes"]
