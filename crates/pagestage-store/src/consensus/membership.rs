@@ -22,6 +22,38 @@ const TRANSFER_INTERVAL_TICKS: u64 = 8 * ELECTION_TICKS as u64;
 /// transfer holds back appends until the successor has synced the log and its vote.
 const STABILIZATION_TICKS: u64 = 3 * ELECTION_TICKS as u64;
 
+/// Each time that the preferred leader's disk is slow again, leadership stays away twice as long, up to
+/// about two minutes. A follower has less work than a leader, and may only seem to have recovered.
+const MAX_SLOW_EPISODE_COUNT: u32 = 6;
+
+/// Those episodes are forgotten after this long without one.
+const SLOW_EPISODE_MEMORY_TICKS: u64 = STABILIZATION_TICKS << (MAX_SLOW_EPISODE_COUNT + 2);
+
+/// The times at which the preferred leader's disk was slow.
+#[derive(Debug, Default, Clone, Copy)]
+struct SlowEpisodes {
+    last_tick: Option<u64>,
+    repeat_count: u32,
+}
+
+impl SlowEpisodes {
+    fn record_slow_tick(&mut self, tick: u64) {
+        self.repeat_count = match self
+            .last_tick
+            .replace(tick)
+            .map(|last_tick| tick - last_tick)
+        {
+            Some(..=1) => self.repeat_count,
+            Some(..SLOW_EPISODE_MEMORY_TICKS) => MAX_SLOW_EPISODE_COUNT.min(self.repeat_count + 1),
+            _ => 0,
+        };
+    }
+
+    fn get_recovery_tick(self) -> u64 {
+        (self.last_tick).map_or(0, |tick| tick + (STABILIZATION_TICKS << self.repeat_count))
+    }
+}
+
 /// A leader's observation of the preferred leader.
 #[derive(Debug, Default)]
 pub(super) struct PreferredProgress {
@@ -29,6 +61,7 @@ pub(super) struct PreferredProgress {
     previous_commit_index: u64,
     /// Consecutive ticks at which the node had acknowledged the previous tick's commit index.
     stable_tick_count: u64,
+    slow_episodes: SlowEpisodes,
 }
 
 /// The state that a group should reach.
@@ -109,6 +142,9 @@ impl Replica {
 
     /// Must be called at every tick.
     pub(super) fn observe_preferred_leader(&mut self) {
+        if (self.target.slow_node).is_some_and(|node| self.target.voters.first() == Some(&node)) {
+            (self.preferred_progress.slow_episodes).record_slow_tick(self.tick_count);
+        }
         let (raft, previous) = (&self.node.raft, &self.preferred_progress);
         let is_keeping_up = |node: &StoreNodeId| {
             let progress = raft.prs().get(to_raft_id(*node));
@@ -119,6 +155,7 @@ impl Replica {
         let is_stable = self.is_leader() && self.target.voters.first().is_some_and(is_keeping_up);
         self.preferred_progress = PreferredProgress {
             previous_commit_index: raft.raft_log.committed,
+            slow_episodes: previous.slow_episodes,
             stable_tick_count: if is_stable {
                 previous.stable_tick_count + 1
             } else {
@@ -129,7 +166,8 @@ impl Replica {
 
     /// Transfers leadership to the preferred leader, or to any suitable voter if `must_resign`.
     fn balance_leadership(&mut self, must_resign: bool) {
-        let is_stable = self.preferred_progress.stable_tick_count >= STABILIZATION_TICKS;
+        let is_stable = self.preferred_progress.stable_tick_count >= STABILIZATION_TICKS
+            && self.tick_count >= self.preferred_progress.slow_episodes.get_recovery_tick();
         if self.tick_count >= self.next_transfer_tick && (must_resign || is_stable) {
             self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
         }
@@ -177,6 +215,16 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recovery_time_doubles_with_each_slow_episode_until_they_are_forgotten() {
+        let mut episodes = SlowEpisodes::default();
+        let factors = [10, 11, 100, 200, 300, 400, 500, 600, 700, 100_000].map(|tick| {
+            episodes.record_slow_tick(tick);
+            (episodes.get_recovery_tick() - tick) / STABILIZATION_TICKS
+        });
+        assert_eq!(factors, [1, 1, 2, 4, 8, 16, 32, 64, 64, 1]);
+    }
 
     #[test]
     fn a_voter_leaves_only_after_its_replacement_votes() {
