@@ -174,12 +174,15 @@ pub struct LatencyRow {
     pub p99_ratio: Option<f64>,
     /// `None` where the bound does not apply. False if the control has too few samples or was disturbed.
     pub within_bound: Option<bool>,
+    /// Why `within_bound` is false.
+    pub bound_failure: Option<String>,
 }
 
 impl LatencyRow {
     fn compare_with_control(&mut self, control: Percentiles) {
         if control.count < MIN_P99_SAMPLE_COUNT {
             self.within_bound = Some(false);
+            self.bound_failure = Some(format!("the control has only {} samples", control.count));
             return;
         }
         let Percentiles {
@@ -192,10 +195,40 @@ impl LatencyRow {
         let p99_limit_ms = (control.p99_ms * MAX_P99_RATIO).max(control.p99_ms + P99_ALLOWANCE_MS);
         let is_control_disturbed =
             control.p99_ms > MAX_CONTROL_P99_RATIO * p99_ms + P99_ALLOWANCE_MS;
-        let exceeds_p99 = has_p99 && (p99_ms > p99_limit_ms || is_control_disturbed);
         self.p99_ratio = has_p99.then(|| p99_ms / control.p99_ms);
-        self.within_bound = Some(!exceeds_p99 && max_ms <= control.max_ms + MAX_ALLOWANCE_MS);
+        self.bound_failure = if has_p99 && p99_ms > p99_limit_ms {
+            Some(format!(
+                "the p99 is {p99_ms:.2} ms, and the limit {p99_limit_ms:.2} ms"
+            ))
+        } else if has_p99 && is_control_disturbed {
+            Some(format!(
+                "the control was disturbed, with a p99 of {:.2} ms against {p99_ms:.2} ms",
+                control.p99_ms
+            ))
+        } else {
+            let limit_ms = control.max_ms + MAX_ALLOWANCE_MS;
+            (max_ms > limit_ms)
+                .then(|| format!("the maximum is {max_ms:.0} ms, and the limit {limit_ms:.0} ms"))
+        };
+        self.within_bound = Some(self.bound_failure.is_none());
     }
+}
+
+/// Describes the row outside the bound that has the highest p99 ratio, if there is one.
+pub fn describe_bound_failure(rows: &[LatencyRow]) -> Option<String> {
+    let get_ratio = |row: &LatencyRow| row.p99_ratio.unwrap_or(0.0);
+    let row = (rows.iter().filter(|row| row.bound_failure.is_some()))
+        .max_by(|first, second| get_ratio(first).total_cmp(&get_ratio(second)))?;
+    let LatencyKey {
+        class,
+        interval,
+        cycle,
+        node,
+    } = row.key;
+    Some(format!(
+        "{class} on node {node} is outside the foreground bound in the {interval} interval of cycle {cycle}: {}",
+        row.bound_failure.as_ref()?
+    ))
 }
 
 /// Returns, for each kind of interval, the median p99 ratio over the cycles of the worst node and class.
@@ -340,6 +373,7 @@ impl LatencyAggregator {
                 percentiles: get_percentiles(key),
                 p99_ratio: None,
                 within_bound: None,
+                bound_failure: None,
             };
             if key.interval != IntervalKind::Control && RequestClass::BOUNDED.contains(&key.class) {
                 row.compare_with_control(get_percentiles(self.find_control_key(key)));

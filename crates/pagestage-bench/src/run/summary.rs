@@ -11,7 +11,8 @@ use super::load::ForegroundLoad;
 use super::monitor::{SAMPLE_INTERVAL, TrafficSample};
 use crate::clock::Timestamp;
 use crate::latency::{
-    Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass, compute_median_ratios,
+    Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass,
+    compute_median_ratios, describe_bound_failure,
 };
 use crate::model::{Model, Promise};
 use crate::report::{
@@ -258,11 +259,10 @@ pub fn add_failures(report: &mut Report, model: &Model) {
         let usage: Vec<_> = report.cycles.iter().map(|cycle| cycle.resources).collect();
         report.failures.extend(find_growth(&usage, max_growth));
     }
-    if plan.workload.foreground.enforce_bound && report.within_foreground_bound == Some(false) {
-        report.failures.push(
-            "foreground latency is outside the bound, or a control interval was disturbed or has under 100 samples"
-                .to_owned(),
-        );
+    if plan.workload.foreground.enforce_bound {
+        report
+            .failures
+            .extend(describe_bound_failure(&report.latencies));
     }
 }
 
