@@ -235,7 +235,7 @@ impl Maintainer {
         }
         let file_count = self.compact_first_files(&files)?;
         if (1..files.len()).contains(&file_count) {
-            // Space is scarce, so the next round does not wait. It scans again, to skip what was dropped.
+            // Space is scarce, so the next tick continues. It scans again, to skip what was dropped.
             self.last_scan.end = start_time;
         }
         Ok(file_count == files.len())

@@ -8,6 +8,10 @@ const NODE_DIVISOR: u64 = 4;
 /// One compaction takes at most the unreserved part of that space divided by this.
 const ROUND_DIVISOR: u64 = 4;
 
+/// On a nearly full disk, rounds of one file may together take this much, up to three quarters of the
+/// free space. One large file would otherwise block the replicas whose garbage is filling the disk.
+const SINGLE_FILE_ROUND_BYTES: u64 = 256 << 20;
+
 /// Keeps the compactions of a node from filling its disk: each frees nothing until it has copied
 /// all its images.
 #[derive(Debug, Default)]
@@ -41,6 +45,10 @@ impl SharedSpace {
     ) -> Option<CopyReservation<'_>> {
         let mut reserved_bytes = self.reserved_bytes.lock();
         let unreserved_bytes = (free_bytes / NODE_DIVISOR).saturating_sub(*reserved_bytes);
+        let single_file_bytes = SINGLE_FILE_ROUND_BYTES
+            .min(free_bytes / 4 * 3)
+            .saturating_sub(*reserved_bytes)
+            .max(unreserved_bytes);
         let total_bytes = copy_bytes.into_iter().scan(0, |total_bytes, file_bytes| {
             *total_bytes += file_bytes;
             Some(*total_bytes)
@@ -48,7 +56,7 @@ impl SharedSpace {
         let (file_count, byte_count) = ((1..).zip(total_bytes))
             .take_while(|&(file_count, byte_count)| match file_count {
                 // On a full disk, the failure of this attempt is what frees space.
-                1 => byte_count <= unreserved_bytes || *reserved_bytes == 0,
+                1 => byte_count <= single_file_bytes || *reserved_bytes == 0,
                 _ => byte_count <= unreserved_bytes / ROUND_DIVISOR,
             })
             .last()?;
@@ -74,12 +82,23 @@ mod tests {
     #[test]
     fn any_number_of_compactions_reserves_at_most_a_quarter_of_the_free_space() {
         let space = SharedSpace::default();
-        let reserve_copies = || space.try_reserve_copies([10; 100], 640);
+        let reserve_copies = || space.try_reserve_copies([40 << 20; 100], 2560 << 20);
         let reservations = Vec::from_iter((0..40).filter_map(|_| reserve_copies()));
         let file_counts = reservations.iter().map(|copies| copies.file_count);
         assert_eq!(Vec::from_iter(file_counts), [4, 3, 2, 1, 1, 1, 1, 1, 1, 1]);
         drop(reservations);
         assert_eq!(reserve_copies().unwrap().file_count, 4);
+    }
+
+    #[test]
+    fn large_file_on_a_nearly_full_disk_leaves_room_for_small_ones() {
+        let space = SharedSpace::default();
+        let reservations =
+            [64, 8, 8, 64].map(|size_mib| space.try_reserve_copies([size_mib << 20], 170 << 20));
+        assert_eq!(
+            reservations.each_ref().map(Option::is_some),
+            [true, true, true, false]
+        );
     }
 
     #[test]
