@@ -470,8 +470,44 @@ In one of them the host took only 1%, and the second cycle's p99 tripled, which 
 
 The first version deferred compaction whenever writes continued. The promise audit showed that a slow writer then kept a store too full for extents.
 
+## What the pauses measured
+
+Runs without steal time still missed narrowly after [the commit path became cheaper](commit-path.md): 1.61 (`nightly`) and 1.51
+(`finish-together`). Latency rose by 30 to 45% when builders started, although their allowance is 6%. Reading the code and its traces showed five errors.
+None of the changes was measured alone.
+
+| Error | Evidence | Change |
+|---|---|---|
+| A pause's measurement was dropped if the node's work began later in the period, as it does for a publisher that waits for credits. | A baseline stayed at 1.83 ms for 16 s, while another node's rose to 3.5. The publisher stayed at the floor. | It is recorded. |
+| A builder's wait ended after 50 ms, so each process ran at 5 MB/s or more, in pauses too. | From the code | The limit is 400 ms. |
+| Builders could postpone their 2 MiB balance into the pause. | From the code | They use it at the pause's start. |
+| Effects of builders outlast a pause, so a higher rate raised the baseline, which raised the rate. | The baseline went from 1.55 to 1.96 ms, and the rate from 92 to 241 MB/s per node. | A baseline above its median cannot raise the rate above its initial or average value. |
+| The increment of 1 MiB/s per window adds 8% to the allowance at 25 MB/s. | Calculated | It is halved for builders, as is their initial rate. |
+
+First write intervals then had 1.22 and 1.35, against 1.21 and 1.37 before, so **no gain is established for `nightly`**. Its slowest write phase grew from 50 and 61 s to 58 and 81 s.
+
+At fixed rates, appends were 4% slower outside the pauses than in them while 21 MB/s were published, and 15% slower at 140 MB/s. So a
+publish has no large fixed cost. In that second run, the read p99 of one node was 1.78 times its control's. About 1% of a lightly loaded node's
+reads wait behind a commit, so their p99 probably sits on the step between the two kinds.
+
+### The second cycle
+
+In three consecutive runs of `nightly` without steal time, the second write interval was the worst, with 2.13, 2.24 and 2.43. In two earlier ones, it had 1.35 and 1.24. A profile
+of the whole last run found these changes since the control:
+
+| Change | Size |
+|---|---|
+| A fixed loop in another process took longer from the end of the control onwards, also between builds. Unrelated functions grew alike. | 20%; about 2 cores |
+| Page allocation, mostly in the apply threads and the builders, from 140 to 240 s | 0.5 cores |
+| The store's user time beyond that slowdown, which includes decompressing pages of the new indexes | 0.3 cores |
+
+So steal time is not the only way in which a host slows a VM. But in the run with 2.24 that loop did not slow down, so it is not the whole cause either.
+Page allocation is the best remaining suspect, because the apply thread is on the commit path. This VM evicts page cache that was unused for a minute, and
+returns free memory to its host, so a new page can cost a fault there.
+
 ## Not tried
 
+- Filling the page cache ahead of the active image file from the maintenance thread, so that the apply thread allocates no page.
 - Compression on `SCHED_IDLE` threads that hold no lock, with a deadline after which a normal thread takes over.
 - Counting each image file's live slots incrementally, which would remove most scans.
 - Reusing staged files, so that their page cache is never freed.

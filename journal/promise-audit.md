@@ -225,7 +225,24 @@ writer of 5 pages/s kept 200 MiB of garbage on a store below `bulk.min_free_spac
 
 The third found that compacting that whole backlog filled all three disks, and delayed a publish by 41 s: no file was freed until all were copied.
 One round now copies at most a sixteenth of the free space. It also saw `damaged_extents` count extents that a crash had torn before their
-acknowledgement, or during their deletion. That false alert remains.
+acknowledgement, or during their deletion.
 
 In the fourth, the lowest free space of that scenario was 1,891 MiB instead of 4. But 28 databases together still filled one disk for some seconds, and with 40 a
 publish took 5 s. The limit should be shared by a node's replicas.
+
+## After the cheaper commit path
+
+Again no audit found lost data or a wrong answer, and none covered PostgreSQL. Calls are those recorded across machines.
+
+| Commit | Calls | Faults |
+|---|---|---|
+| f468a6a | 797,481 | 23 power losses, 21 partitions, pauses, and a rolling upgrade; separately, 300 new schedules |
+| d963228 | 709,524 | 8 power losses, 5 partitions and pauses, under a staging quota of 14 MiB; separately, 200 new schedules |
+
+A node's compactions now share a quarter of its free space, and 28 databases kept 1,692 MiB or more of 2,000 free. Damage that recovery finds
+counts in `damaged_extents` only once a committed manifest names the node as a holder. The audits found two regressions of the shared limit:
+
+| Version | Result | Change |
+|---|---|---|
+| One plan for all rounds, to save scans | It kept copying relations that were dropped meanwhile: 72 to 120 s to free the space, instead of 40 | Each round scans again. |
+| A quarter of any free space | With 170 MiB free and seven busy databases, the disk filled in 3 of 10 runs, against 0 of 8 | Rounds of one file may share 256 MiB. |
