@@ -484,7 +484,13 @@ None of the changes was measured alone.
 | Effects of builders outlast a pause, so a higher rate raised the baseline, which raised the rate. | The baseline went from 1.55 to 1.96 ms, and the rate from 92 to 241 MB/s per node. | A baseline above its median cannot raise the rate above its initial or average value. |
 | The increment of 1 MiB/s per window adds 8% to the allowance at 25 MB/s. | Calculated | It is halved for builders, as is their initial rate. |
 
-First write intervals then had 1.22 and 1.35, against 1.21 and 1.37 before, so **no gain is established for `nightly`**. Its slowest write phase grew from 50 and 61 s to 58 and 81 s.
+| Changes | First write interval: `nightly`; `finish-together` | Slowest write phase, s |
+|---|---|---|
+| None | 1.37; 1.51 | 50; 39 |
+| The first two | 1.21; 1.43 | 61; 32 |
+| All | 1.22, 1.35, 1.26; 1.27, 1.58 | 58, 81, 78; 63, 46 |
+
+These runs did not alternate, and the later ones had higher calibrated loads. **No gain in the ratio is established, and builds under load take longer.**
 
 At fixed rates, appends were 4% slower outside the pauses than in them while 21 MB/s were published, and 15% slower at 140 MB/s. So a
 publish has no large fixed cost. In that second run, the read p99 of one node was 1.78 times its control's. About 1% of a lightly loaded node's
@@ -492,8 +498,8 @@ reads wait behind a commit, so their p99 probably sits on the step between the t
 
 ### The second cycle
 
-In three consecutive runs of `nightly` without steal time, the second write interval was the worst, with 2.13, 2.24 and 2.43. In two earlier ones, it had 1.35 and 1.24. A profile
-of the whole last run found these changes since the control:
+In three consecutive runs of `nightly` without steal time, the second write interval was the worst, with 2.13, 2.24 and 2.43. In three others, it had 1.35, 1.24 and 1.31. A profile
+of the whole run with 2.43 found these changes since the control:
 
 | Change | Size |
 |---|---|

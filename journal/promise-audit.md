@@ -238,11 +238,15 @@ Again no audit found lost data or a wrong answer, and none covered PostgreSQL. C
 |---|---|---|
 | f468a6a | 797,481 | 23 power losses, 21 partitions, pauses, and a rolling upgrade; separately, 300 new schedules |
 | d963228 | 709,524 | 8 power losses, 5 partitions and pauses, under a staging quota of 14 MiB; separately, 200 new schedules |
+| a34e55d | 326,812 | 19 power losses, 9 partitions and pauses; separately, 100 new schedules |
 
 A node's compactions now share a quarter of its free space, and 28 databases kept 1,692 MiB or more of 2,000 free. Damage that recovery finds
-counts in `damaged_extents` only once a committed manifest names the node as a holder. The audits found two regressions of the shared limit:
+counts in `damaged_extents` only once a committed manifest names the node as a holder. The audits found two problems with the shared limit:
 
 | Version | Result | Change |
 |---|---|---|
 | One plan for all rounds, to save scans | It kept copying relations that were dropped meanwhile: 72 to 120 s to free the space, instead of 40 | Each round scans again. |
 | A quarter of any free space | With 170 MiB free and seven busy databases, the disk filled in 3 of 10 runs, against 0 of 8 | Rounds of one file may share 256 MiB. |
+
+After that change the disk filled in 1 of 11 runs, but the old commit also reached 2 MiB or less in 2 of 10. So neither the second regression nor its
+fix is established. Reservations ignore the appends that arrive during a round.

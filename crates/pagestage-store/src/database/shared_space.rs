@@ -2,7 +2,8 @@
 
 use parking_lot::Mutex;
 
-/// The copies of all running compactions take at most the free space divided by this.
+/// Unless the disk is nearly full, the copies of all running compactions take at most the free space
+/// divided by this.
 const NODE_DIVISOR: u64 = 4;
 
 /// One compaction takes at most the unreserved part of that space divided by this.
@@ -80,7 +81,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_number_of_compactions_reserves_at_most_a_quarter_of_the_free_space() {
+    fn many_compactions_share_a_quarter_of_a_large_free_space() {
         let space = SharedSpace::default();
         let reserve_copies = || space.try_reserve_copies([40 << 20; 100], 2560 << 20);
         let reservations = Vec::from_iter((0..40).filter_map(|_| reserve_copies()));
