@@ -99,3 +99,9 @@ processes rose by 119. The inferred cause: each stall makes a few more processes
 they kept that connection. A process now closes a connection after a minute without a request. The count then
 moved between 525 and 651 without a trend, and the run passed. Connecting to every replica in advance was rejected by
 reasoning: a client has no thread that would complete the handshakes.
+
+## Disk use during reclamation
+
+One run of `ten-cycles` failed with a growth from 1,641 to 1,932 MB. Its publishes had become faster, from 8-16 s to 3-6 s, so later samples fell
+inside the background reclamation of the replaced indexes. In the next run, which passed with samples of 1,546 to 2,082 MB, the extents returned to 1,001 MiB
+whenever reclamation ended. Such noise could also hide a leak. The post-commit interval is now 15 s instead of 6 s, and the limit is unchanged.
