@@ -105,3 +105,4 @@ reasoning: a client has no thread that would complete the handshakes.
 One run of `ten-cycles` failed with a growth from 1,641 to 1,932 MB. Its publishes had become faster, from 8-16 s to 3-6 s, so later samples fell
 inside the background reclamation of the replaced indexes. In the next run, which passed with samples of 1,546 to 2,082 MB, the extents returned to 1,001 MiB
 whenever reclamation ended. Such noise could also hide a leak. The post-commit interval is now 15 s instead of 6 s, and the limit is unchanged.
+The samples of the following run were 1,580 to 1,630 MB.
