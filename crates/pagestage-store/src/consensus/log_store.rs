@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use super::engine_panic::call_engine;
 use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
 use super::message::LogSummary;
-use super::peer_link::send_after;
 use super::storage::DurableState;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::lifecycle::Lifecycle;
@@ -322,7 +321,7 @@ impl LogWriter {
             .fetch_sub(callbacks.len() as u32, Relaxed);
 
         pagestage_fault::hit("store.log.after_fsync");
-        send_after(|| callbacks.into_iter().for_each(|on_durable| on_durable()));
+        callbacks.into_iter().for_each(|on_durable| on_durable());
         Ok(())
     }
 
