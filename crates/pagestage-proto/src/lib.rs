@@ -2,8 +2,8 @@
 //! wire messages. This crate performs no I/O.
 //!
 //! Messages are encoded with `postcard`, which identifies enum variants and fields by position.
-//! Appending a variant is compatible; any other change needs a new [`PROTOCOL_VERSION`] and, for
-//! types that the store persists, a new disk format version.
+//! Any change of a message needs a new [`PROTOCOL_VERSION`], also an appended variant, which an
+//! older peer cannot decode. A type that the store persists also needs a new disk format version.
 
 pub mod admin;
 mod build;
@@ -25,4 +25,4 @@ pub use record::*;
 pub use request::*;
 
 /// Version of the wire protocol, exchanged when a connection opens.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;

@@ -11,7 +11,10 @@ use crate::{Channel, Role, TlsError};
 /// Why a server refused a connection.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("protocol version {offered} is not supported; the server uses version {supported}")]
+    #[error(
+        "this process uses protocol version {offered}, and the store node uses protocol version \
+         {supported}; upgrade the one with the lower version"
+    )]
     UnsupportedVersion { offered: u32, supported: u32 },
     #[error("the address belongs to store node {node} of cluster {cluster}")]
     WrongNode {

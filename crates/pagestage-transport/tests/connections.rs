@@ -222,12 +222,16 @@ fn other_cluster_and_unknown_version_are_refused() {
         }))
     ));
 
-    let reply: Result<(), Refusal> =
-        decode(&exchange_bytes(&server, &encode_hello(99))[8..]).unwrap();
-    assert!(matches!(
-        reply,
-        Err(Refusal::UnsupportedVersion { offered: 99, .. })
-    ));
+    for version in [1, 99] {
+        let reply: Result<(), Refusal> =
+            decode(&exchange_bytes(&server, &encode_hello(version))[8..]).unwrap();
+        let error = TransportError::Refused(reply.unwrap_err());
+        assert!(error.is_permanent());
+        for version in [version, pagestage_proto::PROTOCOL_VERSION] {
+            let expected = format!("uses protocol version {version}");
+            assert!(error.to_string().contains(&expected), "{error}");
+        }
+    }
 }
 
 #[test]
