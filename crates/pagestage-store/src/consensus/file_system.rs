@@ -1,5 +1,6 @@
 //! File access for `raft-engine`, with the store's policies for full disks and failed syncs.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -45,6 +46,29 @@ pub(super) fn check_file_headers(directory: &Path) -> Result<(), NodeError> {
             .is_some_and(|alignment| alignment != 0_u64.to_be_bytes())
         {
             return Err(NodeError::CorruptFile(path));
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the files that precede a gap in the sequence numbers of their queue, which the engine
+/// neither reads nor deletes. It renames its recycled files only at shutdown, so SIGKILL leaves them
+/// before the gap of the files that it has deleted since.
+pub(super) fn delete_files_before_gaps(directory: &Path) -> io::Result<()> {
+    let paths = fs::read_dir(directory)?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<io::Result<Vec<_>>>()?;
+    for extension in ["raftlog", "rewrite"] {
+        let parse_sequence = |path: &Path| path.file_stem()?.to_str()?.parse::<u64>().ok();
+        let files: BTreeMap<_, _> = (paths.iter())
+            .filter(|path| path.extension() == Some(extension.as_ref()))
+            .filter_map(|path| Some((parse_sequence(path)?, path)))
+            .collect();
+        let mut sequences = files.keys().copied();
+        let first_sequence =
+            sequences.rfind(|sequence| !files.contains_key(&sequence.wrapping_sub(1)));
+        for (_, path) in files.range(..first_sequence.unwrap_or(0)) {
+            fs::remove_file(path)?;
         }
     }
     Ok(())

@@ -18,7 +18,9 @@ use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
 use super::engine_panic::call_engine;
-use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
+use super::file_system::{
+    LogFileSystem, check_file_headers, delete_files_before_gaps, sync_and_evict_files,
+};
 use super::message::LogSummary;
 use super::storage::DurableState;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
@@ -128,6 +130,8 @@ fn open_engine(
     let engine = call_engine(lifecycle, || {
         Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))
     })?;
+    // Only after a successful recovery, so that a corrupt log is set aside whole.
+    delete_files_before_gaps(&path).map_err(NodeError::for_file("delete files in", &path))?;
     // The engine creates its lock file without the file system trait.
     let lock_path = path.join("LOCK");
     fs::set_permissions(&lock_path, Permissions::from_mode(0o600))

@@ -11,6 +11,8 @@ mod engine_panic;
 mod file_system;
 mod group;
 mod log_store;
+#[cfg(test)]
+mod log_tests;
 mod membership;
 mod message;
 mod network;

@@ -1,5 +1,7 @@
 //! Opening a replica: reconciling its log with its state machine, and replaying the log.
 
+use std::ops::RangeInclusive;
+
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 use raft::eraftpb::{Entry, EntryType};
@@ -114,18 +116,34 @@ pub(super) fn recover_log(
     })
 }
 
-/// Returns the log's last index, if the checkpoint and the entries cover everything up to it.
-fn check_continuity(
+/// Returns the indexes of the stored entries, unless all of them are obsolete.
+///
+/// `raft-engine` moves old entries to its rewrite queue, but not the later compactions and
+/// overwrites that remove them. Once those are purged, a log that was empty recovers with the old
+/// entries. They end at or before the compacted index, or belong to a replaced term.
+fn find_live_indexes(
     context: &Context,
     group: GroupId,
+    state: &DurableState,
+) -> Result<Option<RangeInclusive<u64>>, NodeError> {
+    let indexes = context.log.get_indexes(group);
+    let Some(indexes) = indexes.filter(|indexes| *indexes.end() > state.compacted.index) else {
+        return Ok(None);
+    };
+    let last_index = *indexes.end();
+    let entries = (context.log).read_entries(group, last_index..last_index + 1, 0)?;
+    Ok((entries[0].term == state.get_term(last_index)).then_some(indexes))
+}
+
+/// Returns the log's last index, if the checkpoint and the entries cover everything up to it.
+fn check_continuity(
+    group: GroupId,
     checkpoint_index: u64,
+    indexes: Option<RangeInclusive<u64>>,
     state: &DurableState,
 ) -> Result<u64, NodeError> {
     let compacted_index = state.compacted.index;
-    let indexes = context
-        .log
-        .get_indexes(group)
-        .unwrap_or(compacted_index + 1..=compacted_index);
+    let indexes = indexes.unwrap_or(compacted_index + 1..=compacted_index);
     if checkpoint_index.max(INITIAL_POSITION.index) >= compacted_index
         && *indexes.start() <= compacted_index + 1
         && *indexes.end() >= state.commit_index
@@ -148,7 +166,10 @@ fn replay_log(
     state: DurableState,
 ) -> Result<RecoveredLog, NodeError> {
     let checkpoint_index = machine.get_applied_index();
-    let last_index = check_continuity(context, group, checkpoint_index, &state)?;
+    let indexes = find_live_indexes(context, group, &state)?;
+    // The engine panics on an append that does not adjoin the entries that it has.
+    let removal = (indexes != context.log.get_indexes(group)).then_some(Removal::All);
+    let last_index = check_continuity(group, checkpoint_index, indexes, &state)?;
     let mut next_index = checkpoint_index
         .min(state.applied_index)
         .max(state.compacted.index)
@@ -156,7 +177,7 @@ fn replay_log(
     let mut log = RecoveredLog {
         storage: ReplicaStorage::new(state),
         is_complete: false,
-        removal: None,
+        removal,
         configuration_changes: Vec::new(),
     };
     while next_index <= last_index {

@@ -82,7 +82,7 @@ impl DurableState {
         self.term_starts.clear();
     }
 
-    fn get_term(&self, index: u64) -> u64 {
+    pub(super) fn get_term(&self, index: u64) -> u64 {
         self.term_starts
             .iter()
             .rfind(|start| start.index <= index)

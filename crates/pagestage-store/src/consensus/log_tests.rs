@@ -1,0 +1,171 @@
+//! What recovery finds after `raft-engine` has rewritten, recycled and deleted its files.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use bytesize::ByteSize;
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::{ClusterId, DatabaseId, StoreAddress};
+use raft::Storage;
+use raft::eraftpb::Entry;
+
+use super::log_store::{LogWrite, Removal};
+use super::recovery::recover_log;
+use super::storage::ReplicaStorage;
+use super::*;
+use crate::database::Database;
+
+const GROUP: GroupId = GroupId::Database(DatabaseId(0));
+const BUSY_GROUP: GroupId = GroupId::Database(DatabaseId(1));
+const FILE_BYTES: usize = 4096;
+
+/// The log store of a node without peers, and the log of [`GROUP`].
+struct TestLog {
+    context: Arc<Context>,
+    storage: ReplicaStorage,
+}
+
+impl TestLog {
+    fn open(directory: &Path) -> Self {
+        let member = StoreAddress {
+            id: StoreNodeId(0),
+            address: "127.0.0.1:1".to_owned(),
+        };
+        let mut config =
+            StoreConfig::new(ClusterId(1), member.id, directory.to_owned(), vec![member]);
+        config.replication.log_file_size = ByteSize(FILE_BYTES as u64);
+        config.replication.log_purge_threshold = ByteSize(4 * FILE_BYTES as u64);
+        let mut storage = ReplicaStorage::default();
+        storage.state.configuration.voters = vec![config.node_id];
+        let context = Context::open(&config, Lifecycle::new()).unwrap();
+        Self { context, storage }
+    }
+
+    fn write_log(&self, group: GroupId, removal: Option<Removal>, entries: Vec<Entry>) {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        self.context.log.submit_write(LogWrite {
+            group,
+            removal,
+            entries,
+            state: StoredReplica::Live(self.storage.state.clone()),
+            on_durable: Box::new(move || sender.send(()).unwrap()),
+        });
+        receiver.recv().expect("the write succeeds");
+    }
+
+    fn append_entries(&mut self, indexes: RangeInclusive<u64>, term: u64) {
+        let entries = Vec::from_iter(indexes.map(|index| Entry {
+            index,
+            term,
+            ..Entry::default()
+        }));
+        self.storage.append_entries(&entries);
+        self.write_log(GROUP, None, entries);
+    }
+
+    fn commit_and_compact(&mut self, index: u64) {
+        self.storage.state.commit_index = index;
+        self.storage.compact_log(index);
+        self.write_log(GROUP, Some(Removal::Before(index + 1)), Vec::new());
+    }
+
+    /// Fills 20 files with garbage and purges them, which rewrites what [`GROUP`] has in them.
+    fn fill_and_purge_files(&self) {
+        for _ in 0..20 {
+            let entry = Entry {
+                index: 1,
+                data: vec![1; FILE_BYTES].into(),
+                ..Entry::default()
+            };
+            self.write_log(BUSY_GROUP, None, vec![entry]);
+            self.write_log(BUSY_GROUP, Some(Removal::Before(2)), Vec::new());
+        }
+        let Context { log, lifecycle, .. } = &*self.context;
+        log.purge_files(lifecycle).unwrap();
+    }
+
+    /// Reopens the log of a database whose checkpoint is at the compacted index.
+    fn restart(self, directory: &Path) -> Self {
+        let compacted_index = self.storage.state.compacted.index;
+        drop(self);
+        let mut log = Self::open(directory);
+        let path = tempfile::tempdir().unwrap();
+        let (config, space) = Default::default();
+        let database = Database::open(path.path(), DatabaseId(0), &config, space).unwrap();
+        database.apply_entry(compacted_index, &[]).unwrap().unwrap();
+        let recovered = recover_log(&log.context, GROUP, &database, Origin::Joiner).unwrap();
+        log.storage = recovered.storage;
+        log.write_log(GROUP, recovered.removal, Vec::new());
+        log
+    }
+}
+
+impl Drop for TestLog {
+    fn drop(&mut self) {
+        self.context.lifecycle.join_threads();
+    }
+}
+
+#[test]
+fn rewritten_entries_stay_compacted_after_their_compaction_is_purged() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = TestLog::open(directory.path());
+    log.append_entries(1..=7, 1);
+    log.commit_and_compact(6);
+    log.fill_and_purge_files();
+    log.append_entries(8..=10, 1);
+    log.commit_and_compact(10);
+    log.fill_and_purge_files();
+
+    let mut log = log.restart(directory.path());
+    assert_eq!(log.storage.last_index(), Ok(10));
+    log.append_entries(11..=11, 1);
+    log.fill_and_purge_files();
+    assert_eq!(log.restart(directory.path()).storage.last_index(), Ok(11));
+}
+
+#[test]
+fn rewritten_entries_of_an_old_term_stay_replaced_after_their_replacements_are_purged() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = TestLog::open(directory.path());
+    log.append_entries(1..=9, 1);
+    log.fill_and_purge_files();
+    log.append_entries(7..=8, 2);
+    log.commit_and_compact(8);
+    log.fill_and_purge_files();
+
+    // With entry 9 of term 1, the replica would vote for a log that lacks the entries of term 2.
+    let mut log = log.restart(directory.path());
+    assert_eq!(log.storage.last_index(), Ok(8));
+    log.append_entries(9..=9, 2);
+    log.fill_and_purge_files();
+    assert_eq!(log.restart(directory.path()).storage.term(9), Ok(2));
+}
+
+#[test]
+fn recycled_files_of_a_killed_node_are_deleted() {
+    let [directory, copy_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut log = TestLog::open(directory.path());
+    log.append_entries(1..=3, 1);
+    log.fill_and_purge_files();
+
+    // A copy of the files of an open log is what SIGKILL leaves.
+    drop(TestLog::open(copy_directory.path()));
+    let copy_path = copy_directory.path().join("log");
+    fs::remove_dir_all(&copy_path).unwrap();
+    fs::create_dir(&copy_path).unwrap();
+    for entry in fs::read_dir(directory.path().join("log")).unwrap() {
+        let entry = entry.unwrap();
+        fs::copy(entry.path(), copy_path.join(entry.file_name())).unwrap();
+    }
+    let recycled_path = copy_path.join("0000000000000001.raftlog");
+    assert!(recycled_path.exists());
+
+    let copy = TestLog::open(copy_directory.path());
+    assert_eq!(copy.context.log.get_indexes(GROUP), Some(1..=3));
+    let file_count = fs::read_dir(&copy_path).unwrap().count() as u64;
+    let used_file_count = copy.context.log.get_used_bytes() / FILE_BYTES as u64;
+    // The other file is the lock.
+    assert_eq!(file_count, used_file_count + 1);
+}
