@@ -1,6 +1,6 @@
 //! One request from start to answer: hedging, retries and failover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
@@ -41,6 +41,8 @@ pub(crate) struct Call<'a> {
     attempts: Vec<Attempt>,
     /// When a node that failed may be asked again; `None` if asking again cannot help.
     retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
+    /// Nodes that answered with a corrupt copy. They are asked again, because they repair it.
+    corrupt_nodes: BTreeSet<StoreNodeId>,
     /// The leader that a redirect named. It is asked next, even if it failed recently.
     redirect_target: Option<StoreNodeId>,
     last_error: Option<ClientError>,
@@ -65,6 +67,7 @@ impl<'a> Call<'a> {
             attempt_timeout: INITIAL_ATTEMPT_TIMEOUT,
             attempts: Vec::new(),
             retry_times: BTreeMap::new(),
+            corrupt_nodes: BTreeSet::new(),
             redirect_target: None,
             last_error: None,
         }
@@ -154,9 +157,9 @@ impl<'a> Call<'a> {
     fn fail_if_exhausted(&mut self) -> Outcome {
         self.last_error.as_ref()?;
         let candidates = self.pool.routing.list_candidates(self.route);
-        let is_exhausted = candidates
-            .iter()
-            .all(|node| self.retry_times.get(node) == Some(&None));
+        let is_exhausted = candidates.iter().all(|node| {
+            self.retry_times.get(node) == Some(&None) || self.corrupt_nodes.contains(node)
+        });
         self.last_error.take_if(|_| is_exhausted).map(Err)
     }
 
@@ -229,8 +232,16 @@ impl<'a> Call<'a> {
                 self.redirect_target = Some(*leader);
             }
             (StoreError::NotLeader { .. }, _) => self.pool.routing.is_stale = true,
+            // The other replicas would only redirect to this one.
+            (StoreError::Corrupt { .. }, Route::Leader(_)) => return Some(Err(error.into())),
             // These concern one copy; another node may have a good one (R4).
-            (StoreError::Corrupt { .. } | StoreError::ExtentNotFound(_), _) => {}
+            (StoreError::Corrupt { .. }, _) => {
+                self.record_failure(node, true, error.into());
+                self.corrupt_nodes.insert(node);
+                (self.retry_times).insert(node, Some(Instant::now() + MAX_RETRY_DELAY));
+                return None;
+            }
+            (StoreError::ExtentNotFound(_), _) => {}
             _ if error.is_retryable() => self.pool.penalize_node(node),
             _ => return Some(Err(error.into())),
         }
@@ -252,6 +263,7 @@ impl<'a> Call<'a> {
         let delay = (self.start_time.elapsed() / 16).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         self.retry_times
             .insert(node, is_retryable.then(|| Instant::now() + delay));
+        self.corrupt_nodes.remove(&node);
         self.next_hedge_time = self.start_time;
         self.last_error = Some(error);
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BlockNumber, ExtentDescriptor, ExtentId, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageImage, PageRange,
-    PageRun, ReadPoint, Request, Response, StoreNodeId,
+    PageRun, ReadPoint, Request, Response, StoreError, StoreNodeId,
 };
 
 use crate::client::call_expecting;
@@ -64,15 +64,42 @@ impl StoreClient {
                     self.prefetch_pages(upcoming_part, at);
                 }
             }
-            lsn = self.read_part(
-                Route::for_read(range.database, at),
-                part,
-                at,
-                outputs.next().unwrap_or_default(),
-            )?;
+            let output = outputs.next().unwrap_or_default();
+            lsn = match self.read_part(Route::for_read(range.database, at), part, at, output) {
+                Err(ClientError::Store(StoreError::Corrupt { .. })) => {
+                    self.read_single_pages(part, at, output)?
+                }
+                result => result?,
+            };
             if at == ReadPoint::Latest {
                 at = ReadPoint::At(lsn);
             }
+        }
+        Ok(lsn)
+    }
+
+    /// Reads each page from any replica or holder that has a good copy of it (R4). One corrupt page
+    /// fails a node's whole response, and only the leader answers at [`ReadPoint::Latest`].
+    fn read_single_pages(
+        &mut self,
+        range: PageRange,
+        at: ReadPoint,
+        output: &mut [u8],
+    ) -> Result<Lsn, ClientError> {
+        if at == ReadPoint::Latest {
+            loop {
+                let at = ReadPoint::At(self.get_latest_lsn(range.database)?);
+                match self.read_single_pages(range, at, output) {
+                    // The horizon has passed that LSN, which the caller did not ask for.
+                    Err(ClientError::Store(StoreError::HistoryReclaimed { .. })) => {}
+                    result => return result,
+                }
+            }
+        }
+        let mut lsn = Lsn(0);
+        for (block, page) in (range.first_block.0..).zip(output.chunks_exact_mut(PAGE_SIZE)) {
+            let part = range.intersect(block..block + 1);
+            lsn = lsn.max(self.read_part(Route::Replica(range.database), part, at, page)?);
         }
         Ok(lsn)
     }

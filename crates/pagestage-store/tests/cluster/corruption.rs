@@ -1,0 +1,84 @@
+//! Reads of logged pages whose images are corrupt on some replicas (R4).
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use pagestage_proto::admin::ReplicaRole;
+use pagestage_proto::*;
+use pagestage_store::testing::TestCluster;
+
+use crate::harness::*;
+
+const PAGE_COUNT: usize = 3;
+
+/// Returns a cluster that node 0 leads, and the range and the contents of incompressible pages.
+fn write_pages() -> (TestCluster, Writer, PageRange, Vec<u8>) {
+    let cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let pages = Vec::from_iter(rand::random_iter::<u8>().take(PAGE_COUNT * PAGE_SIZE));
+    let range = PageRange {
+        database: DATABASE,
+        relation: writer.relation,
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        block_count: PAGE_COUNT as u32,
+    };
+    let images = pages.chunks(PAGE_SIZE);
+    let record = Record::WritePages {
+        relation: range.relation,
+        fork: range.fork,
+        first_block: range.first_block,
+        images: Vec::from_iter(images.map(|page| PageImage::new(page.to_vec().into()))),
+    };
+    let appender = &mut writer.appender;
+    let at = ReadPoint::At(appender.append_records(vec![record], TIMEOUT).unwrap());
+    for node in (0..3).map(StoreNodeId) {
+        let client = &mut writer.client;
+        let result = client.read_from_replica(node, range, at, &mut pages.clone());
+        result.unwrap();
+    }
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    (cluster, writer, range, pages)
+}
+
+fn corrupt_image(cluster: &mut TestCluster, node: usize, pages: &[u8], block: usize) {
+    let path = (cluster.get_config_mut(node).data_directory).join("databases/0/0000000000.images");
+    let pattern = &pages[block * PAGE_SIZE + 100..][..16];
+    let contents = fs::read(&path).unwrap();
+    let offset = (contents.windows(pattern.len())).position(|window| window == pattern);
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[!pattern[0]], offset.unwrap() as u64)
+        .unwrap();
+}
+
+#[test]
+fn a_latest_read_succeeds_with_a_corrupt_image_on_the_leader() {
+    let (mut cluster, mut writer, range, expected) = write_pages();
+    corrupt_image(&mut cluster, 0, &expected, 1);
+    let mut output = vec![0; expected.len()];
+    let lsn = (writer.client).read_pages(range, ReadPoint::Latest, &mut output);
+    assert_eq!(lsn.unwrap(), Lsn(2));
+    assert!(output == expected);
+}
+
+#[test]
+fn a_read_succeeds_if_each_replica_has_another_corrupt_image() {
+    for at in [ReadPoint::At(Lsn(2)), ReadPoint::Latest] {
+        let (mut cluster, mut writer, range, expected) = write_pages();
+        (0..3).for_each(|node| corrupt_image(&mut cluster, node, &expected, node));
+        let mut output = vec![0; expected.len()];
+        let lsn = writer.client.read_pages(range, at, &mut output);
+        assert_eq!(lsn.unwrap(), Lsn(2));
+        assert!(output == expected);
+    }
+}
+
+#[test]
+fn a_latest_read_reports_an_image_that_is_corrupt_on_every_replica() {
+    let (mut cluster, mut writer, range, mut pages) = write_pages();
+    (0..3).for_each(|node| corrupt_image(&mut cluster, node, &pages, 1));
+    let result = (writer.client).read_pages(range, ReadPoint::Latest, &mut pages);
+    assert!(matches!(get_refusal(result), StoreError::Corrupt { .. }));
+}
