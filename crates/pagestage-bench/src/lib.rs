@@ -4,6 +4,9 @@
 //! `plan` from the `workload`. They share a `model` that holds the expected version of every page,
 //! from which `content` recomputes the page, so every read is checked.
 
+// `eprintln!` panics if the write fails.
+#![warn(clippy::print_stderr)]
+
 mod clock;
 mod command;
 pub mod content;

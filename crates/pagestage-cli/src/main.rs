@@ -1,5 +1,8 @@
 //! The `pagestage` command. `docs/cli.md` describes its stable interface.
 
+// `eprintln!` panics if the write fails.
+#![warn(clippy::print_stderr)]
+
 mod build;
 mod cluster;
 mod cluster_directory;

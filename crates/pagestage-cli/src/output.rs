@@ -47,9 +47,9 @@ pub fn print_line(text: &str) -> Result<()> {
     }
 }
 
-/// Prints `text` to standard error. Unlike `eprintln!`, it does not panic if that fails.
+/// Prints `text` and a newline to standard error, and ignores a failed write.
 pub fn print_message(text: &str) {
-    let _ = writeln!(io::stderr(), "{text}");
+    pagestage_cluster::print_message!("{text}");
 }
 
 /// Aligns `rows` in columns below `header`.

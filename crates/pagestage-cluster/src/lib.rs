@@ -19,6 +19,7 @@ mod files;
 mod health;
 mod layout;
 mod local;
+mod message;
 mod node;
 mod options;
 mod process;

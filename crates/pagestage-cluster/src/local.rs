@@ -412,7 +412,7 @@ impl Drop for LocalCluster {
             if std::thread::panicking() {
                 // The logs are about to be deleted, and a failed test needs them.
                 for node in self.list_nodes() {
-                    eprintln!("{}\n", self.read_log_tail(node));
+                    crate::print_message!("{}\n", self.read_log_tail(node));
                 }
             }
             // End of file does not arrive while a forked child still holds the pipe.

@@ -3,6 +3,9 @@
 //!
 //! The crate is also the example of how to embed pagestage; start with `src/storage.rs`.
 
+// `eprintln!` panics if the write fails.
+#![warn(clippy::print_stderr)]
+
 mod dataset;
 mod index;
 mod ivf;
@@ -21,7 +24,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pagestage::DatabaseId;
-use pagestage_cluster::{ClusterOptions, LocalCluster, Node};
+use pagestage_cluster::{ClusterOptions, LocalCluster, Node, print_message};
 use pagestage_compute::{Attachment, attach};
 
 use crate::dataset::Dataset;
@@ -78,11 +81,13 @@ pub fn run_command(arguments: DemoArguments, json_output: bool) -> Result<ExitCo
 
 fn run_demo(arguments: &DemoArguments, dataset: &Dataset) -> Result<Summary> {
     let start_time = Instant::now();
-    eprintln!("[1/4] Starting a temporary cluster of 3 store nodes and 2 compute nodes");
+    print_message!("[1/4] Starting a temporary cluster of 3 store nodes and 2 compute nodes");
     let cluster = start_cluster()?;
     let builder = attach(cluster.get_node_directory(BUILDER_NODE))?;
 
-    eprintln!("[2/4] Indexing a tenth of the points (R-tree) and vectors (IVF) on {BUILDER_NODE}");
+    print_message!(
+        "[2/4] Indexing a tenth of the points (R-tree) and vectors (IVF) on {BUILDER_NODE}"
+    );
     for index in Index::ALL {
         build_index(
             &builder,
@@ -92,7 +97,7 @@ fn run_demo(arguments: &DemoArguments, dataset: &Dataset) -> Result<Summary> {
         )?;
     }
 
-    eprintln!(
+    print_message!(
         "[3/4] Rebuilding both over all rows while {} processes query them through a {POOL_SIZE} pool",
         arguments.query_processes
     );
@@ -102,7 +107,7 @@ fn run_demo(arguments: &DemoArguments, dataset: &Dataset) -> Result<Summary> {
         builder.storage().get_statistics().staged_page_writes - initial_write_count;
     let pool_statistics = builder.pool().get_statistics();
 
-    eprintln!("[4/4] Killing {BUILDER_NODE}, and querying the new indexes from {READER_NODE}");
+    print_message!("[4/4] Killing {BUILDER_NODE}, and querying the new indexes from {READER_NODE}");
     cluster.kill_node(BUILDER_NODE)?;
     let reader = attach(cluster.get_node_directory(READER_NODE))?;
     let (remote_query_count, approximate_recall) =

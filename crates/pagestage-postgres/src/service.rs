@@ -41,6 +41,8 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     // Standard error is the server log.
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
+        // Reporting a failed log write (EPIPE, ENOSPC) would panic.
+        .log_internal_errors(false)
         .init();
     let node = node::get_node();
     // SAFETY: the control file is in shared memory, and the exit callback has no preconditions.

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
+use pagestage_cluster::print_message;
 use pagestage_proto::{Generation, RelationId};
 use pagestage_shmem::{CacheAligned, Event, Layout, Region, Shared, shared_struct};
 use serde::{Deserialize, Serialize};
@@ -166,9 +167,7 @@ impl Model {
         if self.run.violation_counts[promise as usize].fetch_add(1, Relaxed)
             < MAX_PRINTED_VIOLATIONS
         {
-            // Formatted first, so that the lines of concurrent processes do not interleave.
-            let line = format!("violation of {promise:?}: {detail}\n");
-            eprint!("{line}");
+            print_message!("violation of {promise:?}: {detail}");
         }
     }
 

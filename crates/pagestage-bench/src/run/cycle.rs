@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use pagestage_cluster::print_message;
 use pagestage_proto::PAGE_SIZE;
 
 use super::Run;
@@ -38,7 +39,7 @@ impl Run<'_> {
         let committed_builds = builds.iter().filter(|build| build.is_committed());
         let index_bytes: u64 = committed_builds.map(BuildSummary::get_index_bytes).sum();
         let publish_seconds = self.measure_publish_time(&attempts).as_secs_f64();
-        eprintln!(
+        print_message!(
             "cycle {cycle}: published {:.0} MB in {publish_seconds:.3} s",
             index_bytes as f64 / 1e6
         );

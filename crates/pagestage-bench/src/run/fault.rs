@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
-use pagestage_cluster::{LocalCluster, Node};
+use pagestage_cluster::{LocalCluster, Node, print_message};
 use pagestage_fault::{Action, FaultController, Rule};
 use pagestage_proto::{PAGE_SIZE, StoreNodeId};
 use pagestage_transport::{Direction, get_partition_point};
@@ -56,7 +56,7 @@ impl<'a> FaultInjector<'a> {
                 .context("faults need a local cluster")?;
             self.wait_for_trigger(fault.at)?;
             let start_seconds = self.run.get_run_seconds(Timestamp::now());
-            eprintln!(
+            print_message!(
                 "fault: {kind} of store-{store_node} for {:?}",
                 fault.duration
             );

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use pagestage_cluster::print_message;
 use rustix::fs::{MemfdFlags, Mode};
 
 use crate::clock::{Timestamp, sleep_until};
@@ -138,7 +139,7 @@ impl<'a> ForegroundLoad<'a> {
             closed_loop_rate > 0.0,
             "no request completed in foreground.calibration ({step_duration:?})"
         );
-        eprintln!("closed-loop rate: {closed_loop_rate:.0} requests per second");
+        print_message!("closed-loop rate: {closed_loop_rate:.0} requests per second");
         let mut bounds = 0.0..closed_loop_rate;
         for _ in 0..BISECTION_STEP_COUNT {
             let rate = f64::midpoint(bounds.start, bounds.end);

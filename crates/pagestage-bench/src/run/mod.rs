@@ -19,6 +19,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
 use humantime_serde::re::humantime;
+use pagestage_cluster::print_message;
 use rustix::process::{Resource, Rlimit};
 
 pub use target::{Target, TargetArguments};
@@ -79,7 +80,7 @@ pub fn run_workload(
     if let Some(directory) = &arguments.node_logs
         && let Err(error) = target.copy_node_logs(directory)
     {
-        eprintln!(
+        print_message!(
             "cannot copy the node logs to {}: {error:#}",
             directory.display()
         );
@@ -93,7 +94,7 @@ pub fn run_workload(
     let mut report = result.inspect_err(|_| {
         stopped_nodes
             .iter()
-            .for_each(|message| eprintln!("{message}"))
+            .for_each(|message| print_message!("{message}"))
     })?;
     report.failures.extend(stopped_nodes);
     report.passed = report.failures.is_empty();
@@ -181,14 +182,14 @@ fn list_staged_files(directories: &[PathBuf]) -> BTreeSet<PathBuf> {
 /// Verifies every permanent table and live index after the load has stopped.
 fn verify_final_state(target: &Target, model: &Model) -> Result<u64> {
     if model.plan.workload.run.kill_before_verification {
-        eprintln!("killing and restarting every node");
+        print_message!("killing and restarting every node");
         let cluster = target
             .get_local_cluster()
             .context("the cluster is not local")?;
         cluster.kill_all_nodes()?;
         cluster.up()?;
     }
-    eprintln!("verifying every page");
+    print_message!("verifying every page");
     let mut relations = Vec::new();
     for generation in model
         .indexes
@@ -241,7 +242,7 @@ impl<'a> Run<'a> {
         monitor: Monitor,
     ) -> Result<Self> {
         let plan = &model.plan;
-        eprintln!("probing the roofline");
+        print_message!("probing the roofline");
         let indexes: Vec<_> = plan
             .indexes
             .iter()
@@ -253,7 +254,7 @@ impl<'a> Run<'a> {
             &monitor.get_config().upload,
             &indexes,
         )?;
-        eprintln!(
+        print_message!(
             "creating {} tables on each of {} compute nodes",
             plan.tables.len(),
             plan.nodes.len()
@@ -289,7 +290,7 @@ impl<'a> Run<'a> {
         };
         self.origin = Timestamp::now();
         if load.has_queries() {
-            eprintln!(
+            print_message!(
                 "warm-up and control interval at {:.0} requests/s",
                 observations.load.requests_per_second
             );

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pagestage_client::{ClientConfig, StoreClient};
-use pagestage_cluster::{ClusterLayout, ClusterOptions, LocalCluster, Node, load_client_config};
+use pagestage_cluster::{
+    ClusterLayout, ClusterOptions, LocalCluster, Node, load_client_config, print_message,
+};
 
 use crate::plan::NodePlan;
 use crate::workload::{FaultKind, Workload};
@@ -144,7 +146,7 @@ fn open_running_cluster(workload: &Workload, directory: &Path) -> Result<Option<
         "faults and run.kill_before_verification stop nodes, so they are refused with --cluster"
     );
     if !workload.compute.is_empty() || !workload.store.is_empty() {
-        eprintln!(
+        print_message!(
             "note: the workload's [compute] and [store] tables do not apply to a running cluster"
         );
     }
