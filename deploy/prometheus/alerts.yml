@@ -9,6 +9,37 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} does not answer.'
 
+      # A node that cannot attach exits and is restarted, so some scrapes fail and others report 0.
+      - alert: PagestageComputeNotAttached
+        expr: max_over_time(pagestage_compute_attached[3m]) == 0
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} cannot attach to the store. Its log names the cause.'
+
+      - alert: PagestageCertificateExpiresSoon
+        expr: pagestage_tls_expiry_timestamp_seconds - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The {{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.'
+
+      - alert: PagestageCertificateExpiring
+        expr: pagestage_tls_expiry_timestamp_seconds - time() < 7 * 86400
+        labels:
+          severity: critical
+        annotations:
+          summary: 'The {{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.'
+
+      - alert: PagestageTlsFilesUnusable
+        expr: pagestage_tls_files_usable == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} cannot load its TLS files and uses the previous ones. Its log names the cause.'
+
       - alert: PagestageGroupHasNoLeader
         expr: pagestage_store_leaderless_replicas > 0 or pagestage_store_quarantined_replicas > 0
         for: 2m

@@ -7,7 +7,7 @@ use pagestage_proto::{
     BuildControl, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch, Lsn,
     Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response, StoreNodeId, WriterId,
 };
-use pagestage_transport::Connector;
+use pagestage_transport::{Connector, NameResolver};
 
 use crate::call::{Call, InterruptCheck};
 use crate::extent_cache::ExtentCache;
@@ -74,6 +74,12 @@ impl StoreClient {
     /// once if it returns true.
     pub fn set_descriptor_reclaimer(&mut self, reclaim: impl Fn() -> bool + Send + 'static) {
         self.pool.reclaim_descriptor = Box::new(reclaim);
+    }
+
+    /// Sets the resolver of host names for this client and its later clones. The default one can
+    /// block past the timeout and the interrupt check.
+    pub fn set_name_resolver(&mut self, resolver: impl NameResolver + 'static) {
+        self.pool.connector.set_resolver(resolver);
     }
 
     /// Returns the connector, for connections on other channels.

@@ -21,5 +21,5 @@ pub use appender::LogAppender;
 pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
-pub use pagestage_transport::{TlsConfig, Waker};
+pub use pagestage_transport::{NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker};
 pub use routing::Route;

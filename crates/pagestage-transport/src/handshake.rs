@@ -1,7 +1,6 @@
 //! Opening a connection: the hello exchange and the client's side of it.
 
-use std::io;
-use std::net::ToSocketAddrs;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,7 +12,10 @@ use socket2::{Domain, Socket, Type};
 use crate::input_buffer::InputBuffer;
 use crate::partition::PartitionFilter;
 use crate::stream::Stream;
-use crate::{Connection, Refusal, Role, TlsConfig, TransportError};
+use crate::{
+    Connection, NameResolver, Refusal, Role, SystemResolver, TlsConfig, TlsCredentials,
+    TransportError,
+};
 
 /// The kind of traffic on a connection. Kinds never share one, so none queues behind another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +47,8 @@ pub(crate) type HelloReply = Result<(), Refusal>;
 pub struct Connector {
     cluster: ClusterId,
     origin: Option<StoreNodeId>,
-    tls: Option<Arc<rustls::ClientConfig>>,
+    tls: Option<Arc<TlsCredentials>>,
+    resolver: Arc<dyn NameResolver>,
 }
 
 impl Connector {
@@ -54,7 +57,8 @@ impl Connector {
         Ok(Self {
             cluster,
             origin: None,
-            tls: tls.map(TlsConfig::load_client_config).transpose()?,
+            tls: tls.map(TlsCredentials::load).transpose()?,
+            resolver: Arc::new(SystemResolver),
         })
     }
 
@@ -64,6 +68,11 @@ impl Connector {
             origin: Some(origin),
             ..self
         }
+    }
+
+    /// Replaces [`SystemResolver`], whose lookups ignore every deadline.
+    pub fn set_resolver(&mut self, resolver: impl NameResolver + 'static) {
+        self.resolver = Arc::new(resolver);
     }
 
     /// Connects to `node` at `address` (`host:port`), and waits until it accepts.
@@ -90,11 +99,8 @@ impl Connector {
         address: &str,
         channel: Channel,
     ) -> Result<Connection, TransportError> {
-        // Listeners usually bind IPv4 only, while `localhost` also resolves to `::1`.
-        let socket_address = address
-            .to_socket_addrs()?
-            .min_by_key(|candidate| candidate.is_ipv6())
-            .ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))?;
+        let socket_address: SocketAddr =
+            (address.parse()).or_else(|_| self.resolver.resolve_address(address))?;
         if self.tls.is_none() && !socket_address.ip().is_loopback() {
             return Err(TransportError::TlsRequired(socket_address));
         }
@@ -126,7 +132,7 @@ impl Connector {
     }
 
     fn start_tls(&self, node: StoreNodeId) -> Result<Option<rustls::Connection>, TransportError> {
-        let Some(config) = &self.tls else {
+        let Some(credentials) = &self.tls else {
             return Ok(None);
         };
         let name = Role::Store(node)
@@ -134,7 +140,7 @@ impl Connector {
             .try_into()
             .expect("role names are DNS names");
         Ok(Some(
-            ClientConnection::new(config.clone(), name)
+            ClientConnection::new(credentials.get_client_config(), name)
                 .map_err(TransportError::Tls)?
                 .into(),
         ))

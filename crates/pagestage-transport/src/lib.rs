@@ -4,9 +4,11 @@
 //! runtime and starts no thread, so a database's query processes can use it.
 
 mod connection;
+mod credentials;
 mod error;
 mod handshake;
 mod input_buffer;
+mod names;
 mod partition;
 mod poll;
 mod role;
@@ -15,8 +17,10 @@ mod stream;
 mod tls;
 
 pub use connection::{Connection, MAX_FRAME_BYTES};
+pub use credentials::TlsCredentials;
 pub use error::{Refusal, TransportError};
 pub use handshake::{Channel, Connector};
+pub use names::{NameResolver, SystemResolver};
 pub use partition::{Direction, get_partition_point};
 pub use poll::{Waker, wait_readable};
 pub use role::Role;

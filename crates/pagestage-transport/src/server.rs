@@ -16,7 +16,9 @@ use crate::handshake::{Hello, HelloReply};
 use crate::input_buffer::{BufferBudget, InputBuffer};
 use crate::partition::PartitionFilter;
 use crate::stream::Stream;
-use crate::{Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, TransportError};
+use crate::{
+    Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, TlsCredentials, TransportError,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 256;
@@ -50,7 +52,7 @@ pub struct Peer {
 
 struct Shared {
     config: ServerConfig,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    tls: Option<Arc<TlsCredentials>>,
     listener: TcpListener,
     budget: BufferBudget,
     is_stopping: AtomicBool,
@@ -83,11 +85,7 @@ impl Server {
         if config.tls.is_none() && !config.listen_address.ip().is_loopback() {
             return Err(TransportError::TlsRequired(config.listen_address));
         }
-        let tls = config
-            .tls
-            .as_ref()
-            .map(TlsConfig::load_server_config)
-            .transpose()?;
+        let tls = config.tls.as_ref().map(TlsCredentials::load).transpose()?;
         let listener = TcpListener::bind(config.listen_address)?;
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         config.listen_address = listener.local_addr()?;
@@ -193,8 +191,8 @@ fn open_connection(
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let tls = shared
         .tls
-        .clone()
-        .map(ServerConnection::new)
+        .as_ref()
+        .map(|credentials| ServerConnection::new(credentials.get_server_config()))
         .transpose()
         .map_err(TransportError::Tls)?;
     let stream = Stream::new(socket, tls.map(Into::into))?;

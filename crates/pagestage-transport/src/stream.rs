@@ -86,11 +86,7 @@ impl Stream {
         let Some(tls) = &self.tls else {
             return Some(Role::Local);
         };
-        let certificate =
-            webpki::EndEntityCert::try_from(tls.peer_certificates()?.first()?).ok()?;
-        certificate
-            .valid_dns_names()
-            .find_map(Role::from_certificate_name)
+        crate::tls::get_role(tls.peer_certificates()?)
     }
 
     /// Reads into the non-empty `buffer`; returns 0 if no data is available.

@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+
+use crate::Role;
 
 /// PEM files for mutual TLS.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,56 +33,104 @@ pub enum TlsError {
     Invalid(#[from] rustls::Error),
     #[error("invalid ca_certificate: {0}")]
     Authority(#[from] VerifierBuilderError),
+    #[error("the new certificate does not name the role of the previous one")]
+    RoleChanged,
 }
 
 impl TlsConfig {
-    /// Loads a client configuration that presents this certificate.
-    pub fn load_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
-        let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(self.load_roots()?);
-        Ok(Arc::new(builder.with_client_auth_cert(
-            load_chain(&self.certificate)?,
-            self.load_key()?,
-        )?))
+    /// Returns paths that stay valid after a change of the working directory.
+    pub(crate) fn to_absolute(&self) -> Result<Self, TlsError> {
+        let convert_path = |path| {
+            read_file(path, |path| {
+                std::path::absolute(path).map_err(pem::Error::Io)
+            })
+        };
+        Ok(Self {
+            ca_certificate: convert_path(&self.ca_certificate)?,
+            certificate: convert_path(&self.certificate)?,
+            private_key: convert_path(&self.private_key)?,
+        })
     }
 
-    /// Loads a server configuration that requires a client certificate from the cluster's authority.
-    pub fn load_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
-        let provider = Arc::new(default_provider());
-        let roots = Arc::new(self.load_roots()?);
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let builder = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier);
-        Ok(Arc::new(builder.with_single_cert(
-            load_chain(&self.certificate)?,
-            self.load_key()?,
-        )?))
-    }
-
-    fn load_roots(&self) -> Result<RootCertStore, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in load_chain(&self.ca_certificate)? {
-            roots.add(certificate)?;
-        }
-        Ok(roots)
-    }
-
-    fn load_key(&self) -> Result<PrivateKeyDer<'static>, TlsError> {
-        PrivateKeyDer::from_pem_file(&self.private_key).map_err(|cause| TlsError::Read {
-            path: self.private_key.clone(),
-            cause,
+    pub(crate) fn read_files(&self) -> Result<TlsFiles, TlsError> {
+        let read_chain = |path| CertificateDer::pem_file_iter(path)?.collect();
+        Ok(TlsFiles {
+            ca_certificates: read_file(&self.ca_certificate, read_chain)?,
+            certificates: read_file(&self.certificate, read_chain)?,
+            private_key: read_file(&self.private_key, PrivateKeyDer::from_pem_file)?,
         })
     }
 }
 
-fn load_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|cause| TlsError::Read {
-            path: path.to_owned(),
-            cause,
-        })
+/// The decoded contents of the files of a [`TlsConfig`].
+#[derive(PartialEq)]
+pub(crate) struct TlsFiles {
+    pub(crate) ca_certificates: Vec<CertificateDer<'static>>,
+    pub(crate) certificates: Vec<CertificateDer<'static>>,
+    private_key: PrivateKeyDer<'static>,
+}
+
+impl TlsFiles {
+    pub(crate) fn create_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
+        let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(self.create_roots()?);
+        Ok(Arc::new(builder.with_client_auth_cert(
+            self.certificates.clone(),
+            self.private_key.clone_key(),
+        )?))
+    }
+
+    pub(crate) fn create_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
+        let builder = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(self.create_verifier()?);
+        Ok(Arc::new(builder.with_single_cert(
+            self.certificates.clone(),
+            self.private_key.clone_key(),
+        )?))
+    }
+
+    /// Fails unless the certificate is valid at `time`, is signed by the authority, and names the
+    /// role of `previous`. Peers would refuse any other, which a client does not retry.
+    pub(crate) fn verify_renewal(&self, previous: &Self, time: UnixTime) -> Result<(), TlsError> {
+        let (certificate, intermediates) =
+            (self.certificates.split_first()).ok_or(rustls::Error::NoCertificatesPresented)?;
+        (self.create_verifier()?).verify_client_cert(certificate, intermediates, time)?;
+        if get_role(&self.certificates) != get_role(&previous.certificates) {
+            return Err(TlsError::RoleChanged);
+        }
+        Ok(())
+    }
+
+    fn create_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, TlsError> {
+        let (roots, provider) = (Arc::new(self.create_roots()?), Arc::new(default_provider()));
+        Ok(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+    }
+
+    fn create_roots(&self) -> Result<RootCertStore, TlsError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in &self.ca_certificates {
+            roots.add(certificate.clone())?;
+        }
+        Ok(roots)
+    }
+}
+
+/// Returns the role that the first certificate of `chain` names.
+pub(crate) fn get_role(chain: &[CertificateDer<'_>]) -> Option<Role> {
+    webpki::EndEntityCert::try_from(chain.first()?)
+        .ok()?
+        .valid_dns_names()
+        .find_map(Role::from_certificate_name)
+}
+
+fn read_file<'a, T>(
+    path: &'a Path,
+    read: impl FnOnce(&'a Path) -> Result<T, pem::Error>,
+) -> Result<T, TlsError> {
+    read(path).map_err(|cause| TlsError::Read {
+        path: path.to_owned(),
+        cause,
+    })
 }

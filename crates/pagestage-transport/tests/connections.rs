@@ -280,3 +280,39 @@ fn log_channel_refuses_a_frame_larger_than_an_append() {
         );
     }
 }
+
+#[test]
+fn new_connections_use_renewed_files_once_they_are_consistent() {
+    let (writer, store) = (Role::Writer(DatabaseId(0)), Role::Store(NODE));
+    let (old_authority, new_authority) = (Authority::new(), Authority::new());
+    let [server_tls, client_tls] =
+        [store, writer].map(|role| old_authority.issue_certificate(role));
+    let server = start_echo_server(create_config(Some(server_tls.clone())));
+    let connector = Connector::new(CLUSTER, Some(&client_tls)).unwrap();
+    let address = server.local_address().to_string();
+    let connect = |connector: &Connector| {
+        connector.connect(NODE, &address, Channel::Foreground, get_deadline())
+    };
+    let mut old_connection = connect(&connector).unwrap();
+
+    // The server and the client each refuse a certificate for another role, and every partial copy.
+    for (tls, role) in [(&server_tls, store), (&client_tls, writer)] {
+        for source in [
+            old_authority.issue_certificate(Role::Reader),
+            new_authority.issue_certificate(role),
+        ] {
+            fs::copy(&source.private_key, &tls.private_key).unwrap();
+            check_echo(&mut connect(&connector).unwrap(), writer);
+            fs::copy(&source.certificate, &tls.certificate).unwrap();
+            check_echo(&mut connect(&connector).unwrap(), writer);
+        }
+    }
+    let new_tls = new_authority.issue_certificate(writer);
+    let new_connector = Connector::new(CLUSTER, Some(&new_tls)).unwrap();
+    connect(&new_connector).unwrap_err();
+
+    fs::copy(&new_tls.ca_certificate, &server_tls.ca_certificate).unwrap();
+    check_echo(&mut connect(&new_connector).unwrap(), writer);
+    check_echo(&mut connect(&connector).unwrap(), writer);
+    check_echo(&mut old_connection, writer);
+}

@@ -1,5 +1,6 @@
 //! `pagestage store` and `pagestage compute`: the process around a node.
 
+mod certificates;
 mod config;
 mod monitoring;
 
@@ -12,15 +13,16 @@ use anyhow::{Result, anyhow};
 use pagestage_cluster::ConfigFile;
 use pagestage_compute::ComputeNode;
 use pagestage_store::StoreNode;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use self::certificates::load_credentials;
 use self::config::{LogFormat, MonitoringConfig, parse_store_config};
 pub use self::config::{parse_compute_config, validate_node_config};
 use self::monitoring::Monitor;
@@ -77,40 +79,48 @@ impl RunningNode for ComputeNode {
 }
 
 pub fn run_store_node(config_path: &Path) -> Result<Report> {
+    let reload_signals = Signals::new([SIGHUP])?;
     pagestage_shmem::limit_heap_arenas();
     let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(node_id = %config.node_id, listen_address = %config.listen_address, "store node is starting");
     let monitor = Monitor::start(
         monitoring.listen_address,
-        config.tls.as_ref(),
+        load_credentials(config.tls.as_ref(), reload_signals)?,
+        Registry::with_prefix(METRIC_PREFIX),
         "recovering its data directory",
     )?;
-    supervise_node(
-        StoreNode::start(config)?,
-        &monitor,
-        Registry::with_prefix(METRIC_PREFIX),
-    )
+    supervise_node(StoreNode::start(config)?, &monitor)
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {
+    let reload_signals = Signals::new([SIGHUP])?;
     // A store node does not do this: it allocates a buffer per range read, and scans would slow down.
     pagestage_shmem::limit_retained_heap();
     let (config, monitoring) = parse_compute_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(database = %config.database, "compute node is starting");
-    let monitor = Monitor::start(
-        monitoring.listen_address,
-        config.store.tls.as_ref(),
-        "attaching to the store",
-    )?;
     let mut registry = Registry::with_prefix(METRIC_PREFIX);
     registry.register(
         "staging_quota_bytes",
         "The value of staging.quota",
         ConstGauge::new(config.staging.quota.0 as i64),
     );
-    supervise_node(ComputeNode::start(config)?, &monitor, registry)
+    let is_attached = <Gauge>::default();
+    registry.register(
+        "compute_attached",
+        "0 until the compute node has attached to the store as its database's writer",
+        is_attached.clone(),
+    );
+    let monitor = Monitor::start(
+        monitoring.listen_address,
+        load_credentials(config.store.tls.as_ref(), reload_signals)?,
+        registry,
+        "attaching to the store",
+    )?;
+    let node = ComputeNode::start(config)?;
+    is_attached.set(1);
+    supervise_node(node, &monitor)
 }
 
 fn initialize_process(config: &MonitoringConfig) -> Result<()> {
@@ -155,12 +165,9 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
 /// Runs `node` until it fails, or until SIGTERM or SIGINT arrives.
 ///
 /// Before this call those signals end the process at once, as a node is safe to kill at any time.
-fn supervise_node<N: RunningNode>(
-    node: N,
-    monitor: &Monitor,
-    mut registry: Registry,
-) -> Result<Report> {
+fn supervise_node<N: RunningNode>(node: N, monitor: &Monitor) -> Result<Report> {
     let signals = forward_signals()?;
+    let mut registry = Registry::with_prefix(METRIC_PREFIX);
     node.register_metrics(&mut registry);
     let node = Arc::new(RwLock::new(Some(node)));
     let monitored_node = Arc::clone(&node);

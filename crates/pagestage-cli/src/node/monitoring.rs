@@ -6,10 +6,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use pagestage_client::TlsConfig;
+use pagestage_client::TlsCredentials;
 use pagestage_cluster::Health;
-use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::registry::Registry;
+
+use super::certificates::CertificateCollector;
 
 /// Each thread serves one connection at a time, which bounds memory under a flood (R9).
 const THREAD_COUNT: usize = 4;
@@ -25,7 +27,9 @@ type ReadinessCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
 pub struct Monitor {
     /// Why the node is not ready until it has started.
     startup_reason: &'static str,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    /// The metrics that exist before the node has started.
+    process_registry: Registry,
+    tls: Option<Arc<TlsCredentials>>,
     started_node: OnceLock<(Registry, ReadinessCheck)>,
 }
 
@@ -34,18 +38,20 @@ impl Monitor {
     /// A loopback address serves plain HTTP, and any other one uses mutual TLS (R9).
     pub fn start(
         address: Option<SocketAddr>,
-        tls: Option<&TlsConfig>,
+        tls: Option<Arc<TlsCredentials>>,
+        mut process_registry: Registry,
         startup_reason: &'static str,
     ) -> Result<Arc<Self>> {
+        process_registry.register_collector(Box::new(CertificateCollector(tls.clone())));
         let tls = match address {
-            Some(address) if !address.ip().is_loopback() => Some(
-                tls.with_context(|| format!("monitoring address {address} requires TLS"))?
-                    .load_server_config()?,
-            ),
+            Some(address) if !address.ip().is_loopback() => {
+                Some(tls.with_context(|| format!("monitoring address {address} requires TLS"))?)
+            }
             _ => None,
         };
         let monitor = Arc::new(Self {
             startup_reason,
+            process_registry,
             tls,
             started_node: OnceLock::new(),
         });
@@ -92,7 +98,8 @@ impl Monitor {
         let Some(tls) = &self.tls else {
             return self.serve_request(&mut stream);
         };
-        let connection = rustls::ServerConnection::new(tls.clone()).map_err(io::Error::other)?;
+        let connection =
+            rustls::ServerConnection::new(tls.get_server_config()).map_err(io::Error::other)?;
         let mut stream = rustls::StreamOwned::new(connection, stream);
         self.serve_request(&mut stream)?;
         stream.conn.send_close_notify();
@@ -132,12 +139,11 @@ impl Monitor {
 
     fn encode_metrics(&self) -> io::Result<String> {
         let mut text = String::new();
-        let empty_registry = Registry::default();
-        let registry = self
-            .started_node
-            .get()
-            .map_or(&empty_registry, |(registry, _)| registry);
-        encode(&mut text, registry).map_err(io::Error::other)?;
+        encode_registry(&mut text, &self.process_registry).map_err(io::Error::other)?;
+        if let Some((registry, _)) = self.started_node.get() {
+            encode_registry(&mut text, registry).map_err(io::Error::other)?;
+        }
+        encode_eof(&mut text).map_err(io::Error::other)?;
         Ok(text)
     }
 
@@ -219,6 +225,7 @@ impl Write for DeadlineStream {
 
 #[cfg(test)]
 mod tests {
+    use pagestage_client::TlsConfig;
     use pagestage_cluster::CertificateAuthority;
     use pagestage_proto::{ClusterId, DatabaseId};
     use pagestage_transport::Role;
@@ -229,7 +236,9 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let socket = TcpStream::connect(listener.local_addr()?)?;
         let connection = rustls::ClientConnection::new(
-            client_tls.load_client_config().unwrap(),
+            TlsCredentials::load(client_tls)
+                .unwrap()
+                .get_client_config(),
             "localhost".try_into().unwrap(),
         );
         let mut stream = rustls::StreamOwned::new(connection.unwrap(), socket);
@@ -253,7 +262,8 @@ mod tests {
         let node_tls = issue_certificate("cluster", Role::Writer(DatabaseId(0)));
         let monitor = Monitor {
             startup_reason: "starting",
-            tls: Some(node_tls.load_server_config().unwrap()),
+            process_registry: Registry::default(),
+            tls: Some(TlsCredentials::load(&node_tls).unwrap()),
             started_node: OnceLock::new(),
         };
         let response =

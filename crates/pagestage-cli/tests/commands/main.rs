@@ -8,5 +8,6 @@ mod formats;
 mod harness;
 mod membership;
 mod monitoring;
+mod processes;
 mod relations;
 mod tls;
