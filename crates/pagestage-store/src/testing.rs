@@ -114,11 +114,11 @@ impl TestCluster {
         self.cluster_id
     }
 
-    /// Lists the addresses of all nodes, running or not.
+    /// Lists the addresses of all nodes, running or not. One on 127.0.0.1 is named `localhost`.
     pub fn list_addresses(&self) -> Vec<StoreAddress> {
         let to_address = |config: &StoreConfig| StoreAddress {
             id: config.node_id,
-            address: config.listen_address.to_string(),
+            address: (config.listen_address.to_string()).replace("127.0.0.1:", "localhost:"),
         };
         self.configs.iter().map(to_address).collect()
     }

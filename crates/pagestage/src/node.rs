@@ -3,7 +3,9 @@
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use pagestage_proto::{BuildId, Epoch, FORK_COUNT, Fork, Generation, PAGE_SIZE, RelationId};
+use pagestage_proto::{
+    BuildId, ClusterMap, Epoch, FORK_COUNT, Fork, Generation, PAGE_SIZE, RelationId,
+};
 use pagestage_shmem::{
     CacheAligned, Event, ExitFlag, FenceTable, Format, FormatError, FormatHeader, Layout,
     ProcessIdentity, ProcessTable, Region, Shared, SharedBytes, shared_struct,
@@ -19,12 +21,12 @@ use crate::staging::page_table::{FANOUT, PageTable, TreeNode};
 use crate::staging::segment::SegmentLayout;
 use crate::state::State;
 use crate::statistics::{FENCE_HOLD_HISTORY, StatisticsTable};
-use crate::store_map::{STORE_MAP_CAPACITY, StoreMap};
+use crate::store_map::{AddressTable, PublishedValue, STORE_MAP_CAPACITY};
 use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 8,
+    version: 9,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -129,7 +131,8 @@ pub(crate) struct Node {
     pub pacing: Shared<Pacing>,
     pub log: NodeLog,
     pub tree_nodes: Shared<[TreeNode]>,
-    pub store_map: StoreMap,
+    pub store_map: PublishedValue<ClusterMap>,
+    pub store_addresses: PublishedValue<AddressTable>,
     stop_detail: SharedBytes,
 }
 
@@ -151,6 +154,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let pacing = layout.add();
     let stop_detail = layout.add_bytes(STOP_DETAIL_CAPACITY);
     let (map_stamp, map_bytes) = (layout.add(), layout.add_bytes(STORE_MAP_CAPACITY));
+    let (address_stamp, address_bytes) = (layout.add(), layout.add_bytes(STORE_MAP_CAPACITY));
     let processes = layout.add_region(ProcessTable::get_memory_size(slot_count));
     let fences = layout.add_region(FenceTable::get_memory_size(relation_count, slot_count));
     let (catalog_entries, buckets) = (
@@ -200,10 +204,11 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
         pacing: region.view(pacing),
         log: NodeLog::attach(&region.view(log), &config.log),
         tree_nodes: region.view(tree_nodes),
-        store_map: StoreMap {
-            stamp: region.view(map_stamp),
-            bytes: region.view(map_bytes),
-        },
+        store_map: PublishedValue::new(region.view(map_stamp), region.view(map_bytes)),
+        store_addresses: PublishedValue::new(
+            region.view(address_stamp),
+            region.view(address_bytes),
+        ),
         stop_detail: region.view(stop_detail),
     }))
 }

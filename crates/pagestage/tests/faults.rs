@@ -3,6 +3,8 @@
 
 #[path = "faults/races.rs"]
 mod races;
+#[path = "faults/resources.rs"]
+mod resources;
 mod support;
 
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};

@@ -73,6 +73,11 @@ impl Server {
             .create(true)
             .append(true)
             .open(self.directory.join("log"))?;
+        self.spawn_postmaster_with_log(log)
+    }
+
+    /// Like [`Self::spawn_postmaster`], with `log` as standard output and standard error.
+    pub fn spawn_postmaster_with_log(&mut self, log: File) -> Result<()> {
         let mut command = create_command("postgres");
         command
             .arg("-D")

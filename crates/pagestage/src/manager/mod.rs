@@ -95,7 +95,7 @@ impl StorageManager {
         let attachment = Attachment {
             process: node.processes.register()?,
             remote: Mutex::new(RemoteReader::new(
-                config,
+                &node,
                 interrupt.clone(),
                 Arc::clone(&handles),
             )?),

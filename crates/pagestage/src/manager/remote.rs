@@ -11,10 +11,11 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
+use crate::Result;
+use crate::node::Node;
 use crate::pacing::RequestKind;
 use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
-use crate::{NodeConfig, Result};
 
 /// Bounds the buffer of a scattered read.
 const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
@@ -30,11 +31,12 @@ pub(super) struct RemoteReader {
 
 impl RemoteReader {
     pub fn new(
-        config: &NodeConfig,
+        node: &Node,
         interrupt: InterruptCheck,
         handles: Arc<Mutex<HandleCache>>,
     ) -> Result<Self> {
-        let mut client = StoreClient::new(&config.store)?;
+        let mut client = StoreClient::new(&node.config.store)?;
+        client.set_name_resolver(node.store_addresses.clone());
         client.set_interrupt_check(move || interrupt.is_interrupted());
         // Cached handles may have taken every descriptor, and a read would then never connect.
         client.set_descriptor_reclaimer(move || {

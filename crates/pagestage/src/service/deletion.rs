@@ -17,6 +17,7 @@ use super::registry::Registry;
 use super::space::StagedFiles;
 use crate::Result;
 use crate::node::Node;
+use crate::staging::file::get_occupied_bytes;
 use crate::staging::segment::Run;
 
 /// Bytes that one truncation frees.
@@ -31,12 +32,16 @@ const MAX_DELETION_DELAY: Duration = Duration::from_millis(10);
 /// its page cache was freed (journal/foreground-bound.md).
 const BACKGROUND_DELETION_TIME: Duration = Duration::from_hours(1);
 
+/// Only the largest builds, up to this many, yield to queries. Otherwise the backlog would grow for as
+/// long as builds end faster than the paced deletion frees them.
+const MAX_POSTPONED_DELETIONS: usize = 16;
+
 /// Only a backstop: a new deletion and the node's stop both end the wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Deletion {
     relation: RelationId,
-    is_build: bool,
+    can_be_postponed: bool,
     remaining_segments: VecDeque<Run>,
     /// Bytes per second; see [`BACKGROUND_DELETION_TIME`].
     background_rate: u64,
@@ -46,10 +51,10 @@ struct Deletion {
 impl Deletion {
     fn new(node: &Node, files: StagedFiles) -> Self {
         let remaining_segments = VecDeque::from_iter(files.list_runs(node, usize::MAX));
-        let total_bytes: u64 = remaining_segments.iter().map(Run::count_bytes).sum();
+        let total_bytes = sum_bytes(&remaining_segments);
         Self {
             relation: files.relation,
-            is_build: files.is_build,
+            can_be_postponed: files.is_build,
             remaining_segments,
             background_rate: (total_bytes / BACKGROUND_DELETION_TIME.as_secs())
                 .max(node.config.pacing.min_rate.0),
@@ -60,7 +65,10 @@ impl Deletion {
     /// Returns how long the next step should yield to queries.
     fn get_delay(&self, core: &Core, registry: &Registry) -> Option<Duration> {
         // The space of a build is not needed until a request lacks it.
-        if !self.is_build || self.remaining_segments.is_empty() || registry.space_waiter_count > 0 {
+        if !self.can_be_postponed
+            || self.remaining_segments.is_empty()
+            || registry.space_waiter_count > 0
+        {
             return None;
         }
         let is_background = core.deletion_limiter.get_rate().is_some()
@@ -115,6 +123,7 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
             });
             registry.space.recycle_tree_nodes(&tree_nodes);
             deletions.push_back(Deletion::new(&core.node, files));
+            limit_postponed_deletions(deletions);
         }
         let mut timeout = IDLE_TIMEOUT;
         for (index, deletion) in deletions.iter().enumerate() {
@@ -129,6 +138,22 @@ fn take_next_deletion(core: &Core, deletions: &mut VecDeque<Deletion>) -> Option
     None
 }
 
+/// Restores [`MAX_POSTPONED_DELETIONS`] after one deletion was added.
+fn limit_postponed_deletions(deletions: &mut VecDeque<Deletion>) {
+    let postponed =
+        Vec::from_iter((deletions.iter_mut()).filter(|deletion| deletion.can_be_postponed));
+    if postponed.len() > MAX_POSTPONED_DELETIONS
+        && let Some(smallest) =
+            (postponed.into_iter()).min_by_key(|deletion| sum_bytes(&deletion.remaining_segments))
+    {
+        smallest.can_be_postponed = false;
+    }
+}
+
+fn sum_bytes(segments: &VecDeque<Run>) -> u64 {
+    segments.iter().map(Run::count_bytes).sum()
+}
+
 /// Frees one paced step at the end of the file. Returns whether no further step is possible: the
 /// file has reached `target_size`, or it cannot be truncated.
 pub(super) fn shrink_segment(core: &Core, path: &Path, target_size: u64) -> bool {
@@ -136,10 +161,16 @@ pub(super) fn shrink_segment(core: &Core, path: &Path, target_size: u64) -> bool
     let start_time = Instant::now();
     let truncate_file = || {
         let file = OpenOptions::new().write(true).open(path)?;
-        let size = file.metadata()?.len();
-        let freed_bytes = size.saturating_sub(target_size).min(DELETION_STEP_BYTES);
-        file.set_len(size - freed_bytes)?;
-        io::Result::Ok((size - freed_bytes, freed_bytes))
+        let metadata = file.metadata()?;
+        let (size, occupied_bytes) = (metadata.len(), get_occupied_bytes(&metadata));
+        // Without `fallocate`, a file with one page has the size of a whole segment.
+        let max_removed_bytes = match occupied_bytes {
+            ..=DELETION_STEP_BYTES => size,
+            _ => DELETION_STEP_BYTES,
+        };
+        let removed_bytes = size.saturating_sub(target_size).min(max_removed_bytes);
+        file.set_len(size - removed_bytes)?;
+        io::Result::Ok((size - removed_bytes, removed_bytes.min(occupied_bytes)))
     };
     let (new_size, freed_bytes) = truncate_file().unwrap_or_default();
     // The last step does not wait, or small relations could be dropped faster than they are deleted.

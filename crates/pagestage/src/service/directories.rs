@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::WriterId;
 
+use crate::staging::file::get_occupied_bytes;
 use crate::staging::segment::SEGMENT_EXTENSION;
 use crate::{Error, NodeConfig, Result};
 
@@ -79,9 +80,25 @@ impl NodeDirectories {
             })
     }
 
+    /// Returns the disk space of all segment files.
+    pub fn measure_occupied_bytes(&self) -> Result<u64> {
+        // A file that was deleted after the listing occupies nothing.
+        let files = self.list_segments()?.into_iter().flat_map(fs::metadata);
+        Ok(files.map(|metadata| get_occupied_bytes(&metadata)).sum())
+    }
+
     /// Deletes every segment file. It works from the directory listing, so it does not matter
     /// which files an interrupted deletion has left (S7).
     pub fn remove_segments(&self) -> Result<()> {
+        for path in self.list_segments()? {
+            remove_segment(&path).map_err(|error| Error::from_io("delete", &path, &error))?;
+            pagestage_fault::hit("manager.start.segment_unlinked");
+        }
+        Ok(())
+    }
+
+    fn list_segments(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
         for directory in &self.staging {
             let convert_error = |error| Error::from_io("list", &directory.path, &error);
             for entry in fs::read_dir(&directory.path).map_err(convert_error)? {
@@ -90,13 +107,11 @@ impl NodeDirectories {
                     .extension()
                     .is_some_and(|extension| extension == SEGMENT_EXTENSION)
                 {
-                    remove_segment(&path)
-                        .map_err(|error| Error::from_io("delete", &path, &error))?;
-                    pagestage_fault::hit("manager.start.segment_unlinked");
+                    paths.push(path);
                 }
             }
         }
-        Ok(())
+        Ok(paths)
     }
 }
 

@@ -33,7 +33,7 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
             Err(ClientError::Interrupted) => {}
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }
-        node.store_map.publish_map(client.poll_cluster_map());
+        node.store_map.publish_value(client.poll_cluster_map());
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ mod directories;
 mod heartbeat;
 mod late_records;
 mod metrics;
+mod names;
 mod pacing;
 mod recovery;
 mod registry;
@@ -94,6 +95,7 @@ impl Service {
             threads: Vec::new(),
             _exit_watch: exit_watch,
         };
+        service.spawn_thread("names", names::resolve_names)?;
         service.spawn_thread("requests", requests::serve_requests)?;
         service.spawn_thread("recovery", recovery::watch_processes)?;
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
@@ -158,7 +160,7 @@ impl Drop for Service {
 }
 
 impl Core {
-    /// Returns a client that reads no TLS file, and works after all `store_nodes` have been retired.
+    /// Returns a client that works without the TLS files, and after all `store_nodes` have been retired.
     fn create_client(&self) -> StoreClient {
         self.client.lock().clone()
     }
@@ -189,6 +191,9 @@ impl Core {
         directories.remove_segments()?;
         hit("manager.start.staging_emptied");
 
+        // From here on only the threads of `names` wait for a name server.
+        node.store_map.publish_value(client.poll_cluster_map());
+        client.set_name_resolver(node.store_addresses.clone());
         let mut filter = LateRecordFilter::new(&node.catalog, &relations);
         let log_writer = LogWriter::start(
             &node.log,
@@ -224,8 +229,10 @@ impl Core {
                 thread::current().name().unwrap_or_default()
             ),
         };
-        tracing::error!(detail, "the compute node stops");
+        // The stop ends the wait of every request. It comes first, because the host's subscriber
+        // can panic or block.
         self.node.stop(&detail);
+        let _ = catch_unwind(|| tracing::error!(detail, "the compute node stops"));
     }
 
     /// Reserves log capacity for `chunk_count` pages or page-less records.

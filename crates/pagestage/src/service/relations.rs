@@ -199,11 +199,22 @@ impl Core {
         caller: Caller<'_>,
         mut claim: impl FnMut(&mut Registry, u64) -> Result<T>,
     ) -> Result<T> {
+        // The measurement lists the directories, so it is left out unless it decides the result.
+        let mut needs_occupied_bytes = false;
         loop {
             let deletion_count = self.node.header.deletion_count.load(SeqCst);
+            let occupied_bytes = match needs_occupied_bytes {
+                true => self.directories.measure_occupied_bytes()?,
+                false => 0,
+            };
             let free_bytes = self.directories.measure_free_bytes()?;
             let mut registry = self.registry.lock();
+            let free_bytes = registry.space.subtract_grants(free_bytes, occupied_bytes);
             let result = claim(&mut registry, free_bytes);
+            if !needs_occupied_bytes && matches!(result, Err(Error::StagingFull { .. })) {
+                needs_occupied_bytes = true;
+                continue;
+            }
             let lacks_space = matches!(
                 result,
                 Err(Error::QuotaExceeded { .. } | Error::StagingFull { .. })

@@ -26,22 +26,26 @@ pub(super) fn serve_requests(core: &Core) -> Result<()> {
             .find(|mailbox| mailbox.needs_handler())
     };
     thread::scope(|scope| {
-        while !node.is_stopped() {
-            let Some(mailbox) = find_unhandled() else {
-                mailboxes.handler_needed.wait_until(Duration::MAX, || {
-                    node.is_stopped() || find_unhandled().is_some()
-                });
-                continue;
-            };
-            mailbox.set_has_handler(true);
-            if let Err(error) = spawn_scoped(core, scope, "request", move || {
-                serve_mailbox(core, scope, mailbox)
-            }) {
-                tracing::warn!(%error, "cannot start a request thread; retrying");
-                mailbox.set_has_handler(false);
-                node.wait_for_stop(WAIT_SLICE);
+        // Nested, because after a panic the scope waits for threads that exit only after the stop.
+        core.run_or_stop(|| {
+            while !node.is_stopped() {
+                let Some(mailbox) = find_unhandled() else {
+                    mailboxes.handler_needed.wait_until(Duration::MAX, || {
+                        node.is_stopped() || find_unhandled().is_some()
+                    });
+                    continue;
+                };
+                mailbox.set_has_handler(true);
+                if let Err(error) = spawn_scoped(core, scope, "request", move || {
+                    serve_mailbox(core, scope, mailbox)
+                }) {
+                    tracing::warn!(%error, "cannot start a request thread; retrying");
+                    mailbox.set_has_handler(false);
+                    node.wait_for_stop(WAIT_SLICE);
+                }
             }
-        }
+            Ok(())
+        });
     });
     Ok(())
 }

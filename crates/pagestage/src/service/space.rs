@@ -19,8 +19,10 @@ use crate::{Error, MAX_BLOCK_COUNT, Result};
 /// by at most this many blocks.
 const MAX_GRANT_SURPLUS: u32 = 2048;
 
-/// The least surplus for a build, which is sure to grow.
-const MIN_BUILD_GRANT_SURPLUS: u32 = 256;
+/// A build is likely to grow, so its surplus is at least [`BUILD_GRANT_SURPLUS_FACTOR`] times the
+/// fork, up to this many blocks.
+const BUILD_GRANT_SURPLUS: u32 = 256;
+const BUILD_GRANT_SURPLUS_FACTOR: u32 = 7;
 
 /// A smaller relation cannot cause a flush burst, and is left to the kernel's write-back.
 const MIN_WRITEBACK_BYTES: u64 = 16 << 20;
@@ -29,7 +31,7 @@ pub(super) struct StagingSpace {
     accounts: HashMap<RelationId, Account>,
     /// Sum of [`Account::get_charged_bytes`].
     charged_bytes: u64,
-    /// Sum of [`Account::get_granted_bytes`]. The rest of the charge is not yet taken from a disk.
+    /// Sum of [`Account::get_granted_bytes`].
     granted_bytes: u64,
     recycled_tree_nodes: Vec<u32>,
     untouched_tree_nodes: Range<u32>,
@@ -97,7 +99,14 @@ impl StagingSpace {
         }
     }
 
-    /// Fails unless the quota, and the `free_bytes` of the disks, cover `requested_bytes` more.
+    /// Returns the part of `free_bytes` that is not owed to a grant, if the segment files occupy
+    /// `occupied_bytes`. `fallocate` reserves nothing on ZFS, so a granted block may be free (S3).
+    pub fn subtract_grants(&self, free_bytes: u64, occupied_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.granted_bytes.saturating_sub(occupied_bytes))
+    }
+
+    /// Fails unless the quota and `free_bytes`, a result of [`Self::subtract_grants`], cover
+    /// `requested_bytes` more.
     pub fn check_available(
         &self,
         node: &Node,
@@ -393,7 +402,7 @@ impl StagingSpace {
 /// The surplus ends with the segment, so that no file is created ahead of its first block.
 fn add_surplus(node: &Node, entry: &CatalogEntry, block_count: u32) -> u32 {
     let min_surplus = if entry.state.load() == State::Building {
-        MIN_BUILD_GRANT_SURPLUS
+        BUILD_GRANT_SURPLUS.min(block_count.saturating_mul(BUILD_GRANT_SURPLUS_FACTOR))
     } else {
         0
     };

@@ -4,10 +4,10 @@
 //! and is paid under the inode lock. Long writes and the kernel's read-ahead create large folios,
 //! so this module splits the former and replaces the latter (S4).
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, Metadata, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -33,6 +33,12 @@ const TMPFS_ALLOCATION_STEP_BYTES: u64 = 128 << 10;
 pub(crate) fn is_on_tmpfs(file: &File) -> bool {
     const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
     rustix::fs::fstatfs(file).is_ok_and(|file_system| file_system.f_type == TMPFS_MAGIC)
+}
+
+/// Returns the disk space of a file, which is less than its size if it is sparse or compressed.
+pub(crate) fn get_occupied_bytes(metadata: &Metadata) -> u64 {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    metadata.blocks() * STAT_BLOCK_BYTES
 }
 
 /// Whether an open may create the file. Only an extend may (S1).
@@ -71,9 +77,9 @@ impl SegmentFile {
         })
     }
 
-    /// Allocates the blocks of `run`, so that no later write of them needs disk space (S3).
+    /// Allocates the blocks of `run`, so that no later write of them needs disk space (S3). Where
+    /// the file system reserves nothing, the service's accounting keeps that space free instead.
     pub fn allocate_run(&self, run: &Run) -> io::Result<()> {
-        check_io("manager.segment.allocate")?;
         let run_bytes = run.count_bytes();
         let step_bytes = match is_on_tmpfs(&self.file) {
             true => TMPFS_ALLOCATION_STEP_BYTES,
@@ -84,10 +90,14 @@ impl SegmentFile {
             retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), offset, length))
         };
         let mut starts = (0..run_bytes).step_by(step_bytes as usize);
-        match starts.try_for_each(allocate_step) {
+        let result = check_io("manager.segment.allocate")
+            .and_then(|()| Ok(starts.try_for_each(allocate_step)?));
+        match result {
             // Always the full size: with a smaller one, a slow worker could shrink the file.
-            Err(Errno::OPNOTSUPP) => self.file.set_len(self.segment_bytes),
-            result => Ok(result?),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
+                self.file.set_len(self.segment_bytes)
+            }
+            result => result,
         }
     }
 

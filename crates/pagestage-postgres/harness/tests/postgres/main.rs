@@ -3,6 +3,7 @@
 mod builds;
 mod commands;
 mod load;
+mod operations;
 mod outages;
 mod recovery;
 mod refusals;
