@@ -72,7 +72,7 @@ pub struct ReplicationConfig {
     pub max_retained_log: ByteSize,
     /// Memory per replica for entries that are not yet applied. Appends wait at this limit.
     pub max_unapplied_log: ByteSize,
-    /// Bytes per second at which a node sends snapshots of databases.
+    /// Bytes per second at which a node sends snapshots of databases, unless the writer needs more.
     pub snapshot_rate: ByteSize,
     /// Preallocated disk space that is released when a log write finds the disk full, so that
     /// aborts and drops can still be logged (R5).

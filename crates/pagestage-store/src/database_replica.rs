@@ -1,6 +1,6 @@
 //! A database's state machine together with its Raft group.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -111,11 +111,15 @@ impl StateMachine for Database {
         let snapshot = self.export_snapshot();
         (
             snapshot.get_index(),
-            Box::new(move |output| Ok(snapshot.write_to(output)?)),
+            Box::new(move |requests, output| Ok(snapshot.write_difference(requests, output)?)),
         )
     }
 
-    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError> {
-        Ok(self.install_snapshot(input).map(drop)?)
+    fn restore_snapshot(
+        &self,
+        input: &mut dyn Read,
+        requests: &mut dyn Write,
+    ) -> Result<(), NodeError> {
+        Ok(self.install_difference(input, requests).map(drop)?)
     }
 }

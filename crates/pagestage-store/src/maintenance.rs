@@ -166,15 +166,16 @@ fn run_compaction(groups: &Groups) {
     let context = &groups.context;
     for round in 0.. {
         let leaders = groups.liveness.collect_leader_reports();
+        let mut catch_up_bytes = 0;
         for group in groups.list_groups() {
-            group.compact_log(
+            catch_up_bytes += group.compact_log(
                 leaders
                     .get(&group.id)
                     .map_or(0, |leader| leader.replicated_index),
             );
         }
         if round % COMPACTIONS_PER_PURGE == 0
-            && let Err(error) = purge_log(groups)
+            && let Err(error) = purge_log(groups, catch_up_bytes)
         {
             tracing::warn!(%error, "cannot purge the Raft log");
         }
@@ -188,10 +189,12 @@ fn run_compaction(groups: &Groups) {
 }
 
 /// Frees log files, and checkpoints the databases whose entries keep the oldest ones in use.
-fn purge_log(groups: &Groups) -> Result<(), NodeError> {
+fn purge_log(groups: &Groups, catch_up_bytes: u64) -> Result<(), NodeError> {
     // With less than a file per database, the forced checkpoints could outweigh the log itself.
     let min_log_bytes =
         groups.list_databases().len() as u64 * groups.config.replication.log_file_size.as_u64();
+    // While most of the log is kept for a follower, a purge would copy it instead of freeing it.
+    let min_log_bytes = min_log_bytes.max(catch_up_bytes / 2 * 3);
     if groups.context.log.get_used_bytes() < min_log_bytes && !groups.context.is_low_on_space() {
         return Ok(());
     }

@@ -1,7 +1,7 @@
 //! The state machine of the metadata group: members and placements (R8).
 
 use std::collections::BTreeMap;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -311,11 +311,11 @@ impl StateMachine for Metadata {
         let state = self.get_state();
         (
             state.applied_index,
-            Box::new(move |output| Ok(output.write_all(&encode(&*state))?)),
+            Box::new(move |_, output| Ok(output.write_all(&encode(&*state))?)),
         )
     }
 
-    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError> {
+    fn restore_snapshot(&self, input: &mut dyn Read, _: &mut dyn Write) -> Result<(), NodeError> {
         let mut encoded = Vec::new();
         input.take(MAX_SNAPSHOT_BYTES).read_to_end(&mut encoded)?;
         self.replace_state(decode(&encoded)?)

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use pagestage_fault::{DurableFile, check_io};
@@ -79,6 +80,7 @@ pub(super) struct LogFileSystem {
     pub(super) directory: Arc<DataDirectory>,
     lifecycle: Arc<Lifecycle>,
     sync_failure: Arc<OnceLock<String>>,
+    written_bytes: Arc<AtomicU64>,
 }
 
 pub(super) struct LogFile {
@@ -98,6 +100,7 @@ impl LogFileSystem {
             directory,
             lifecycle,
             sync_failure: Arc::default(),
+            written_bytes: Arc::default(),
         }
     }
 
@@ -153,7 +156,11 @@ impl FileSystem for LogFileSystem {
             directory
                 .sync_all()
                 .inspect_err(|error| self.record_sync_failure(error))?;
-            free_deleted_file(file);
+            // Deletion must be faster than the log's writes, or files would accumulate.
+            let max_written_bytes = self.written_bytes.load(Relaxed) + file.metadata()?.len() / 2;
+            free_deleted_file(file, || {
+                self.written_bytes.load(Relaxed) > max_written_bytes
+            });
         }
         Ok(())
     }
@@ -225,6 +232,7 @@ impl Write for LogCursor {
                 write_in_small_folios(&self.handle.file, data, self.offset)
             })?;
         self.offset += data.len() as u64;
+        (self.handle.system.written_bytes).fetch_add(data.len() as u64, Relaxed);
         Ok(data.len())
     }
 

@@ -13,6 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 
 use super::apply_delay::ApplyDelay;
+use super::catch_up::WriteThrottle;
 use super::log_store::{LogWrite, Removal, StoredReplica};
 use super::peer_link::send_after;
 use super::quarantine::Quarantine;
@@ -40,6 +41,7 @@ pub(crate) struct Group {
     /// Orders applies, snapshot installation and removal. The value is true after removal.
     pub(super) apply_lock: Mutex<bool>,
     pub(super) replica: Mutex<Replica>,
+    pub(crate) throttle: Arc<WriteThrottle>,
     /// Signals a change of the applied index, the confirmed read or the leader.
     progress: Condvar,
     /// Lets reads check the quarantine without the mutex.
@@ -62,18 +64,14 @@ impl Group {
         };
         // The queue is bounded by `max_unapplied_log`.
         let (apply_queue, batches) = crossbeam_channel::unbounded();
+        let replica = Replica::new(id, context.clone(), log.storage, quarantine, apply_queue)?;
         let group = Arc::new(Self {
             id,
             context: context.clone(),
             machine,
             apply_lock: Mutex::new(false),
-            replica: Mutex::new(Replica::new(
-                id,
-                context.clone(),
-                log.storage,
-                quarantine,
-                apply_queue,
-            )?),
+            throttle: replica.throttle.clone(),
+            replica: Mutex::new(replica),
             progress: Condvar::new(),
             is_serving: AtomicBool::new(false),
         });
@@ -319,8 +317,9 @@ impl Group {
             .wait_while_until(&mut self.replica.lock(), is_transferring, deadline);
     }
 
-    /// Removes checkpointed entries. `replicated_index` is the leader's last report.
-    pub(crate) fn compact_log(&self, replicated_index: u64) {
+    /// Removes checkpointed entries. `replicated_index` is the leader's last report. Returns the
+    /// bytes of log that are kept for a follower that is catching up.
+    pub(crate) fn compact_log(&self, replicated_index: u64) -> u64 {
         let max_retained_bytes = match self.id {
             // Its snapshot is small, and also corrects a node whose `members` differ from the
             // founders.
@@ -330,7 +329,7 @@ impl Group {
         };
         let durable_index = self.machine.get_durable_index();
         // A follower needs every entry that is appended while it receives a snapshot, or it would
-        // need one snapshot after another. Below `snapshot_rate`, they are fewer bytes than that.
+        // need one snapshot after another. `WriteThrottle` keeps them below half of its size.
         let catch_up_bytes = match max_retained_bytes {
             0 => 0,
             bytes => self
@@ -339,13 +338,14 @@ impl Group {
                 .max(bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR)),
         };
         self.update_replica(|replica| {
-            let limit_bytes = if replica.has_active_lagging_follower(durable_index) {
-                catch_up_bytes
-            } else {
-                max_retained_bytes
-            };
-            replica.compact_log(durable_index, replicated_index, limit_bytes)
-        });
+            if !replica.has_active_lagging_follower(durable_index) {
+                replica.compact_log(durable_index, replicated_index, max_retained_bytes);
+                return 0;
+            }
+            replica.compact_log(durable_index, replicated_index, catch_up_bytes);
+            replica.node.store().get_retained_bytes()
+        })
+        .unwrap_or(0)
     }
 
     /// Ends the wait for missing peers, and returns whether there were any.

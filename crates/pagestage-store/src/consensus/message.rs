@@ -17,7 +17,8 @@ use crate::database::ImageKey;
 pub(crate) enum PeerRequest {
     /// [`PeerMessage`]s follow, and nothing is answered on this connection.
     SendMessages { sender: StoreNodeId },
-    /// Chunks follow, and then an empty one. `message` is delivered once they are installed.
+    /// Answered with whether the state is needed. If so, both sides exchange chunks. The sender ends
+    /// with an empty one, and `message` is delivered once the state is installed.
     InstallSnapshot {
         sender: StoreNodeId,
         index: u64,

@@ -6,6 +6,7 @@
 //! committed entries to the group's apply thread and reads of old entries to the log reader.
 
 mod apply_delay;
+mod catch_up;
 mod election;
 mod engine_panic;
 mod file_system;
@@ -52,8 +53,10 @@ use network::Network;
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: usize = 12;
 
-/// Writes the state that a state machine had when its snapshot was taken.
-pub(crate) type SnapshotWriter = Box<dyn FnOnce(&mut dyn Write) -> Result<(), NodeError>>;
+/// Writes the state that a state machine had when its snapshot was taken. It may read the
+/// requests that [`StateMachine::restore_snapshot`] writes.
+pub(crate) type SnapshotWriter =
+    Box<dyn FnOnce(&mut dyn Read, &mut dyn Write) -> Result<(), NodeError>>;
 
 /// The deterministic state that a group replicates.
 pub(crate) trait StateMachine: Send + Sync {
@@ -75,7 +78,11 @@ pub(crate) trait StateMachine: Send + Sync {
     fn take_snapshot(&self) -> (u64, SnapshotWriter);
 
     /// Atomically and durably replaces the state.
-    fn restore_snapshot(&self, input: &mut dyn Read) -> Result<(), NodeError>;
+    fn restore_snapshot(
+        &self,
+        input: &mut dyn Read,
+        requests: &mut dyn Write,
+    ) -> Result<(), NodeError>;
 }
 
 /// What all groups of a node share.

@@ -55,6 +55,8 @@ pub(super) struct PeerState {
     pub(super) incarnation: u64,
     pub(super) is_eligible: bool,
     pub(super) last_message_tick: u64,
+    /// It has fallen so far behind this leader that its progress limits the writer.
+    pub(super) is_catching_up: bool,
     /// The preceding index and the tick of the last append that was sent to find its match index.
     pub(super) last_probing_append: Option<(u64, u64)>,
     /// Its last answer to a probe of this incarnation, and the tick of its arrival.

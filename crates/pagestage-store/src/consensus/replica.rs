@@ -8,8 +8,9 @@ use crossbeam_channel::Sender;
 use pagestage_proto::admin::{GroupId, ReplicaRole, ReplicaStatus};
 use pagestage_proto::{StoreError, StoreNodeId, encode};
 use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{INVALID_ID, RawNode, StateRole};
+use raft::{INVALID_ID, ProgressState, RawNode, StateRole};
 
+use super::catch_up::WriteThrottle;
 use super::election::Suspicion;
 use super::log_store::Removal;
 use super::membership::{PreferredProgress, Target};
@@ -56,6 +57,7 @@ pub(super) struct Replica {
     pub(super) quarantine: Quarantine,
     pub(super) peers: HashMap<StoreNodeId, PeerState>,
     pub(super) target: Target,
+    pub(super) throttle: Arc<WriteThrottle>,
     pub(super) tick_count: u64,
     /// Numbers this incarnation's proposals and read index requests.
     pub(super) last_sequence: u64,
@@ -100,6 +102,7 @@ impl Replica {
         };
         Ok(Self {
             id,
+            throttle: WriteThrottle::new(context.config.max_unapplied_log.as_u64()).into(),
             context,
             group: Weak::new(),
             durable_term: storage.state.term,
@@ -245,8 +248,12 @@ impl Replica {
                 MessageType::MsgAppend => !self.is_overloaded(),
                 _ => true,
             };
+        let match_index = self.get_match_index(sender);
         if is_accepted && let Err(error) = self.node.step(message) {
             tracing::debug!(group = %self.id, %error, "dropped a Raft message");
+        }
+        if let Some(previous_index) = match_index {
+            self.observe_acknowledgement(sender, previous_index);
         }
     }
 
@@ -339,8 +346,10 @@ impl Replica {
     pub(super) fn has_active_lagging_follower(&self, index: u64) -> bool {
         self.is_leader()
             && self.node.raft.prs().iter().any(|(raft_id, progress)| {
+                // A snapshot transfer has its own timeout, and can delay its receiver's heartbeats.
                 progress.matched < index
-                    && to_node_id(*raft_id).is_some_and(|node| self.is_responsive(node))
+                    && (progress.state == ProgressState::Snapshot
+                        || to_node_id(*raft_id).is_some_and(|node| self.is_responsive(node)))
             })
     }
 

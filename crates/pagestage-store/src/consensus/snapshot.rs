@@ -4,6 +4,7 @@
 //! Raft see its message. Committed state is valid in any term, so a state machine may be ahead of
 //! its log, and a crash between the two steps needs no repair.
 
+use std::cell::{Cell, RefCell};
 use std::io::{self, BufWriter, Read, Write};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use pagestage_transport::{Connection, TransportError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
+use super::catch_up::WriteThrottle;
 use super::message::{GroupMessage, PeerRequest};
 use super::recovery::INITIAL_POSITION;
 use super::replica::Replica;
@@ -23,6 +25,10 @@ use crate::NodeError;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait for a chunk also includes the time for the peer to decode, at this rate, what it was sent.
+const MIN_DECODE_BYTES_PER_SECOND: u64 = 32 << 20;
+/// Requests are sent in smaller chunks, because each of their bytes takes eight lookups.
+const REQUEST_CHUNK_BYTES: usize = 16 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Time that the receiver has to sync the installed state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -51,6 +57,8 @@ pub(super) fn start_snapshot_transfer(replica: &mut Replica, receiver: StoreNode
             Ok(()) => SnapshotStatus::Finish,
             Err(error) => {
                 tracing::warn!(group = %group.id, %receiver, %error, "cannot send a snapshot");
+                // A receiver that fails repeatedly, as with a full disk, must not slow the writer.
+                group.throttle.deactivate();
                 SnapshotStatus::Failure
             }
         };
@@ -106,6 +114,9 @@ fn build_snapshot_message(
         .mut_prs()
         .get_mut(message.to)?
         .become_snapshot(index);
+    if let Some(peer) = replica.peers.get_mut(&receiver) {
+        peer.is_catching_up = true;
+    }
     Some(replica.build_message(receiver, message.into()))
 }
 
@@ -144,16 +155,20 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
     };
     connection.send(&request, Instant::now() + CHUNK_TIMEOUT)?;
 
-    let sender = ChunkSender {
-        context,
-        connection: &mut connection,
-        next_send: Instant::now(),
-    };
-    let mut output = BufWriter::with_capacity(CHUNK_BYTES, sender);
-    write_state(&mut output)?;
-    output
-        .into_inner()
-        .map_err(io::IntoInnerError::into_error)?;
+    let is_needed: bool =
+        (context.lifecycle).receive_message(&mut connection, Instant::now() + CHUNK_TIMEOUT)?;
+    if is_needed {
+        let link = Link::new(context, &mut connection);
+        let sender = PacedSender {
+            link: &link,
+            throttle: &group.throttle,
+            next_send: Instant::now(),
+            progress_bytes: group.throttle.get_required_progress(),
+        };
+        let mut output = BufWriter::with_capacity(CHUNK_BYTES, sender);
+        write_state(&mut ChunkReceiver::new(&link), &mut output)?;
+        output.flush()?;
+    }
     connection.send(&Bytes::new(), Instant::now() + CHUNK_TIMEOUT)?;
     pagestage_fault::hit("store.snapshot.sent");
     wait_for_installation(context, &mut connection)?;
@@ -189,19 +204,19 @@ pub(crate) fn receive_snapshot(
     index: u64,
     message: GroupMessage,
 ) -> Result<(), NodeError> {
-    let mut input = ChunkReceiver {
-        connection,
-        chunk: Bytes::new(),
-        is_complete: false,
-    };
+    let link = Link::new(&group.context, connection);
+    let mut input = ChunkReceiver::new(&link);
     {
         // A transfer that its sender abandoned can hold the lock until its own timeout.
         let is_removed = group.apply_lock.try_lock_for(CHUNK_TIMEOUT);
         if is_removed.as_deref() != Some(&false) {
             return Err(io::Error::other("the replica is busy or removed").into());
         }
-        if index > group.machine.get_applied_index() {
-            group.machine.restore_snapshot(&mut input)?;
+        let is_needed = index > group.machine.get_applied_index();
+        (link.connection.borrow_mut()).send(&is_needed, Instant::now() + CHUNK_TIMEOUT)?;
+        if is_needed {
+            let mut requests = BufWriter::with_capacity(REQUEST_CHUNK_BYTES, &link);
+            group.machine.restore_snapshot(&mut input, &mut requests)?;
             tracing::info!(group = %group.id, index, "installed a snapshot");
         } else {
             // Raft is about to discard the log, so a crash must not return to an older checkpoint.
@@ -214,36 +229,39 @@ pub(crate) fn receive_snapshot(
     Ok(connection.send(&(), Instant::now() + CHUNK_TIMEOUT)?)
 }
 
-/// Sends a stream as checksummed frames at `snapshot_rate`.
-struct ChunkSender<'a> {
+/// A connection that carries one byte stream in each direction, as checksummed frames.
+struct Link<'a> {
     context: &'a Context,
-    connection: &'a mut Connection,
-    next_send: Instant,
+    connection: RefCell<&'a mut Connection>,
+    sent_bytes: Cell<u64>,
 }
 
-impl Write for ChunkSender<'_> {
+impl<'a> Link<'a> {
+    fn new(context: &'a Context, connection: &'a mut Connection) -> Self {
+        Self {
+            context,
+            connection: connection.into(),
+            sent_bytes: Cell::new(0),
+        }
+    }
+
+    fn receive_chunk(&self) -> Result<Bytes, TransportError> {
+        let decode_time = Duration::from_secs(self.sent_bytes.get() / MIN_DECODE_BYTES_PER_SECOND);
+        let deadline = Instant::now() + CHUNK_TIMEOUT + decode_time;
+        (self.context.lifecycle).receive_message(&mut self.connection.borrow_mut(), deadline)
+    }
+}
+
+impl Write for &Link<'_> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        let chunk = &data[..data.len().min(CHUNK_BYTES)];
-        if chunk.is_empty() {
-            return Ok(0);
+        let chunk = Bytes::copy_from_slice(&data[..data.len().min(CHUNK_BYTES)]);
+        // An empty chunk would end the stream.
+        if !chunk.is_empty() {
+            (self.connection.borrow_mut())
+                .send(&chunk, Instant::now() + CHUNK_TIMEOUT)
+                .map_err(io::Error::other)?;
+            self.sent_bytes.update(|total| total + chunk.len() as u64);
         }
-        let now = Instant::now();
-        if !self
-            .context
-            .lifecycle
-            .sleep(self.next_send.saturating_duration_since(now))
-        {
-            return Err(io::Error::other("the node is stopping"));
-        }
-        let chunk_seconds = chunk.len() as f64 / self.context.config.snapshot_rate.as_u64() as f64;
-        self.next_send = self.next_send.max(now) + Duration::from_secs_f64(chunk_seconds);
-        pagestage_fault::check_io("store.snapshot.send")?;
-        self.connection
-            .send(
-                &Bytes::copy_from_slice(chunk),
-                Instant::now() + CHUNK_TIMEOUT,
-            )
-            .map_err(io::Error::other)?;
         Ok(chunk.len())
     }
 
@@ -252,19 +270,58 @@ impl Write for ChunkSender<'_> {
     }
 }
 
-struct ChunkReceiver<'a> {
-    connection: &'a mut Connection,
+/// Sends at `snapshot_rate`, or faster if that is too slow to outrun the writer.
+struct PacedSender<'a, 'b> {
+    link: &'a Link<'b>,
+    throttle: &'a WriteThrottle,
+    next_send: Instant,
+    /// Compared with [`WriteThrottle::get_required_progress`].
+    progress_bytes: u64,
+}
+
+impl Write for PacedSender<'_, '_> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let (context, now) = (self.link.context, Instant::now());
+        if self.progress_bytes < self.throttle.get_required_progress() {
+            self.next_send = now;
+        }
+        if !(context.lifecycle).sleep(self.next_send.saturating_duration_since(now)) {
+            return Err(io::Error::other("the node is stopping"));
+        }
+        pagestage_fault::check_io("store.snapshot.send")?;
+        let byte_count = self.link.write(data)?;
+        let chunk_seconds = byte_count as f64 / context.config.snapshot_rate.as_u64() as f64;
+        self.next_send = self.next_send.max(now) + Duration::from_secs_f64(chunk_seconds);
+        self.progress_bytes += byte_count as u64;
+        self.throttle.record_progress(byte_count as u64);
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct ChunkReceiver<'a, 'b> {
+    link: &'a Link<'b>,
     chunk: Bytes,
     is_complete: bool,
 }
 
-impl Read for ChunkReceiver<'_> {
+impl<'a, 'b> ChunkReceiver<'a, 'b> {
+    fn new(link: &'a Link<'b>) -> Self {
+        Self {
+            link,
+            chunk: Bytes::new(),
+            is_complete: false,
+        }
+    }
+}
+
+impl Read for ChunkReceiver<'_, '_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() && !self.is_complete {
-            self.chunk = self
-                .connection
-                .receive(Instant::now() + CHUNK_TIMEOUT)
-                .map_err(io::Error::other)?;
+            self.chunk = self.link.receive_chunk().map_err(io::Error::other)?;
             self.is_complete = self.chunk.is_empty();
         }
         (&mut self.chunk).reader().read(buffer)

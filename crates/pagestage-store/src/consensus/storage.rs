@@ -203,6 +203,10 @@ impl ReplicaStorage {
         self.retained_bytes
     }
 
+    pub(super) fn get_mean_entry_bytes(&self) -> u64 {
+        self.retained_bytes / (self.last_index - self.state.compacted.index).max(1)
+    }
+
     fn get_first_cached_index(&self) -> u64 {
         self.last_index + 1 - self.cache.len() as u64
     }

@@ -212,7 +212,7 @@ impl Storage {
             appended_bytes,
         };
         if let Ok(file) = previous_file {
-            free_deleted_file(file);
+            free_deleted_file(file, || false);
         }
         Ok(())
     }

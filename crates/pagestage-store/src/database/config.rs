@@ -24,9 +24,9 @@ pub struct DatabaseConfig {
     /// Time after which any change starts a checkpoint.
     #[serde(with = "humantime_serde")]
     pub checkpoint_interval: Duration,
-    /// Bytes per second that compaction copies.
+    /// Bytes per second that compaction copies, unless the writer needs more.
     pub compaction_rate: ByteSize,
-    /// Bytes per second of image files that are deleted.
+    /// Bytes per second of image files that are deleted, unless the writer needs more.
     pub deletion_rate: ByteSize,
     /// Bytes per second that a scrub verifies.
     pub scrub_rate: ByteSize,

@@ -2,7 +2,6 @@
 //! reclamation and scrubbing.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -10,12 +9,14 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_proto::{Lsn, PAGE_SIZE};
+use rustix::time::{ClockId, clock_gettime};
 
+use super::compaction_pace::{AppendLimit, CompactionPace};
 use super::compaction_policy::FileUsage;
 use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
 use super::repair::ScrubCursor;
-use super::shared_space::CopyReservation;
+use super::shared_space::{CopyReservation, SharedSpace};
 use super::state::split_into_batches;
 use super::storage::Storage;
 
@@ -24,21 +25,27 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Images that compaction copies while it excludes the apply thread.
 const COPY_BATCH_SIZE: usize = 16;
 
+/// A compaction stops copying when the free space is less than this multiple of its remaining copies.
+const MIN_FREE_BYTES_PER_COPIED_BYTE: u64 = 2;
+
 /// Time between two attempts to reserve space for a compaction.
 const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Bytes that one truncation of a deleted file frees.
 const DELETION_STEP_BYTES: u64 = 1 << 20;
+/// Bytes that a compaction that is behind its schedule copies or deletes between two write-backs.
+const UNPACED_STEP_BYTES: u64 = 8 << 20;
 /// Compacted files that a database keeps for reuse while it is being written.
 const MAX_SPARE_FILES: usize = 2;
 /// Time for reads in progress to release a compacted file.
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(50);
-/// Minimum ratio of the time between catalog scans to the duration of one.
+/// Minimum ratio of the time between catalog scans to the CPU time of one. Its duration would
+/// include the wait for a snapshot installation.
 const SCAN_IDLE_FACTOR: u32 = 20;
 /// The same while writes continue, until they have filled half of a file.
 const DEFERRED_SCAN_IDLE_FACTOR: u32 = 200;
 
-/// Limit of that time, because a scan may have waited for a snapshot installation.
+/// Limit of that time.
 const MAX_SCAN_INTERVAL: Duration = Duration::from_mins(5);
 
 /// Owns the thread, and stops it when dropped.
@@ -46,18 +53,21 @@ const MAX_SCAN_INTERVAL: Duration = Duration::from_mins(5);
 pub(super) struct MaintenanceThread {
     /// A message requests write-back; disconnection requests shutdown.
     running: Option<(Sender<()>, JoinHandle<()>)>,
+    pub append_limit: Arc<AppendLimit>,
 }
 
 impl MaintenanceThread {
     pub fn spawn(storage: &Arc<Storage>) -> StorageResult<Self> {
         let (sender, wakeups) = crossbeam_channel::bounded(1);
         let maintainer = Maintainer::new(Arc::clone(storage), wakeups);
+        let append_limit = maintainer.append_limit.clone();
         let thread = std::thread::Builder::new()
             .name(format!("maintain-{}", storage.get_version().state.database))
             .spawn(|| maintainer.run_until_shutdown())
             .with_path("start the maintenance thread of", &storage.directory)?;
         Ok(Self {
             running: Some((sender, thread)),
+            append_limit,
         })
     }
 
@@ -83,12 +93,16 @@ impl Drop for MaintenanceThread {
 pub(super) fn reclaim_space(storage: &Arc<Storage>) -> StorageResult<()> {
     match Maintainer::new(Arc::clone(storage), crossbeam_channel::never()).reclaim_space() {
         Err(Interruption::Storage(error)) => Err(error),
-        Ok(_) | Err(Interruption::Shutdown) => Ok(()),
+        _ => Ok(()),
     }
 }
 
-fn log_failure(error: StorageError) {
+fn log_failure(error: impl std::fmt::Display) {
     tracing::warn!("database maintenance failed: {error}");
+}
+
+fn get_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// Why a maintenance task ended early.
@@ -96,6 +110,8 @@ fn log_failure(error: StorageError) {
 enum Interruption {
     #[error("the replica is closing")]
     Shutdown,
+    #[error("the disk has too little free space for the copies of a compaction")]
+    NoSpaceForCopies,
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -106,7 +122,12 @@ struct Maintainer {
     /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
     /// either changes. The third value is `can_defer`, on which the choice of files depends.
     reclaimed_position: Option<(Lsn, usize, bool)>,
-    last_scan: Range<Instant>,
+    scan_start_time: Instant,
+    scan_cpu_time: Duration,
+    append_limit: Arc<AppendLimit>,
+    /// The schedule of the running compaction.
+    pace: Option<CompactionPace>,
+    unpaced_bytes: u64,
     /// [`Storage::get_appended_bytes`] after the last reclamation.
     reclaimed_appended_bytes: u64,
     /// Whether space may be freed later: an image was written in the last tick, and the disk has room (R5).
@@ -122,7 +143,11 @@ impl Maintainer {
             storage,
             wakeups,
             reclaimed_position: None,
-            last_scan: now..now,
+            scan_start_time: now,
+            scan_cpu_time: Duration::ZERO,
+            append_limit: Arc::default(),
+            pace: None,
+            unpaced_bytes: 0,
             reclaimed_appended_bytes: 0,
             can_defer: false,
             scrub_cursor: None,
@@ -135,7 +160,7 @@ impl Maintainer {
             match self.run_tick() {
                 Ok(()) => {}
                 Err(Interruption::Shutdown) => return,
-                Err(Interruption::Storage(error)) => log_failure(error),
+                Err(error) => log_failure(error),
             }
         }
     }
@@ -145,6 +170,8 @@ impl Maintainer {
         self.serve_write_back(TICK_INTERVAL)?;
         self.can_defer =
             self.storage.get_appended_bytes() != appended_bytes && !self.is_low_on_space();
+        let needs_space = self.is_low_on_space();
+        (self.storage).discard_received_images(&mut self.storage.appender.lock(), needs_space);
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -163,6 +190,9 @@ impl Maintainer {
     }
 
     fn measure_free_bytes(&self) -> u64 {
+        if pagestage_fault::is_triggered("database.space.exhausted") {
+            return 0;
+        }
         crate::disk::measure_free_bytes(&self.storage.directory).unwrap_or(0)
     }
 
@@ -177,12 +207,11 @@ impl Maintainer {
                 true => DEFERRED_SCAN_IDLE_FACTOR,
                 false => SCAN_IDLE_FACTOR,
             };
-        let Range { start, end } = self.last_scan;
-        start.elapsed() >= MAX_SCAN_INTERVAL.min((end - start) * idle_factor)
+        self.scan_start_time.elapsed() >= MAX_SCAN_INTERVAL.min(self.scan_cpu_time * idle_factor)
     }
 
     /// Serves write-back requests for `duration`. Paced tasks wait here, so they never postpone
-    /// write-back, a checkpoint or shutdown.
+    /// write-back, a checkpoint or shutdown. The wait ends early if a compaction falls behind.
     fn serve_write_back(&self, duration: Duration) -> Result<(), Interruption> {
         let deadline = Instant::now() + duration;
         loop {
@@ -192,16 +221,38 @@ impl Maintainer {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Err(Interruption::Shutdown),
             }
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline || self.is_compaction_behind() {
                 return Ok(());
             }
         }
     }
 
-    fn pace_bytes(&self, byte_count: u64, bytes_per_second: ByteSize) -> Result<(), Interruption> {
-        self.serve_write_back(Duration::from_secs_f64(
-            byte_count as f64 / bytes_per_second.as_u64() as f64,
-        ))
+    fn is_compaction_behind(&self) -> bool {
+        (self.pace.as_ref()).is_some_and(|pace| pace.is_behind(&self.storage))
+    }
+
+    /// Waits for the time that `byte_count` bytes of work take at `bytes_per_second`, unless the
+    /// compaction is behind its schedule.
+    fn pace_bytes(
+        &mut self,
+        byte_count: u64,
+        bytes_per_second: ByteSize,
+    ) -> Result<(), Interruption> {
+        if let Some(pace) = &mut self.pace {
+            pace.record_work(byte_count);
+        }
+        let mut seconds = byte_count as f64 / bytes_per_second.as_u64() as f64;
+        if self.is_compaction_behind() {
+            // A write-back after each small step would leave most of the disk to the writer.
+            self.unpaced_bytes += byte_count;
+            if self.unpaced_bytes < UNPACED_STEP_BYTES {
+                return Ok(());
+            }
+            (self.unpaced_bytes, seconds) = (0, 0.0);
+        }
+        // Only the apply thread requests write-back, and copies need it too.
+        self.flush_if_due().unwrap_or_else(log_failure);
+        self.serve_write_back(Duration::from_secs_f64(seconds))
     }
 
     fn flush_if_due(&self) -> StorageResult<()> {
@@ -213,12 +264,21 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Compacts, or on a full disk frees the space that the next attempt needs (R5).
+    /// Compacts, or without space for the copies frees the garbage where it is (R5). Returns false
+    /// if files that are mostly garbage remain.
     fn reclaim_space(&mut self) -> Result<bool, Interruption> {
         let result = self.compact_files();
+        self.pace = None;
         self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
-        if matches!(&result, Err(Interruption::Storage(error)) if error.is_disk_full()) {
-            self.storage.punch_garbage()?;
+        match &result {
+            Err(Interruption::NoSpaceForCopies) => {
+                self.storage.punch_garbage()?;
+                return Ok(true);
+            }
+            Err(Interruption::Storage(error)) if error.is_disk_full() => {
+                self.storage.punch_garbage()?;
+            }
+            _ => {}
         }
         result
     }
@@ -226,31 +286,37 @@ impl Maintainer {
     /// Prunes the catalog, then compacts and deletes the image files that are mostly garbage.
     /// Returns false if such files remain.
     fn compact_files(&mut self) -> Result<bool, Interruption> {
-        let start_time = Instant::now();
+        let (start_time, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
         self.storage.prune_catalog()?;
         let files = self.storage.plan_compaction(self.can_defer);
-        self.last_scan = start_time..Instant::now();
+        self.scan_start_time = start_time;
+        self.scan_cpu_time = get_thread_cpu_time() - start_cpu_time;
         if files.is_empty() {
             return Ok(true);
         }
         let file_count = self.compact_first_files(&files)?;
         if (1..files.len()).contains(&file_count) {
             // Space is scarce, so the next tick continues. It scans again, to skip what was dropped.
-            self.last_scan.end = start_time;
+            self.scan_cpu_time = Duration::ZERO;
         }
         Ok(file_count == files.len())
     }
 
     /// Waits up to one tick for the compactions of other replicas.
-    fn reserve_copies(
+    fn reserve_copies<'a>(
         &self,
+        space: &'a SharedSpace,
         files: &[FileUsage],
-    ) -> Result<Option<CopyReservation<'_>>, Interruption> {
+    ) -> Result<Option<CopyReservation<'a>>, Interruption> {
         let deadline = Instant::now() + TICK_INTERVAL;
+        let get_copy_bytes = |file: &FileUsage| file.live_count * PAGE_SIZE as u64;
         loop {
-            let copy_bytes = files.iter().map(|file| file.live_count * PAGE_SIZE as u64);
+            let free_bytes = self.measure_free_bytes();
+            if !SharedSpace::can_copy(get_copy_bytes(&files[0]), free_bytes) {
+                return Err(Interruption::NoSpaceForCopies);
+            }
             let reservation =
-                (self.storage.space).try_reserve_copies(copy_bytes, self.measure_free_bytes());
+                space.try_reserve_copies(files.iter().map(get_copy_bytes), free_bytes);
             if reservation.is_some() || Instant::now() >= deadline {
                 return Ok(reservation);
             }
@@ -259,35 +325,52 @@ impl Maintainer {
     }
 
     /// Compacts as many of `files` as the free space permits, and returns their number.
-    fn compact_first_files(&self, files: &[FileUsage]) -> Result<usize, Interruption> {
-        let Some(reservation) = self.reserve_copies(files)? else {
+    fn compact_first_files(&mut self, files: &[FileUsage]) -> Result<usize, Interruption> {
+        let storage = self.storage.clone();
+        let Some(reservation) = self.reserve_copies(&storage.space, files)? else {
             return Ok(0);
         };
         let file_ids =
             BTreeSet::from_iter(files[..reservation.file_count].iter().map(|file| file.id));
-        let version = self.storage.get_version();
-        let config = &self.storage.config;
+        let version = storage.get_version();
+        let file_sizes =
+            (file_ids.iter()).filter_map(|id| Some(version.files.get(id)?.get_size_bytes()));
+        let mut remaining_bytes = reservation.byte_count;
+        self.pace = Some(CompactionPace::start_round(
+            &storage,
+            &self.append_limit,
+            remaining_bytes,
+            file_sizes.sum(),
+        ));
         let entries = (version.state)
             .iter_stored_entries()
             .filter(|(_, (_, image))| file_ids.contains(&image.file));
         // Batches span relations, most of which may have a single page.
         for entries in split_into_batches(entries, COPY_BATCH_SIZE) {
-            self.storage.copy_images(&version, &entries)?;
-            self.pace_bytes((entries.len() * PAGE_SIZE) as u64, config.compaction_rate)?;
-            self.flush_if_due()?;
+            // Writes may have taken the space since the reservation.
+            if self.measure_free_bytes() < remaining_bytes * MIN_FREE_BYTES_PER_COPIED_BYTE {
+                return Err(Interruption::NoSpaceForCopies);
+            }
+            storage.copy_images(&version, &entries)?;
+            let byte_count = (entries.len() * PAGE_SIZE) as u64;
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            if let Some(pace) = &mut self.pace {
+                pace.exclude_copies(byte_count);
+            }
+            self.pace_bytes(byte_count, storage.config.compaction_rate)?;
         }
         // Its descriptors would defer the freeing of every file's blocks to one moment.
         drop(version);
         // The free space now accounts for the copies.
         drop(reservation);
-        for file in self.storage.release_files(&file_ids)? {
+        for file in storage.release_files(&file_ids)? {
             self.retire_file(file)?;
         }
         Ok(file_ids.len())
     }
 
     /// Keeps a released file for reuse, or deletes it.
-    fn retire_file(&self, file: Arc<ImageFile>) -> Result<(), Interruption> {
+    fn retire_file(&mut self, file: Arc<ImageFile>) -> Result<(), Interruption> {
         pagestage_fault::hit("database.compaction.unlink");
         if Arc::strong_count(&file) > 1 {
             self.serve_write_back(READER_GRACE_PERIOD)?;
@@ -308,24 +391,25 @@ impl Maintainer {
     }
 
     /// Frees the space that is kept for reuse once writes have stopped or the disk is nearly full.
-    fn free_unused_space(&self) -> Result<(), Interruption> {
+    fn free_unused_space(&mut self) -> Result<(), Interruption> {
         if self.can_defer {
             return Ok(());
         }
-        std::iter::from_fn(|| self.storage.appender.lock().spare_files.pop())
+        let storage = self.storage.clone();
+        std::iter::from_fn(|| storage.appender.lock().spare_files.pop())
             .try_for_each(|file| self.delete_file(file))?;
-        self.free_in_steps(|byte_count| self.storage.appender.lock().shrink_active_file(byte_count))
+        self.free_in_steps(|byte_count| storage.appender.lock().shrink_active_file(byte_count))
     }
 
     /// Frees the blocks of `file` in paced steps. Its last close would free them all at once.
-    fn delete_file(&self, file: ImageFile) -> Result<(), Interruption> {
+    fn delete_file(&mut self, file: ImageFile) -> Result<(), Interruption> {
         file.delete()?;
         self.free_in_steps(|byte_count| file.shrink_by(byte_count, 0))
     }
 
     /// Calls `free_bytes` at `deletion_rate` while it returns true.
     fn free_in_steps(
-        &self,
+        &mut self,
         free_bytes: impl Fn(u64) -> StorageResult<bool>,
     ) -> Result<(), Interruption> {
         while free_bytes(DELETION_STEP_BYTES)? {

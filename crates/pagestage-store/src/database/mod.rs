@@ -7,12 +7,13 @@
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
 //! | `header`, `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
 //! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
-//! | `compaction_policy`, `shared_space` | Which files to compact, and how many at once |
+//! | `compaction_policy`, `shared_space`, `compaction_pace` | Which files to compact, how many at once, and how fast |
 
 mod apply;
 mod build;
 mod checkpoint;
 mod command;
+mod compaction_pace;
 mod compaction_policy;
 mod config;
 mod error;
@@ -32,7 +33,7 @@ mod state;
 mod storage;
 mod view;
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -118,6 +119,7 @@ impl Database {
     /// After an outer error nothing has changed. If [`StorageError::is_disk_full`], the same entry
     /// can be applied later.
     pub fn apply(&self, index: u64, command: Command) -> Result<CommandResult, StorageError> {
+        let appended_bytes = self.storage.get_appended_bytes();
         let result = self.storage.update_version(|version, batch| {
             let applied_index = version.state.applied_index;
             if index <= applied_index {
@@ -132,6 +134,8 @@ impl Database {
         if self.storage.is_write_back_due() {
             self.maintenance.request_write_back();
         }
+        let new_bytes = self.storage.get_appended_bytes() - appended_bytes;
+        (self.maintenance.append_limit).wait_for_compaction(&self.storage, new_bytes);
         result
     }
 
@@ -285,7 +289,17 @@ impl Database {
     /// Atomically and durably replaces the replica with the stream of a [`Snapshot`], and returns
     /// its index. It reads exactly the snapshot's bytes.
     pub fn install_snapshot(&self, input: impl Read) -> Result<u64, StorageError> {
-        self.storage.install_snapshot(input)
+        self.storage.install_snapshot(input, None)
+    }
+
+    /// Like [`Self::install_snapshot`], for [`Snapshot::write_difference`]. It requests only the
+    /// images that are neither in the replica nor left from a failed installation.
+    pub fn install_difference(
+        &self,
+        input: impl Read,
+        mut requests: impl Write,
+    ) -> Result<u64, StorageError> {
+        self.storage.install_snapshot(input, Some(&mut requests))
     }
 
     /// Returns the images that a read or a scrub found bad, for a peer's [`Self::read_image`].

@@ -25,6 +25,14 @@ pub struct ImageKey {
 }
 
 impl ImageKey {
+    fn new(relation: RelationId, (version, image): &PageEntry) -> Self {
+        Self {
+            relation,
+            version: *version,
+            hash: image.hash.0,
+        }
+    }
+
     fn find_image(&self, state: &State) -> Option<StoredImage> {
         let image = state.get_page_index(self.relation)?.get(&self.version)?;
         (image.hash == PageHash(self.hash) && !image.is_zero()).then_some(image)
@@ -96,22 +104,22 @@ impl Storage {
         entry: &PageEntry,
         cause: impl std::fmt::Display,
     ) -> StoreError {
-        let (version, image) = *entry;
+        let (version, _) = entry;
         let detail = format!(
             "block {} of fork {} of relation {relation}: {cause}",
             version.block, version.fork
         );
         let mut corrupt_images = self.corrupt_images.lock();
         if corrupt_images.len() < MAX_CORRUPT_IMAGES
-            && corrupt_images.insert(ImageKey {
-                relation,
-                version,
-                hash: image.hash.0,
-            })
+            && corrupt_images.insert(ImageKey::new(relation, entry))
         {
             tracing::warn!(directory = %self.directory.display(), "corrupt page image: {detail}");
         }
         StoreError::Corrupt { detail }
+    }
+
+    pub fn is_reported_corrupt(&self, relation: RelationId, entry: &PageEntry) -> bool {
+        (self.corrupt_images.lock()).contains(&ImageKey::new(relation, entry))
     }
 
     pub fn list_corrupt_images(&self) -> Vec<ImageKey> {

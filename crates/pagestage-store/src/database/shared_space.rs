@@ -2,16 +2,11 @@
 
 use parking_lot::Mutex;
 
-/// Unless the disk is nearly full, the copies of all running compactions take at most the free space
-/// divided by this.
+/// The copies of all running compactions take at most the free space divided by this.
 const NODE_DIVISOR: u64 = 4;
 
 /// One compaction takes at most the unreserved part of that space divided by this.
 const ROUND_DIVISOR: u64 = 4;
-
-/// On a nearly full disk, rounds of one file may together take this much, up to three quarters of the
-/// free space. One large file would otherwise block the replicas whose garbage is filling the disk.
-const SINGLE_FILE_ROUND_BYTES: u64 = 256 << 20;
 
 /// Keeps the compactions of a node from filling its disk: each frees nothing until it has copied
 /// all its images.
@@ -25,7 +20,7 @@ pub struct SharedSpace {
 /// Space for the copies of one compaction. Dropping it ends the reservation.
 pub(super) struct CopyReservation<'a> {
     pub file_count: usize,
-    byte_count: u64,
+    pub byte_count: u64,
     space: &'a SharedSpace,
 }
 
@@ -37,8 +32,13 @@ impl SharedSpace {
         }
     }
 
+    /// Returns whether `copy_bytes` can be reserved once no other compaction is running.
+    pub(super) fn can_copy(copy_bytes: u64, free_bytes: u64) -> bool {
+        copy_bytes <= free_bytes / NODE_DIVISOR
+    }
+
     /// Reserves space for the first of the files whose live images have the sizes `copy_bytes`.
-    /// Returns `None` if the first file must wait for another compaction to end.
+    /// Returns `None` if the first file does not fit.
     pub(super) fn try_reserve_copies(
         &self,
         copy_bytes: impl IntoIterator<Item = u64>,
@@ -46,18 +46,13 @@ impl SharedSpace {
     ) -> Option<CopyReservation<'_>> {
         let mut reserved_bytes = self.reserved_bytes.lock();
         let unreserved_bytes = (free_bytes / NODE_DIVISOR).saturating_sub(*reserved_bytes);
-        let single_file_bytes = SINGLE_FILE_ROUND_BYTES
-            .min(free_bytes / 4 * 3)
-            .saturating_sub(*reserved_bytes)
-            .max(unreserved_bytes);
         let total_bytes = copy_bytes.into_iter().scan(0, |total_bytes, file_bytes| {
             *total_bytes += file_bytes;
             Some(*total_bytes)
         });
         let (file_count, byte_count) = ((1..).zip(total_bytes))
             .take_while(|&(file_count, byte_count)| match file_count {
-                // On a full disk, the failure of this attempt is what frees space.
-                1 => byte_count <= single_file_bytes || *reserved_bytes == 0,
+                1 => byte_count <= unreserved_bytes,
                 _ => byte_count <= unreserved_bytes / ROUND_DIVISOR,
             })
             .last()?;
@@ -92,22 +87,9 @@ mod tests {
     }
 
     #[test]
-    fn large_file_on_a_nearly_full_disk_leaves_room_for_small_ones() {
+    fn full_disk_admits_only_empty_files() {
         let space = SharedSpace::default();
-        let reservations =
-            [64, 8, 8, 64].map(|size_mib| space.try_reserve_copies([size_mib << 20], 170 << 20));
-        assert_eq!(
-            reservations.each_ref().map(Option::is_some),
-            [true, true, true, false]
-        );
-    }
-
-    #[test]
-    fn full_disk_admits_one_file_at_a_time_and_all_empty_files() {
-        let space = SharedSpace::default();
-        let first_reservation = space.try_reserve_copies([10, 10], 0).unwrap();
-        assert_eq!(first_reservation.file_count, 1);
-        assert!(space.try_reserve_copies([10], 0).is_none());
+        assert!(space.try_reserve_copies([10, 10], 0).is_none());
         let empty_reservation = space.try_reserve_copies([0, 0, 10], 0).unwrap();
         assert_eq!(empty_reservation.file_count, 2);
     }

@@ -18,6 +18,7 @@ use super::error::{StorageError, StorageResult};
 use super::images::{FileId, ImageBatch, ImageFile};
 use super::repair::ImageKey;
 use super::shared_space::SharedSpace;
+use super::snapshot::ReceivedImages;
 use super::state::State;
 
 /// A catalog with the files that hold its images. It stays readable after they are unlinked.
@@ -37,6 +38,7 @@ pub(super) struct Appender {
     /// Compacted files that become the next active ones. Freeing their blocks would delay the
     /// log's fsyncs about as much as writing them does (journal/foreground-bound.md).
     pub spare_files: Vec<ImageFile>,
+    pub received_images: ReceivedImages,
     batch: ImageBatch,
 }
 

@@ -20,8 +20,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(4);
 const MAX_DURATION: Duration = Duration::from_secs(2);
 
 /// Truncates `file` in small steps, and closes it. Its removal from the directory must be durable,
-/// or a power loss could bring it back truncated.
-pub(crate) fn free_deleted_file(file: File) {
+/// or a power loss could bring it back truncated. The rest is freed at once when `is_urgent`.
+pub(crate) fn free_deleted_file(file: File, is_urgent: impl Fn() -> bool) {
     let deadline = Instant::now() + MAX_DURATION;
     // A remaining hard link, such as that of a backup, keeps its contents.
     let metadata = file
@@ -33,7 +33,7 @@ pub(crate) fn free_deleted_file(file: File) {
     while size > step_bytes {
         let start_time = Instant::now();
         size -= step_bytes;
-        if start_time > deadline || file.set_len(size).is_err() {
+        if start_time > deadline || is_urgent() || file.set_len(size).is_err() {
             return;
         }
         let step_time = start_time.elapsed();
@@ -58,7 +58,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().set_len(4 << 20).unwrap();
         let free_and_get_size = || {
-            free_deleted_file(file.as_file().try_clone().unwrap());
+            free_deleted_file(file.as_file().try_clone().unwrap(), || false);
             file.as_file().metadata().unwrap().len()
         };
         assert_eq!(free_and_get_size(), 4 << 20);

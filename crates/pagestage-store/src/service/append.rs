@@ -91,8 +91,8 @@ impl Service {
                 format!("the append has {size_bytes} bytes, and the limit is {MAX_APPEND_BYTES}");
             return Err(StoreError::InvalidRequest { detail });
         }
-        let deadline = arrival_time + REQUEST_TIMEOUT;
-        let replica = self.groups.route_request(request.database, deadline)?;
+        let replica =
+            (self.groups).route_request(request.database, arrival_time + REQUEST_TIMEOUT)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
         if self.is_low_on_space(request.database)
             && has_pages_after(
@@ -111,6 +111,8 @@ impl Service {
 
         let mut data = Vec::with_capacity(COMMAND_HEADER_BYTES + size_bytes);
         encode_into(&Command::Append(request), &mut data);
+        replica.group.throttle.admit_append(data.len());
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         replica
             .group
             .submit_proposal(data, deadline, move |result| {

@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use pagestage_client::{ClientError, Route};
-use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
+use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, PageImage, Record, StoreNodeId};
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
@@ -278,5 +279,43 @@ fn log_with_a_damaged_alignment_field_is_rebuilt() {
     cluster.start_node(0);
     wait_for_replica(&cluster, 0, GROUP, |replica| {
         replica.applied_index >= last_lsn.0
+    });
+}
+
+#[test]
+fn a_replica_catches_up_with_a_writer_that_exceeds_the_snapshot_rate() {
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        use_small_log(config);
+        config.replication.snapshot_rate = ByteSize::mib(1);
+        config.database.checkpoint_size = ByteSize::mib(1);
+        config.database.retention = Duration::ZERO;
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let image = PageImage::new(rand::random_iter::<u8>().take(PAGE_SIZE).collect());
+    // These overwrite 96 MiB, which takes longer at `snapshot_rate` than the timeout below.
+    let mut first_blocks = (0..96).cycle().map(|index| BlockNumber(index * 128));
+    let mut append_batch = || {
+        let record = Record::WritePages {
+            relation: writer.relation,
+            fork: Fork::MAIN,
+            first_block: first_blocks.next().unwrap(),
+            images: vec![image.clone(); 128],
+        };
+        writer
+            .appender
+            .append_records(vec![record], TIMEOUT)
+            .unwrap();
+    };
+    cluster.stop_node(2);
+    (0..96).for_each(|_| append_batch());
+    wait_for_replica(&cluster, 0, GROUP, |replica| replica.first_index > 80);
+    cluster.start_node(2);
+    wait_until(|| {
+        append_batch();
+        let status = wait_for_replica(&cluster, 2, GROUP, |_| true);
+        let leader = wait_for_replica(&cluster, 0, GROUP, |_| true);
+        let is_caught_up =
+            status.role == ReplicaRole::Follower && status.applied_index + 8 > leader.commit_index;
+        is_caught_up.then_some(()).ok_or(status.applied_index)
     });
 }

@@ -251,9 +251,10 @@ fn truncated_snapshot_leaves_the_replica_unchanged() {
             .install_snapshot(&stream[..length])
             .unwrap_err();
         assert_eq!(peer.read_latest(relation, 0..1), Ok(vec![1]));
-        assert_eq!(peer.list_image_files().len(), 1);
     }
+    // The received images are kept for another attempt until the replica continues from the log.
     peer.append_records([make_write(relation, 1, &[3])]);
+    wait_until(|| peer.list_image_files().len() == 2);
     assert_eq!(
         peer.restart_after_power_loss().read_latest(relation, 0..2),
         Ok(vec![1, 3])
@@ -354,4 +355,62 @@ fn one_failed_read_during_compaction_destroys_no_image() {
     replica.database.reclaim_space().unwrap();
     assert_eq!(fault.count_hits(), 1);
     assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
+}
+
+#[test]
+fn compaction_copies_nothing_on_a_nearly_full_disk() {
+    // The space runs out before the compaction, or after its first batch of copies.
+    for copied_count in [0, 16] {
+        let mut replica = Replica::new();
+        let [live, dropped] = [1, 2].map(|number| replica.allocate_relation(number));
+        let create_relation = |relation| Record::CreateRelation {
+            relation,
+            visibility: Visibility::Public,
+        };
+        let lsn = replica.append_records([
+            create_relation(live),
+            create_relation(dropped),
+            make_write(live, 0, &[1; 40]),
+            make_write(dropped, 0, &[2; 200]),
+            Record::DropRelation { relation: dropped },
+        ]);
+        let environment = replica.environment.clone();
+        let arm_point = |point, action| environment.faults.arm_point(point, Rule::always(action));
+        let copies = arm_point("database.compaction.copy", Action::Pause).unwrap();
+        if copied_count > 0 {
+            replica.advance_horizon(lsn);
+            copies.wait_for_hit(TIMEOUT).unwrap();
+        }
+        let _no_space = arm_point("database.space.exhausted", Action::Trigger).unwrap();
+        drop(copies);
+        replica.advance_horizon(lsn);
+        wait_until(|| count_allocated_pages(&replica) == 40 + copied_count);
+        assert!(replica.directory.path().join("0000000000.images").exists());
+        assert_eq!(replica.read_latest(live, 0..40), Ok(vec![1; 40]));
+    }
+}
+
+#[test]
+fn compaction_outruns_a_writer_that_exceeds_its_rate() {
+    let mut replica = Replica::new();
+    replica.config.compaction_rate = bytesize::ByteSize(PAGE_SIZE as u64);
+    let mut replica = replica.restart_after_power_loss();
+    let relation = replica.create_relation(1, &[1]);
+    let mut block_count = 1;
+    // One image in eight stays live, so every file needs a copy.
+    let mut fill_file = |replica: &mut Replica| {
+        block_count += 1;
+        let writes = [0, 0, 0, 0, 0, 0, 0, block_count - 1];
+        replica.append_records(writes.map(|block| make_write(relation, block, &[1])))
+    };
+    let lsn = (0..200).map(|_| fill_file(&mut replica)).max().unwrap();
+    let old_files = replica.list_image_files();
+    replica.advance_horizon(lsn);
+    testing::wait_until(|| {
+        fill_file(&mut replica);
+        let remaining_count = old_files.iter().filter(|path| path.exists()).count();
+        // Two files are kept for reuse.
+        (remaining_count <= 2).then_some(()).ok_or(remaining_count)
+    });
+    assert_eq!(replica.read_latest(relation, 0..200), Ok(vec![1; 200]));
 }

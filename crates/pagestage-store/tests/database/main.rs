@@ -6,3 +6,4 @@ mod epochs;
 mod file_reuse;
 mod model;
 mod replica;
+mod snapshots;

@@ -1,0 +1,170 @@
+//! Slows a database's writer so that a replica that is catching up outruns it (R7).
+//!
+//! Each byte that the replica receives, by snapshot or from the log, lets the writer append half a
+//! byte. A backlog therefore ends after twice its size has been sent. See journal/catch-up.md.
+
+use std::time::{Duration, Instant};
+
+use pagestage_proto::StoreNodeId;
+use parking_lot::{Condvar, Mutex};
+
+use super::replica::Replica;
+use super::to_raft_id;
+
+/// The writer may append the replica's progress divided by this.
+const PROGRESS_DIVISOR: u64 = 2;
+
+/// The writer may also append this many bytes per second, so that a slow replica stalls no commit.
+const MIN_WRITE_RATE: f64 = (8 << 20) as f64;
+
+/// A replica without progress for this long is stopped or full, and no longer slows the writer.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A token bucket of bytes that the writer may append.
+struct Bucket {
+    /// Negative after an append that exceeded it.
+    balance_bytes: f64,
+    admitted_bytes: u64,
+    refill_time: Instant,
+    /// The writer is not limited from this time on.
+    end_time: Instant,
+}
+
+pub(crate) struct WriteThrottle {
+    burst_bytes: f64,
+    bucket: Mutex<Bucket>,
+    refilled: Condvar,
+}
+
+impl WriteThrottle {
+    pub(super) fn new(burst_bytes: u64) -> Self {
+        let now = Instant::now();
+        Self {
+            burst_bytes: burst_bytes as f64,
+            bucket: Mutex::new(Bucket {
+                balance_bytes: burst_bytes as f64,
+                admitted_bytes: 0,
+                refill_time: now,
+                end_time: now,
+            }),
+            refilled: Condvar::new(),
+        }
+    }
+
+    fn refill_bucket(&self, bucket: &mut Bucket, byte_count: u64, now: Instant) {
+        let elapsed = now.saturating_duration_since(bucket.refill_time);
+        let added_bytes = match now < bucket.end_time {
+            true => byte_count as f64 + elapsed.as_secs_f64() * MIN_WRITE_RATE,
+            false => f64::INFINITY,
+        };
+        bucket.balance_bytes = self.burst_bytes.min(bucket.balance_bytes + added_bytes);
+        bucket.refill_time = now;
+    }
+
+    /// Records that a replica that is catching up has received `byte_count` more bytes.
+    pub(super) fn record_progress(&self, byte_count: u64) {
+        let (mut bucket, now) = (self.bucket.lock(), Instant::now());
+        self.refill_bucket(&mut bucket, byte_count / PROGRESS_DIVISOR, now);
+        bucket.end_time = now + PROGRESS_TIMEOUT;
+        self.refilled.notify_all();
+    }
+
+    /// Ends the limit until the next progress.
+    pub(super) fn deactivate(&self) {
+        self.bucket.lock().end_time = Instant::now();
+        self.refilled.notify_all();
+    }
+
+    /// Returns the progress that would have permitted every append so far. A snapshot that keeps up
+    /// with the growth of this value does not slow the writer.
+    pub(super) fn get_required_progress(&self) -> u64 {
+        self.bucket.lock().admitted_bytes * PROGRESS_DIVISOR
+    }
+
+    /// Takes `byte_count` from the bucket, or returns how long it remains empty without progress.
+    fn try_take_bytes(
+        &self,
+        bucket: &mut Bucket,
+        byte_count: usize,
+        now: Instant,
+    ) -> Result<(), Duration> {
+        self.refill_bucket(bucket, 0, now);
+        if bucket.balance_bytes < 0.0 {
+            let seconds = -bucket.balance_bytes / MIN_WRITE_RATE;
+            return Err(Duration::from_secs_f64(seconds));
+        }
+        bucket.balance_bytes -= byte_count as f64;
+        bucket.admitted_bytes += byte_count as u64;
+        Ok(())
+    }
+
+    /// Waits until the writer may append `byte_count` bytes. That takes at most the time for its
+    /// previous append at [`MIN_WRITE_RATE`].
+    pub(crate) fn admit_append(&self, byte_count: usize) {
+        let mut bucket = self.bucket.lock();
+        while let Err(delay) = self.try_take_bytes(&mut bucket, byte_count, Instant::now()) {
+            self.refilled.wait_for(&mut bucket, delay);
+        }
+    }
+}
+
+impl Replica {
+    /// Returns, on a leader, the index up to which `node` has the log.
+    pub(super) fn get_match_index(&self, node: StoreNodeId) -> Option<u64> {
+        let progress = self.node.raft.prs().get(to_raft_id(node));
+        progress
+            .map(|progress| progress.matched)
+            .filter(|_| self.is_leader())
+    }
+
+    /// Accounts for the entries after `previous_index` that `node` has just acknowledged. It is
+    /// catching up from a lag of `max_retained_log` until that is below `max_unapplied_log`.
+    pub(super) fn observe_acknowledgement(&mut self, node: StoreNodeId, previous_index: u64) {
+        let match_index = self.get_match_index(node);
+        let (Some(match_index), Some(peer)) = (
+            match_index.filter(|index| *index > previous_index),
+            self.peers.get_mut(&node),
+        ) else {
+            return;
+        };
+        let (config, log) = (&self.context.config, &self.node.raft.raft_log);
+        let entry_bytes = self.node.store().get_mean_entry_bytes();
+        let lag_bytes = log.committed.saturating_sub(match_index) * entry_bytes;
+        let was_catching_up = peer.is_catching_up;
+        peer.is_catching_up = lag_bytes > config.max_unapplied_log.as_u64()
+            && (was_catching_up || lag_bytes > config.max_retained_log.as_u64());
+        if peer.is_catching_up {
+            (self.throttle).record_progress((match_index - previous_index) * entry_bytes);
+        } else if was_catching_up {
+            self.throttle.deactivate();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// Returns how many of 100 appends of 1 MiB pass without waiting at the time that `get_time` gives.
+    fn count_admitted_appends(throttle: &WriteThrottle, get_time: fn(&Bucket) -> Instant) -> usize {
+        let mut bucket = throttle.bucket.lock();
+        let now = get_time(&bucket);
+        (0..100)
+            .take_while(|_| throttle.try_take_bytes(&mut bucket, MIB, now).is_ok())
+            .count()
+    }
+
+    #[test]
+    fn writer_is_limited_only_while_a_replica_makes_progress() {
+        let throttle = WriteThrottle::new(32 * MIB as u64);
+        let count_at = |get_time| count_admitted_appends(&throttle, get_time);
+        assert_eq!(count_at(|bucket| bucket.refill_time), 100);
+        throttle.record_progress(1);
+        assert_eq!(count_at(|bucket| bucket.refill_time), 33);
+        let after_half_second = |bucket: &Bucket| bucket.refill_time + Duration::from_millis(500);
+        assert_eq!(count_at(after_half_second), 4);
+        assert_eq!(count_at(|bucket| bucket.end_time), 100);
+    }
+}
