@@ -8,6 +8,7 @@ mod outages;
 mod recovery;
 mod refusals;
 mod regression;
+mod rewrites;
 mod transactions;
 
 use std::thread::{self, JoinHandle};
