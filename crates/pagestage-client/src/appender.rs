@@ -9,6 +9,7 @@ use pagestage_proto::{
 };
 use pagestage_transport::{Channel, Connection, Waker, wait_readable};
 
+use crate::log_compression::LogCompressor;
 use crate::{ClientError, Route, StoreClient};
 
 /// Silence after which the appender first checks whether the leader has changed. The check costs a
@@ -33,6 +34,7 @@ struct Batch {
 /// failover. It retries until the store refuses the epoch.
 pub struct LogAppender {
     client: StoreClient,
+    compressor: LogCompressor,
     database: DatabaseId,
     epoch: Epoch,
     submitted_lsn: Lsn,
@@ -54,6 +56,7 @@ impl LogAppender {
         client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
         Self {
             client,
+            compressor: LogCompressor::new(),
             database,
             epoch,
             submitted_lsn: last_lsn,
@@ -78,7 +81,7 @@ impl LogAppender {
         self.leader.as_ref().map(|(node, _)| *node)
     }
 
-    /// Returns the size of the unacknowledged records. The caller bounds it.
+    /// Returns the size of the unacknowledged records before compression. The caller bounds it.
     pub fn get_in_flight_bytes(&self) -> usize {
         self.in_flight_bytes
     }
@@ -94,9 +97,10 @@ impl LogAppender {
         self.is_store_full
     }
 
-    /// Gives `records` the next LSNs, starts to send them without blocking, and returns the last
-    /// LSN. Each record must be smaller than [`MAX_APPEND_BYTES`].
-    pub fn submit_records(&mut self, records: Vec<Record>) -> Lsn {
+    /// Compresses the images of `records`, gives the records the next LSNs, starts to send them
+    /// without blocking, and returns the last LSN. Each must be smaller than [`MAX_APPEND_BYTES`].
+    pub fn submit_records(&mut self, mut records: Vec<Record>) -> Lsn {
+        self.compressor.compress_records(&mut records);
         if self.in_flight.is_empty() && self.leader.is_some() {
             self.record_progress();
         }

@@ -80,8 +80,10 @@ impl<'a> Call<'a> {
     ) -> Result<Response, ClientError> {
         match self.pool.take_prefetch(self.request) {
             Some((ticket, None)) => self.track_attempt(ticket),
-            Some((_, Some(Ok(response)))) if verify_response(self.request, &response).is_ok() => {
-                return Ok(response);
+            Some((_, Some(Ok(response)))) => {
+                if let Ok(response) = verify_response(self.request, response) {
+                    return Ok(response);
+                }
             }
             _ => {}
         }
@@ -210,8 +212,7 @@ impl<'a> Call<'a> {
     }
 
     fn handle_response(&mut self, node: StoreNodeId, response: ResponseResult) -> Outcome {
-        let verified = response
-            .and_then(|response| verify_response(self.request, &response).map(|()| response));
+        let verified = response.and_then(|response| verify_response(self.request, response));
         let error = match verified {
             Ok(response) => {
                 if let Route::Leader(database) = self.route {

@@ -10,6 +10,7 @@ mod client;
 mod config;
 mod error;
 mod extent_cache;
+mod log_compression;
 mod pool;
 pub mod rate_control;
 mod read;

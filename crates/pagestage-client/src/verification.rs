@@ -1,37 +1,42 @@
 //! Verification of the pages in a response (R4).
 
-use pagestage_proto::{PageImage, PageRun, Request, Response, StoreError};
+use pagestage_proto::{PageImage, PageRun, Request, Response, ResponseResult, StoreError};
 
-/// Checks that a response has as many pages as its request names, and that each matches its hash.
-pub(crate) fn verify_response(request: &Request, response: &Response) -> Result<(), StoreError> {
-    let count_image = |image: &PageImage| image.is_intact().then_some(1);
-    let count_run = |run: &PageRun| match run {
+/// Decompresses the pages of `response`. Checks that it has as many as its request names, and that
+/// each matches its hash.
+pub(crate) fn verify_response(request: &Request, mut response: Response) -> ResponseResult {
+    let count_image = |image: &mut PageImage| {
+        *image = image.decompress()?;
+        Some(1)
+    };
+    let count_run = |run: &mut PageRun| match run {
         PageRun::Image(image) => count_image(image),
         PageRun::Zero => Some(1),
         PageRun::InExtent { block_count, .. } => Some(u64::from(*block_count)),
     };
-    let (first_block, block_count, intact_count): (_, _, Option<u64>) = match (request, response) {
-        (Request::ReadPages { range, .. }, Response::Pages { runs, .. }) => (
-            range.first_block,
-            range.block_count,
-            runs.iter().map(count_run).sum(),
-        ),
-        (
-            Request::ReadExtent {
-                first_block,
-                block_count,
-                ..
-            },
-            Response::ExtentPages(images),
-        ) => (
-            *first_block,
-            *block_count,
-            images.iter().map(count_image).sum(),
-        ),
-        _ => return Ok(()),
-    };
+    let (first_block, block_count, intact_count): (_, _, Option<u64>) =
+        match (request, &mut response) {
+            (Request::ReadPages { range, .. }, Response::Pages { runs, .. }) => (
+                range.first_block,
+                range.block_count,
+                runs.iter_mut().map(count_run).sum(),
+            ),
+            (
+                Request::ReadExtent {
+                    first_block,
+                    block_count,
+                    ..
+                },
+                Response::ExtentPages(images),
+            ) => (
+                *first_block,
+                *block_count,
+                images.iter_mut().map(count_image).sum(),
+            ),
+            _ => return Ok(response),
+        };
     if intact_count == Some(u64::from(block_count)) {
-        return Ok(());
+        return Ok(response);
     }
     let detail = format!(
         "the response for {block_count} blocks from block {first_block} has a wrong hash or length"

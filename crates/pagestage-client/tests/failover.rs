@@ -145,6 +145,27 @@ fn read_skips_a_silent_node_and_a_corrupt_copy() {
 }
 
 #[test]
+fn read_decompresses_pages_and_skips_a_wrong_page_with_a_valid_checksum() {
+    let (_servers, mut client) = start_nodes(|node, _, connection| {
+        serve_requests(connection, |request| {
+            let mut response = match node {
+                2 => answer_read(request)?,
+                _ => answer_corrupt_read(request)?,
+            };
+            if let Response::Pages { runs, .. } = &mut response
+                && let Some(PageRun::Image(image)) = runs.last_mut()
+            {
+                image.compress(&mut PageCompressor::new(Codec::Zstd));
+                assert!(image.data.len() < PAGE_SIZE && image.is_intact());
+            }
+            Ok(response)
+        })
+    });
+    check_read(&mut client, 3, 1).unwrap();
+    check_read(&mut client, 7, 4).unwrap();
+}
+
+#[test]
 fn late_response_is_not_taken_for_a_later_request() {
     let (release, released) = crossbeam_channel::unbounded::<()>();
     let (mut servers, mut client) = start_nodes(move |node, _, connection| {

@@ -1,7 +1,7 @@
 //! The valid contents from which the targets start.
 
 use pagestage_proto::bulk::CreditRequest;
-use pagestage_proto::extent_format::{Codec, ExtentEncoder};
+use pagestage_proto::extent_format::ExtentEncoder;
 use pagestage_proto::*;
 
 pub(crate) const DATABASE: DatabaseId = DatabaseId(0);
@@ -40,6 +40,7 @@ impl Fixture {
         let (header, extent) = writer.finish();
         let (fork_sizes, digest) = ([Some(PAGE_COUNT), None, None, None], header.digest);
 
+        let images = create_logged_images();
         let page = BuildPage {
             fork,
             block: BlockNumber(0),
@@ -131,7 +132,7 @@ impl Fixture {
             (1..=4).map(|counter| ("Generation", encode(&Generation::new(epoch, counter)))),
         );
         dictionary.extend(
-            create_images()
+            create_logged_images()
                 .iter()
                 .map(|image| ("PageImage", encode(image))),
         );
@@ -154,4 +155,13 @@ fn create_images() -> Vec<PageImage> {
     let create_image =
         |period| PageImage::new((0..PAGE_SIZE).map(|index| (index % period) as u8).collect());
     [1, 7, 61].map(create_image).into()
+}
+
+/// Returns those pages with all but the last compressed.
+fn create_logged_images() -> Vec<PageImage> {
+    let (mut images, mut compressor) = (create_images(), PageCompressor::new(Codec::Zstd));
+    for image in images.iter_mut().rev().skip(1) {
+        image.compress(&mut compressor);
+    }
+    images
 }

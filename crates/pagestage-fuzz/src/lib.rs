@@ -9,6 +9,7 @@ mod extents;
 mod fixture;
 mod frames;
 mod generator;
+mod images;
 mod input;
 mod messages;
 mod store;
@@ -17,6 +18,7 @@ pub use configuration::create_configuration_target;
 pub use database::{create_commands_target, create_snapshots_target};
 pub use extents::create_extents_target;
 pub use frames::create_frames_target;
+pub use images::create_images_target;
 pub use messages::create_messages_target;
 pub use store::{create_data_directory_target, create_requests_target};
 

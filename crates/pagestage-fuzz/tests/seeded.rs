@@ -47,6 +47,11 @@ fn damaged_extents_yield_no_wrong_page() {
 }
 
 #[test]
+fn damaged_images_yield_no_wrong_page() {
+    run_target(create_images_target, 10_000);
+}
+
+#[test]
 fn generated_commands_apply_and_survive_a_snapshot() {
     run_target(create_commands_target, 50);
 }

@@ -9,6 +9,7 @@ pub mod admin;
 mod build;
 pub mod bulk;
 mod codec;
+mod compression;
 mod error;
 pub mod extent_format;
 mod ids;
@@ -18,6 +19,7 @@ mod request;
 
 pub use build::*;
 pub use codec::*;
+pub use compression::{Codec, PageCompressor};
 pub use error::*;
 pub use ids::*;
 pub use page::*;

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{BlockNumber, Fork};
+use crate::compression::{MAX_COMPRESSED_BYTES, decode_payload};
+use crate::{BlockNumber, Fork, PageCompressor};
 
 /// Size of a page in bytes.
 pub const PAGE_SIZE: usize = 8192;
@@ -29,7 +30,22 @@ pub fn hash_page(page: &[u8]) -> PageHash {
     PageHash(XxHash3_64::oneshot(page) ^ ZERO_PAGE_XXH3)
 }
 
+/// Size of the encoding and the checksum of a compressed [`PageImage`].
+const IMAGE_OVERHEAD_BYTES: usize = 1 + size_of::<u64>();
+
+// Only its length tells a compressed image from a raw one.
+const _: () = assert!(MAX_COMPRESSED_BYTES + IMAGE_OVERHEAD_BYTES < PAGE_SIZE);
+
 /// A page with the hash that its writer computed.
+///
+/// `data` of [`PAGE_SIZE`] bytes is the page itself. Shorter `data` is compressed:
+///
+/// ```text
+/// encoding u8 | payload | XXH3-64 of both, seeded with the page hash, u64 little-endian
+/// ```
+///
+/// The encodings are those of [`crate::extent_format`]. The checksum lets a store detect a damaged
+/// or misplaced image without decompressing it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageImage {
     pub hash: PageHash,
@@ -45,9 +61,54 @@ impl PageImage {
         }
     }
 
-    /// Returns whether `data` is one whole page that matches `hash`. Decoding does not check this.
+    /// Compresses the image, unless it is compressed already or would shrink too little.
+    pub fn compress(&mut self, compressor: &mut PageCompressor) {
+        if self.data.len() != PAGE_SIZE {
+            return;
+        }
+        let mut buffer = [0; 2 * PAGE_SIZE];
+        if let Some((encoding, payload_bytes)) =
+            compressor.try_compress_page(&self.data, self.hash, &mut buffer[1..])
+        {
+            buffer[0] = encoding;
+            let body = &buffer[..=payload_bytes];
+            self.data = [body, &self.compute_checksum(body)].concat().into();
+        }
+    }
+
+    /// Returns the raw image, or `None` unless `data` decodes to one page that matches `hash`.
+    pub fn decompress(&self) -> Option<Self> {
+        if self.data.len() == PAGE_SIZE {
+            return self.is_intact().then(|| self.clone());
+        }
+        let (encoding, payload) = self.parse_compressed_data()?;
+        let mut page = vec![0; PAGE_SIZE];
+        decode_payload(encoding, payload, self.hash, &mut page).then(|| Self {
+            hash: self.hash,
+            data: page.into(),
+        })
+    }
+
+    /// Returns whether a raw image matches its hash, or a compressed one its checksum. Decoding a
+    /// message does not check this. Only [`Self::decompress`] detects damage that preceded the
+    /// compression.
     pub fn is_intact(&self) -> bool {
-        self.data.len() == PAGE_SIZE && hash_page(&self.data) == self.hash
+        match self.data.len() {
+            PAGE_SIZE => hash_page(&self.data) == self.hash,
+            _ => self.parse_compressed_data().is_some(),
+        }
+    }
+
+    /// Returns the encoding and the payload if the checksum matches.
+    fn parse_compressed_data(&self) -> Option<(u8, &[u8])> {
+        let (body, checksum) = self.data.split_last_chunk()?;
+        let (encoding, payload) = body.split_first()?;
+        (self.data.len() < PAGE_SIZE && *checksum == self.compute_checksum(body))
+            .then_some((*encoding, payload))
+    }
+
+    fn compute_checksum(&self, body: &[u8]) -> [u8; 8] {
+        XxHash3_64::oneshot_with_seed(self.hash.0, body).to_le_bytes()
     }
 }
 
@@ -110,11 +171,69 @@ impl std::iter::Sum for Digest {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Codec;
 
     #[test]
     fn zero_page_has_the_zero_hash() {
         assert_eq!(hash_page(&[0; PAGE_SIZE]), PageHash::ZERO_PAGE);
         assert_ne!(hash_page(&[1; PAGE_SIZE]), PageHash::ZERO_PAGE);
+    }
+
+    /// Returns a page that starts with `random_bytes` incompressible bytes and ends with zeros.
+    fn create_image(random_bytes: usize) -> PageImage {
+        let random_words = (0u64..).map(|index| XxHash3_64::oneshot(&index.to_le_bytes()));
+        let mut page = Vec::from_iter(random_words.flat_map(u64::to_le_bytes).take(random_bytes));
+        page.resize(PAGE_SIZE, 0);
+        PageImage::new(page.into())
+    }
+
+    fn compress_image(mut image: PageImage, codec: Codec) -> PageImage {
+        image.compress(&mut PageCompressor::new(codec));
+        image
+    }
+
+    #[test]
+    fn zero_padding_is_removed_and_an_incompressible_page_stays_raw() {
+        for random_bytes in (0..=PAGE_SIZE).step_by(64) {
+            let raw = create_image(random_bytes);
+            let image = compress_image(raw.clone(), Codec::Zstd);
+            assert!(image.data.len() <= random_bytes + 320, "{image:?}");
+            assert!(random_bytes < MAX_COMPRESSED_BYTES || image == raw);
+            assert!(image.is_intact());
+            assert_eq!(compress_image(image.clone(), Codec::Zstd), image);
+            assert_eq!(image.decompress(), Some(raw));
+        }
+    }
+
+    #[test]
+    fn every_bit_flip_and_truncation_of_a_compressed_image_is_detected() {
+        for codec in [Codec::Lz4, Codec::Zstd] {
+            let PageImage { hash, data } = compress_image(create_image(100), codec);
+            for bit in 0..data.len() * 8 {
+                let mut flipped = data.to_vec();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                for (hash, data) in [
+                    (hash, flipped.into()),
+                    (hash, data.slice(..bit / 8)),
+                    (hash, vec![0; bit].into()),
+                    (PageHash(hash.0 ^ 1 << (bit % 64)), data.clone()),
+                ] {
+                    let image = PageImage { hash, data };
+                    assert!(!image.is_intact() && image.decompress().is_none());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn page_that_changed_before_its_compression_does_not_decompress() {
+        for (hashed_bytes, compressed_bytes) in [(100, 101), (0, 100), (100, 0)] {
+            let image = PageImage {
+                hash: create_image(hashed_bytes).hash,
+                data: create_image(compressed_bytes).data,
+            };
+            assert_eq!(compress_image(image, Codec::Zstd).decompress(), None);
+        }
     }
 
     #[test]

@@ -109,7 +109,18 @@ impl Record {
         }
     }
 
-    /// Returns an upper bound on the encoded size in bytes.
+    /// Yields the page images of the record, in order.
+    pub fn iter_images_mut(&mut self) -> impl Iterator<Item = &mut PageImage> {
+        let (images, pages): (&mut [PageImage], &mut [BuildPage]) = match self {
+            Self::WritePages { images, .. } => (images, &mut []),
+            Self::BuildPages { pages, .. } => (&mut [], pages),
+            _ => (&mut [], &mut []),
+        };
+        (images.iter_mut()).chain(pages.iter_mut().map(|page| &mut page.image))
+    }
+
+    /// Returns an upper bound on the encoded size in bytes. It counts a compressed image as a whole
+    /// page, so that it also bounds the work of applying the record.
     pub fn estimate_size(&self) -> usize {
         96 + self.count_pages() * (PAGE_SIZE + 32)
     }

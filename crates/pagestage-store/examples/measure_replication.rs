@@ -1,5 +1,8 @@
-//! Measures a three-node store in one process: start time, commit latency, log throughput and
-//! failover time. Run it with `cargo run --release --example measure_replication`.
+//! Measures a three-node store in one process: start time, commit latency, log throughput, disk
+//! use, read latency and failover time.
+//!
+//! Run it with `cargo run --release --example measure_replication [FILE]`, where
+//! `FILE` has the pages to log, such as a PostgreSQL heap segment. The default is a random page.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -7,8 +10,8 @@ use std::time::{Duration, Instant};
 use pagestage_client::{ClientConfig, LogAppender, StoreClient};
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::{
-    BlockNumber, DatabaseId, Fork, Generation, PAGE_SIZE, PageImage, Record, RelationId,
-    RelationNumber, Visibility, WriterId,
+    BlockNumber, DatabaseId, Fork, Generation, PAGE_SIZE, PageImage, PageRange, ReadPoint, Record,
+    RelationId, RelationNumber, Visibility, WriterId,
 };
 use pagestage_store::testing::{TestCluster, wait_until};
 
@@ -70,13 +73,22 @@ fn main() -> Result<(), Box<dyn Error>> {
         }],
         TIMEOUT,
     )?;
-    let image = PageImage::new(rand::random_iter::<u8>().take(PAGE_SIZE).collect());
-    let build_records = |page_count| {
+    let contents = match std::env::args_os().nth(1) {
+        Some(path) => std::fs::read(path)?,
+        None => rand::random_iter().take(PAGE_SIZE).collect(),
+    };
+    let create_image = |page: &[u8]| PageImage::new(page.to_vec().into());
+    let images = Vec::from_iter(contents.chunks_exact(PAGE_SIZE).map(create_image));
+    if images.is_empty() {
+        return Err(format!("FILE is shorter than one page of {PAGE_SIZE} bytes").into());
+    }
+    let mut images = images.into_iter().cycle();
+    let mut build_records = |page_count| {
         vec![Record::WritePages {
             relation,
             fork: Fork::MAIN,
             first_block: BlockNumber(0),
-            images: vec![image.clone(); page_count],
+            images: images.by_ref().take(page_count).collect(),
         }]
     };
 
@@ -97,6 +109,31 @@ fn main() -> Result<(), Box<dyn Error>> {
         "log throughput: {:.0} MiB/s",
         STREAM_MIB as f64 / start.elapsed().as_secs_f64()
     );
+
+    let logged_bytes = (SAMPLE_COUNT + STREAM_MIB * PAGES_PER_MIB) * PAGE_SIZE;
+    let directory = &cluster.get_config_mut(0).data_directory;
+    let mut stored_bytes = 0;
+    for entry in std::fs::read_dir(directory.join(format!("databases/{DATABASE}")))? {
+        // A checkpoint can rename its temporary file meanwhile.
+        stored_bytes += entry?.metadata().map_or(0, |metadata| metadata.len());
+    }
+    println!(
+        "bytes of one replica per logged byte: {:.3}",
+        stored_bytes as f64 / logged_bytes as f64
+    );
+
+    let at = ReadPoint::At(appender.get_durable_lsn());
+    for (name, page_count) in [("one-page read", 1), ("1 MiB read", PAGES_PER_MIB)] {
+        let range = PageRange {
+            database: DATABASE,
+            relation,
+            fork: Fork::MAIN,
+            first_block: BlockNumber(0),
+            block_count: page_count as u32,
+        };
+        let mut output = vec![0; page_count * PAGE_SIZE];
+        measure_latency(name, || client.read_pages(range, at, &mut output))?;
+    }
 
     // After a purge, these appends move the log into a reused file.
     std::thread::sleep(Duration::from_secs(2));

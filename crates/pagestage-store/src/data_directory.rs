@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use crate::database::SharedSpace;
 use crate::disk::sync_parent;
 use crate::lifecycle::Lifecycle;
-use crate::versioned_file::{read_versioned_file, write_versioned_file};
+use crate::versioned_file::{read_versioned_file, upgrade_versioned_file, write_versioned_file};
 use crate::{NodeError, StoreConfig};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -56,7 +56,9 @@ impl DataDirectory {
         let identity = (config.cluster_id, config.node_id);
         match read_versioned_file::<(ClusterId, StoreNodeId)>(&identity_path)? {
             None => write_versioned_file(&identity_path, &identity)?,
-            Some(stored_identity) if stored_identity == identity => {}
+            Some(stored_identity) if stored_identity == identity => {
+                upgrade_versioned_file(&identity_path, &identity)?
+            }
             Some((cluster, node)) => {
                 return Err(NodeError::WrongIdentity {
                     path,

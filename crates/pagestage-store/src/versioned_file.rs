@@ -13,7 +13,9 @@ use crate::NodeError;
 use crate::disk::sync_parent;
 
 /// Version of the directory layout, of the versioned files and of the Raft log's contents.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// The Raft log of version 1 has no compressed page images, and is otherwise the same.
+const OLDEST_FORMAT_VERSION: u32 = 1;
 
 /// Atomically replaces `path` with the format version, the body's CRC-32C and the body.
 pub(crate) fn write_versioned_file(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
@@ -40,6 +42,16 @@ pub(crate) fn write_versioned_file(path: &Path, value: &impl Serialize) -> Resul
     replace_file().map_err(NodeError::for_file("write", path))
 }
 
+/// Rewrites the file of `value` at `path` if it has an older version, so that an older release
+/// refuses the directory. That release would reject log records that this one has acknowledged.
+pub(crate) fn upgrade_versioned_file(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
+    let contents = fs::read(path).map_err(NodeError::for_file("read", path))?;
+    if contents.starts_with(&FORMAT_VERSION.to_le_bytes()) {
+        return Ok(());
+    }
+    write_versioned_file(path, value)
+}
+
 /// Reads what [`write_versioned_file`] wrote, or returns `None` if there is no file.
 pub(crate) fn read_versioned_file<T: DeserializeOwned>(
     path: &Path,
@@ -52,7 +64,7 @@ pub(crate) fn read_versioned_file<T: DeserializeOwned>(
         return Err(NodeError::CorruptFile(path.to_owned()));
     };
     let found = u32::from_le_bytes(*version);
-    if found != FORMAT_VERSION {
+    if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&found) {
         return Err(NodeError::UnsupportedVersion {
             path: path.to_owned(),
             found,

@@ -151,6 +151,11 @@ fn verify_archive(archive: &[u8]) {
         cluster.assert_contents(number, &compute_pages(number, version));
     }
     cluster.wait_for_empty_staging();
+    // A release that cannot apply compressed images must refuse the directory from now on.
+    for node in cluster.list_store_nodes() {
+        let identity = cluster.read_file(&format!("{node}/data/identity"));
+        assert!(u32::from_le_bytes(*identity.first_chunk().unwrap()) >= 2);
+    }
     // A node renames data that it cannot decode, and may then rebuild it from the Raft log.
     for path in list_paths(cluster.get_directory()) {
         assert!(!path.to_string_lossy().contains(".corrupt-"), "{path:?}");
@@ -158,6 +163,22 @@ fn verify_archive(archive: &[u8]) {
     let new_pages = compute_pages(STREAMED_INDEX, 3);
     cluster.import_pages(STREAMED_INDEX, &new_pages);
     cluster.assert_contents(STREAMED_INDEX, &new_pages);
+
+    // Compressed images join the archive's raw ones in one relation.
+    let mut expected = compute_pages(CHECKPOINTED_TABLE, 1);
+    expected[..PAGE_SIZE].copy_from_slice(&new_pages[..PAGE_SIZE]);
+    {
+        let node = pagestage_compute::attach(cluster.get_node_directory(Node::Compute(0))).unwrap();
+        let storage = node.storage();
+        let descriptor = storage.lookup_relation(RelationNumber(CHECKPOINTED_TABLE));
+        let table = descriptor.unwrap().unwrap().relation;
+        let page = expected.first_chunk().unwrap();
+        (storage.write(table, Fork::MAIN, BlockNumber(0), &[page])).unwrap();
+        storage.flush_log().unwrap();
+    }
+    cluster.kill_all_nodes().unwrap();
+    cluster.up().unwrap();
+    cluster.assert_contents(CHECKPOINTED_TABLE, &expected);
 }
 
 #[test]

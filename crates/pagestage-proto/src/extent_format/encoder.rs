@@ -3,41 +3,17 @@
 use std::ops::Range;
 
 use bytes::BufMut;
-use serde::{Deserialize, Serialize};
 
 use super::{
-    CHECKSUM_BYTES, ENCODING_LZ4, ENCODING_RAW, ENCODING_ZERO, ENCODING_ZSTD, EXTENT_ALIGNMENT,
-    ExtentHeader, FRAME_HEADER_BYTES, HEADER_BYTES, MAX_EXTENT_BYTES, MAX_EXTENT_PAGES,
-    compute_frame_checksum, get_frames_offset, write_trailing_checksum,
+    CHECKSUM_BYTES, EXTENT_ALIGNMENT, ExtentHeader, FRAME_HEADER_BYTES, HEADER_BYTES,
+    MAX_EXTENT_BYTES, MAX_EXTENT_PAGES, compute_frame_checksum, get_frames_offset,
+    write_trailing_checksum,
 };
-use crate::{BlockNumber, Digest, ExtentId, Fork, PAGE_SIZE, PageHash};
-
-const ZSTD_LEVEL: i32 = 1;
-/// A page that compresses to more than this is stored raw, which is cheaper to read.
-const MAX_COMPRESSED_BYTES: usize = PAGE_SIZE - PAGE_SIZE / 32;
-/// After this many incompressible pages in a row, compression is tried on one page in this many.
-const INCOMPRESSIBLE_PROBE_INTERVAL: u32 = 8;
-
-/// How pages are compressed. journal/extent-codec.md has the measurements.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Codec {
-    /// Costs no CPU. Not the default because it stores the most bytes; use it for encrypted pages.
-    None,
-    /// Costs less CPU than zstd and stores more bytes. Use it when the compute node's CPU, rather
-    /// than the network or the store's disks, limits the publish rate.
-    Lz4,
-    /// zstd at level 1.
-    #[default]
-    Zstd,
-}
+use crate::{BlockNumber, Codec, Digest, ExtentId, Fork, PAGE_SIZE, PageCompressor, PageHash};
 
 /// The compression state and output buffer that one thread reuses for each extent it encodes.
 pub struct ExtentEncoder {
-    codec: Codec,
-    compressor: zstd::bulk::Compressor<'static>,
-    /// Number of pages in a row that were stored raw.
-    raw_run_length: u32,
+    compressor: PageCompressor,
     output: Vec<u8>,
 }
 
@@ -45,9 +21,7 @@ impl ExtentEncoder {
     /// Returns an encoder that compresses pages with `codec`.
     pub fn new(codec: Codec) -> Self {
         Self {
-            codec,
-            compressor: zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"),
-            raw_run_length: 0,
+            compressor: PageCompressor::new(codec),
             // The slack holds a codec's worst-case expansion of the last page.
             output: vec![0; MAX_EXTENT_BYTES + PAGE_SIZE],
         }
@@ -65,7 +39,7 @@ impl ExtentEncoder {
     ) -> ExtentWriter<'_> {
         let block_count = blocks.len() as u32;
         assert!((1..=MAX_EXTENT_PAGES).contains(&block_count));
-        self.raw_run_length = 0;
+        self.compressor.begin_series();
         ExtentWriter {
             encoder: self,
             header: ExtentHeader {
@@ -79,34 +53,6 @@ impl ExtentEncoder {
             page_count: 0,
             length: get_frames_offset(block_count),
         }
-    }
-
-    /// Writes the payload of `page` at `offset`, and returns its encoding and length.
-    fn encode_payload(&mut self, page: &[u8], hash: PageHash, offset: usize) -> (u8, usize) {
-        if hash == PageHash::ZERO_PAGE && page == [0; PAGE_SIZE] {
-            return (ENCODING_ZERO, 0);
-        }
-        let output = &mut self.output[offset..];
-        let should_skip = self.raw_run_length > INCOMPRESSIBLE_PROBE_INTERVAL
-            && !(self.raw_run_length).is_multiple_of(INCOMPRESSIBLE_PROBE_INTERVAL);
-        let (encoding, length) = match if should_skip { Codec::None } else { self.codec } {
-            Codec::None => (ENCODING_RAW, None),
-            Codec::Lz4 => (
-                ENCODING_LZ4,
-                lz4_flex::block::compress_into(page, output).ok(),
-            ),
-            Codec::Zstd => (
-                ENCODING_ZSTD,
-                self.compressor.compress_to_buffer(page, output).ok(),
-            ),
-        };
-        if let Some(length @ ..=MAX_COMPRESSED_BYTES) = length {
-            self.raw_run_length = 0;
-            return (encoding, length);
-        }
-        self.raw_run_length += 1;
-        output[..PAGE_SIZE].copy_from_slice(page);
-        (ENCODING_RAW, PAGE_SIZE)
     }
 }
 
@@ -127,7 +73,8 @@ impl<'a> ExtentWriter<'a> {
         assert!(page.len() == PAGE_SIZE && self.page_count < self.header.block_count);
         let block = BlockNumber(self.header.first_block.0 + self.page_count);
         let payload_offset = self.length + FRAME_HEADER_BYTES;
-        let (encoding, payload_bytes) = self.encoder.encode_payload(page, hash, payload_offset);
+        let payload = &mut self.encoder.output[payload_offset..];
+        let (encoding, payload_bytes) = self.encoder.compressor.encode_payload(page, hash, payload);
 
         let frame_bytes = FRAME_HEADER_BYTES + payload_bytes;
         let frame = &mut self.encoder.output[self.length..][..frame_bytes];

@@ -15,18 +15,19 @@ mod encoder;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+pub use crate::Codec;
+use crate::compression::decode_payload;
 use crate::{
     BlockNumber, BuildId, DatabaseId, Digest, ExtentDescriptor, ExtentId, Fork, Generation,
-    PAGE_SIZE, PageHash, StoreNodeId, hash_page,
+    PAGE_SIZE, PageHash, StoreNodeId,
 };
-pub use encoder::{Codec, ExtentEncoder, ExtentWriter};
+pub use encoder::{ExtentEncoder, ExtentWriter};
 
 /// Version of the format that this module reads and writes.
 pub const EXTENT_FORMAT_VERSION: u32 = 1;
@@ -46,11 +47,6 @@ const FRAME_HEADER_BYTES: usize = 17;
 
 // `ExtentIndex::parse` needs only the first aligned block.
 const _: () = assert!(get_frames_offset(MAX_EXTENT_PAGES) <= EXTENT_ALIGNMENT);
-
-const ENCODING_ZERO: u8 = 0;
-const ENCODING_RAW: u8 = 1;
-const ENCODING_LZ4: u8 = 2;
-const ENCODING_ZSTD: u8 = 3;
 
 const fn get_frames_offset(block_count: u32) -> usize {
     HEADER_BYTES + 2 * block_count as usize + CHECKSUM_BYTES
@@ -366,25 +362,7 @@ impl<'a> Frame<'a> {
     }
 
     fn decode(&self, page: &mut [u8]) -> Result<(), ExtentFormatError> {
-        thread_local! {
-            static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
-        }
-        let decoded_bytes = match self.encoding {
-            ENCODING_ZERO => {
-                page.fill(0);
-                Some(PAGE_SIZE)
-            }
-            ENCODING_RAW if self.payload.len() == PAGE_SIZE => {
-                page.copy_from_slice(self.payload);
-                Some(PAGE_SIZE)
-            }
-            ENCODING_LZ4 => lz4_flex::block::decompress_into(self.payload, page).ok(),
-            ENCODING_ZSTD => DECOMPRESSOR.with_borrow_mut(|decompressor| {
-                decompressor.decompress_to_buffer(self.payload, page).ok()
-            }),
-            _ => None,
-        };
-        (decoded_bytes == Some(PAGE_SIZE) && hash_page(page) == self.hash)
+        decode_payload(self.encoding, self.payload, self.hash, page)
             .then_some(())
             .ok_or(ExtentFormatError::PageMismatch(self.block))
     }

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::Page;
+use crate::hash_page;
 
 const FIRST_BLOCK: u32 = 1024;
 const EXTENT_ID: ExtentId = ExtentId {

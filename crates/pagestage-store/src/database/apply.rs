@@ -482,9 +482,8 @@ fn check_fork(fork: Fork) -> RecordResult {
         .ok_or(Rejection::InvalidFork(fork))
 }
 
+/// Decompresses the image, so that a page that was damaged before its compression is not stored
+/// under a valid checksum. Later checks of a stored image rely on that checksum.
 fn check_image(image: &PageImage) -> RecordResult {
-    image
-        .is_intact()
-        .then_some(())
-        .ok_or(Rejection::CorruptImage)
+    image.decompress().map(drop).ok_or(Rejection::CorruptImage)
 }

@@ -26,9 +26,9 @@ use crate::disk::{free_deleted_file, sync_directory};
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 const TEMPORARY_FILE_NAME: &str = "checkpoint.tmp";
 
-/// Minimum ratio of image bytes to checkpoint bytes. It bounds the write amplification that a
+/// Minimum ratio of page bytes to checkpoint bytes. It bounds the write amplification that a
 /// large catalog causes.
-const IMAGE_BYTES_PER_CHECKPOINT_BYTE: u64 = 16;
+const PAGE_BYTES_PER_CHECKPOINT_BYTE: u64 = 16;
 
 /// Minimum ratio of the time between timed checkpoints to the duration of one.
 const IDLE_TIME_FACTOR: u32 = 50;
@@ -43,7 +43,7 @@ pub(super) struct CheckpointHistory {
     end_time: Instant,
     duration: Duration,
     file_bytes: u64,
-    appended_bytes: u64,
+    appended_page_bytes: u64,
 }
 
 impl Default for CheckpointHistory {
@@ -52,7 +52,7 @@ impl Default for CheckpointHistory {
             end_time: Instant::now(),
             duration: Duration::ZERO,
             file_bytes: 0,
-            appended_bytes: 0,
+            appended_page_bytes: 0,
         }
     }
 }
@@ -69,18 +69,18 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
         Err(error) if error.kind() == ErrorKind::NotFound => State::new(database),
         file => format::read_state(&mut file.with_path("open", &path)?, database, &path)?,
     };
-    let mut slot_counts = BTreeMap::<FileId, u32>::new();
+    let mut file_sizes = BTreeMap::<FileId, u64>::new();
     for image in state.iter_stored_images() {
-        let slot_count = slot_counts.entry(image.file).or_default();
-        *slot_count = (image.slot + 1).max(*slot_count);
+        let size_bytes = file_sizes.entry(image.file).or_default();
+        *size_bytes = image.get_end_offset().max(*size_bytes);
     }
-    let open_file = |(id, slot_count)| match ImageFile::open(directory, id, slot_count) {
+    let open_file = |(id, size_bytes)| match ImageFile::open(directory, id, size_bytes) {
         Err(StorageError::Io { path, source, .. }) if source.kind() == ErrorKind::NotFound => Err(
             StorageError::new_corrupt(&path, "the checkpoint references it, but it is missing"),
         ),
         file => Ok((id, Arc::new(file?))),
     };
-    let files = slot_counts
+    let files = file_sizes
         .into_iter()
         .map(open_file)
         .collect::<StorageResult<_>>()?;
@@ -93,7 +93,7 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
     version
         .files
         .values()
-        .try_for_each(|file| file.truncate_unused_slots())?;
+        .try_for_each(|file| file.truncate_unused_space())?;
     Ok(version)
 }
 
@@ -116,14 +116,15 @@ pub(super) fn remove_unreferenced_files(directory: &Path, version: &Version) -> 
 impl Storage {
     pub fn is_checkpoint_due(&self) -> bool {
         let last = self.checkpoints.lock();
-        let new_bytes = self.get_appended_bytes() - last.appended_bytes;
+        // The time of a replay depends on the number of pages, however well they compress.
+        let new_bytes = self.get_appended_page_bytes() - last.appended_page_bytes;
         let has_changed = new_bytes > 0
             || self.get_version().state.applied_index > self.durable_index.load(Ordering::Acquire);
         let size_limit = self
             .config
             .checkpoint_size
             .as_u64()
-            .max(last.file_bytes * IMAGE_BYTES_PER_CHECKPOINT_BYTE);
+            .max(last.file_bytes * PAGE_BYTES_PER_CHECKPOINT_BYTE);
         let mut interval = self
             .config
             .checkpoint_interval
@@ -163,7 +164,7 @@ impl Storage {
             version
                 .files
                 .values()
-                .try_for_each(|file| file.sync_slots())
+                .try_for_each(|file| file.sync_images())
         })
     }
 
@@ -173,7 +174,7 @@ impl Storage {
         history: &mut CheckpointHistory,
         version: &Version,
     ) -> StorageResult<()> {
-        let (start_time, appended_bytes) = (Instant::now(), self.get_appended_bytes());
+        let (start_time, appended_page_bytes) = (Instant::now(), self.get_appended_page_bytes());
         // Both are opened first, so that a lack of descriptors is not taken for a failed fsync.
         let directory = File::open(&self.directory).with_path("open", &self.directory)?;
         let parent_path = self.directory.join("..");
@@ -209,7 +210,7 @@ impl Storage {
             end_time,
             duration: end_time - start_time,
             file_bytes,
-            appended_bytes,
+            appended_page_bytes,
         };
         if let Ok(file) = previous_file {
             free_deleted_file(file, || false);

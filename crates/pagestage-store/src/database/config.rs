@@ -19,7 +19,8 @@ pub struct DatabaseConfig {
     pub image_file_size: ByteSize,
     /// Unsynced image bytes that start a background sync.
     pub write_back_size: ByteSize,
-    /// Image bytes that start a checkpoint. It bounds the Raft log and the replay after a restart.
+    /// Page bytes, before compression, that start a checkpoint. It bounds the Raft log and the
+    /// replay after a restart.
     pub checkpoint_size: ByteSize,
     /// Time after which any change starts a checkpoint.
     #[serde(with = "humantime_serde")]
@@ -28,7 +29,7 @@ pub struct DatabaseConfig {
     pub compaction_rate: ByteSize,
     /// Bytes per second of image files that are deleted, unless the writer needs more.
     pub deletion_rate: ByteSize,
-    /// Bytes per second that a scrub verifies.
+    /// Page bytes per second, before compression, that a scrub verifies.
     pub scrub_rate: ByteSize,
     /// Time between the end of one scrub and the start of the next.
     #[serde(with = "humantime_serde")]

@@ -9,7 +9,9 @@ use std::path::Path;
 
 use super::error::{IoContext, StorageError, StorageResult};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// Version 2 has no compressed images, and is otherwise the same.
+const OLDEST_FORMAT_VERSION: u32 = 2;
 
 pub(super) type Magic = [u8; 8];
 
@@ -33,7 +35,7 @@ pub(super) fn read_header(input: &mut impl Read, magic: &Magic, path: &Path) -> 
             "the header has a wrong magic number or checksum",
         ));
     }
-    if version != FORMAT_VERSION {
+    if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
         return Err(StorageError::UnsupportedVersion {
             path: path.to_owned(),
             version,

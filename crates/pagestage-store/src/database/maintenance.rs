@@ -309,7 +309,7 @@ impl Maintainer {
         files: &[FileUsage],
     ) -> Result<Option<CopyReservation<'a>>, Interruption> {
         let deadline = Instant::now() + TICK_INTERVAL;
-        let get_copy_bytes = |file: &FileUsage| file.live_count * PAGE_SIZE as u64;
+        let get_copy_bytes = |file: &FileUsage| file.live_bytes;
         loop {
             let free_bytes = self.measure_free_bytes();
             if !SharedSpace::can_copy(get_copy_bytes(&files[0]), free_bytes) {
@@ -352,7 +352,9 @@ impl Maintainer {
                 return Err(Interruption::NoSpaceForCopies);
             }
             storage.copy_images(&version, &entries)?;
-            let byte_count = (entries.len() * PAGE_SIZE) as u64;
+            let byte_count = (entries.iter())
+                .map(|(_, (_, image))| u64::from(image.length))
+                .sum();
             remaining_bytes = remaining_bytes.saturating_sub(byte_count);
             if let Some(pace) = &mut self.pace {
                 pace.exclude_copies(byte_count);

@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use pagestage_proto::{BlockNumber, Fork, Lsn, PageHash};
+use pagestage_proto::{BlockNumber, Fork, Lsn, PAGE_SIZE, PageHash};
 use serde::{Deserialize, Serialize};
 
 use super::images::{FileId, StoredImage};
@@ -18,10 +18,16 @@ const MAX_LEAF_ENTRIES: usize = 64;
 /// A leaf that a removal makes smaller than this is merged with its successor.
 const MIN_LEAF_ENTRIES: usize = MAX_LEAF_ENTRIES * 3 / 8;
 
-/// Twice the slots of the largest `image_file_size`.
-const MAX_SLOT_COUNT: u32 = 1 << 28;
+/// Twice the largest `image_file_size`.
+const MAX_FILE_BYTES: u64 = 1 << 41;
 
-/// Fork and block, LSN, file, slot and hash.
+/// A position below this is the index of an aligned raw image after the file's header. Format
+/// version 2 has no other kind. A higher one holds an offset and a length.
+const FIRST_BYTE_POSITION: u64 = MAX_FILE_BYTES / PAGE_BYTES;
+
+const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+
+/// Fork and block, LSN, file, position and hash.
 const FIELD_COUNT: usize = 5;
 
 /// Every field is read and written as a whole word, so the last row is followed by this many bytes.
@@ -49,27 +55,48 @@ pub(super) type PageEntry = (PageVersion, StoredImage);
 
 type Fields = [u64; FIELD_COUNT];
 
+fn encode_position(image: &StoredImage) -> u64 {
+    match u64::from(image.length) {
+        0 => 0,
+        PAGE_BYTES if image.offset.is_multiple_of(PAGE_BYTES) => image.offset / PAGE_BYTES - 1,
+        length => FIRST_BYTE_POSITION + image.offset * PAGE_BYTES + length - 1,
+    }
+}
+
+/// Returns the offset and the length.
+fn decode_position(position: u64) -> (u64, u16) {
+    match position.checked_sub(FIRST_BYTE_POSITION) {
+        None => ((position + 1) * PAGE_BYTES, PAGE_SIZE as u16),
+        Some(bytes) => (bytes / PAGE_BYTES, (bytes % PAGE_BYTES) as u16 + 1),
+    }
+}
+
 fn split_entry((version, image): &PageEntry) -> Fields {
     let page = u64::from(version.fork.0) << u32::BITS | u64::from(version.block.0);
     [
         page,
         version.lsn.0,
         image.file.0.into(),
-        image.slot.into(),
+        encode_position(image),
         image.hash.0,
     ]
 }
 
-fn join_fields([page, lsn, file, slot, hash]: Fields) -> PageEntry {
+fn join_fields([page, lsn, file, position, hash]: Fields) -> PageEntry {
     let version = PageVersion {
         fork: Fork((page >> u32::BITS) as u8),
         block: BlockNumber(page as u32),
         lsn: Lsn(lsn),
     };
+    let (offset, length) = match PageHash(hash) {
+        PageHash::ZERO_PAGE => (0, 0),
+        _ => decode_position(position),
+    };
     let image = StoredImage {
         hash: PageHash(hash),
         file: FileId(file as u32),
-        slot: slot as u32,
+        offset,
+        length,
     };
     (version, image)
 }
@@ -126,7 +153,8 @@ impl Leaf {
                 .iter_entries()
                 .is_sorted_by(|entry, next| entry.0 < next.0)
             && self.iter_entries().all(|(version, image)| {
-                version.fork.to_index().is_some() && image.slot < MAX_SLOT_COUNT
+                version.fork.to_index().is_some()
+                    && (image.is_zero() || (PAGE_BYTES..MAX_FILE_BYTES).contains(&image.offset))
             })
     }
 
@@ -192,7 +220,7 @@ impl PageIndex {
         self.leaves.values().flat_map(|leaf| leaf.iter_entries())
     }
 
-    /// Yields the entries whose images occupy a slot.
+    /// Yields the entries whose images occupy space in a file.
     pub fn iter_stored_entries(&self) -> impl Iterator<Item = PageEntry> {
         self.iter().filter(|(_, image)| !image.is_zero())
     }
@@ -305,8 +333,12 @@ mod tests {
             for insert_ratio in [0.9, 0.5, 0.0, 0.0, 0.7] {
                 let (snapshot, snapshot_model) = (index.clone(), model.clone());
                 for _ in 0..2000 {
-                    let (version, image) =
-                        join_fields(scales.map(|scale| scale * random.random_range(0..32)));
+                    let mut fields = scales.map(|scale| scale * random.random_range(0..32));
+                    if fields[3] >= FIRST_BYTE_POSITION {
+                        // No image starts in the header.
+                        fields[3] += PAGE_BYTES * PAGE_BYTES;
+                    }
+                    let (version, image) = join_fields(fields);
                     if random.random_bool(insert_ratio) {
                         assert_eq!(index.insert(version, image), model.insert(version, image));
                     } else {
@@ -328,6 +360,40 @@ mod tests {
                 assert!(index.iter_after(None).eq(model.clone()));
             }
         }
+    }
+
+    #[test]
+    fn position_keeps_every_offset_and_length() {
+        let last_offset = MAX_FILE_BYTES - PAGE_BYTES;
+        for offset in [PAGE_BYTES, PAGE_BYTES + 1, last_offset, last_offset + 1] {
+            for length in 1..=PAGE_SIZE as u16 {
+                let image = StoredImage {
+                    offset,
+                    length,
+                    ..StoredImage::default()
+                };
+                assert_eq!(decode_position(encode_position(&image)), (offset, length));
+            }
+        }
+    }
+
+    #[test]
+    fn compressed_versions_of_one_block_take_few_bytes_each() {
+        let (mut index, mut offset) = (PageIndex::default(), PAGE_BYTES);
+        for sequence in 0..64_000 {
+            let (version, image) = make_entry(sequence / 16, sequence.into(), sequence);
+            let length = 60 * (1 + sequence as u16 % 16);
+            index.insert(
+                version,
+                StoredImage {
+                    offset,
+                    length,
+                    ..image
+                },
+            );
+            offset += u64::from(length);
+        }
+        assert!(encode(&index).len() < 15 * 64_000);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use pagestage_proto::RelationId;
 
 use super::compaction_policy::{FileUsage, select_files};
 use super::error::StorageResult;
-use super::images::{FileId, ImageFile, SlotSet};
+use super::images::{DiskBlockSet, FileId, ImageFile};
 use super::page_index::PageEntry;
 use super::state::split_into_batches;
 use super::storage::{Storage, Version};
@@ -70,22 +70,20 @@ impl Storage {
 
     /// Returns the files to compact, emptiest first. They are sealed, so they gain no reference.
     pub fn plan_compaction(&self, can_defer: bool) -> Vec<FileUsage> {
-        // The slot counts are read first, or images appended during the scan would count as garbage.
+        // The sizes are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
-        let slot_counts: Vec<_> = files
+        let file_sizes: Vec<_> = files
             .values()
-            .map(|file| (file.id, u64::from(file.get_slot_count())))
+            .map(|file| (file.id, file.count_image_bytes()))
             .collect();
-        let mut live_counts = BTreeMap::<FileId, u64>::new();
+        let mut live_sizes = BTreeMap::<FileId, u64>::new();
         for image in self.get_version().state.iter_stored_images() {
-            *live_counts.entry(image.file).or_default() += 1;
+            *live_sizes.entry(image.file).or_default() += u64::from(image.length);
         }
-        let usages = slot_counts.into_iter().map(|(id, slot_count)| FileUsage {
+        let usages = file_sizes.into_iter().map(|(id, image_bytes)| FileUsage {
             id,
-            slot_count,
-            live_count: live_counts
-                .get(&id)
-                .map_or(0, |count| slot_count.min(*count)),
+            image_bytes,
+            live_bytes: live_sizes.get(&id).map_or(0, |size| image_bytes.min(*size)),
         });
         let selected_files = select_files(usages.collect(), can_defer);
 
@@ -116,8 +114,7 @@ impl Storage {
             },
         ));
         for (_, (_, image)) in entries {
-            let mut copied_slots = version.files[&image.file].copied_slots.lock();
-            copied_slots.grow_and_insert(image.slot as usize);
+            (version.files[&image.file].copied_blocks.lock()).insert_image(image);
         }
         pagestage_fault::hit("database.compaction.copy");
         self.update_version(|current, batch| {
@@ -127,33 +124,29 @@ impl Storage {
         })
     }
 
-    /// Frees the slots of pruned, overwritten and aborted images where they are, for a disk that has
-    /// no room for compaction's copies or its checkpoint.
+    /// Frees the disk blocks that hold only pruned, overwritten and aborted images, for a disk that
+    /// has no room for compaction's copies or its checkpoint.
     ///
     /// The last checkpoint or an open view may still reference them. Those images then fail their
     /// hash like any damaged one, and only until the replica applies the committed entries that
-    /// released them. Copied slots stay: no log entry would release them after a crash.
+    /// released them. Copied images stay: no log entry would release them after a crash.
     pub fn punch_garbage(&self) -> StorageResult<()> {
-        // Without the lock, a file could have slots that only the next version references.
+        // Without the lock, a file could have images that only the next version references.
         let appender = self.appender.lock();
         let version = self.get_version();
-        let mut used_slots = BTreeMap::<FileId, SlotSet>::new();
+        let mut used_blocks = BTreeMap::<FileId, (DiskBlockSet, u64)>::new();
         for file in version.files.values() {
-            file.truncate_unused_slots()?;
-            let mut slots = file.copied_slots.lock().clone();
-            slots.grow(file.get_slot_count() as usize);
-            used_slots.insert(file.id, slots);
+            file.truncate_unused_space()?;
+            let blocks = file.copied_blocks.lock().clone();
+            used_blocks.insert(file.id, (blocks, file.get_size_bytes()));
         }
         drop(appender);
         for image in version.state.iter_stored_images() {
-            used_slots
-                .entry(image.file)
-                .and_modify(|slots| slots.insert(image.slot as usize));
+            (used_blocks.entry(image.file)).and_modify(|(blocks, _)| blocks.insert_image(&image));
         }
-        for (id, slots) in used_slots {
-            let garbage = Vec::from_iter(slots.zeroes().map(|slot| slot as u32));
-            for run in garbage.chunk_by(|slot, next_slot| slot + 1 == *next_slot) {
-                version.files[&id].punch_hole(run[0]..run[0] + run.len() as u32)?;
+        for (id, (blocks, file_bytes)) in used_blocks {
+            for gap in blocks.list_gaps(file_bytes) {
+                version.files[&id].punch_hole(gap)?;
             }
         }
         Ok(())

@@ -43,8 +43,8 @@ impl ImageKey {
 pub(super) type ScrubCursor = (RelationId, PageVersion);
 
 impl Storage {
-    /// Reads and verifies non-zero images, with one read per run of adjacent slots. An image that
-    /// is unreadable or does not match its hash is queued for repair.
+    /// Reads and verifies non-zero images, with one read per run of adjacent ones. They stay
+    /// compressed. An image that is unreadable or damaged is queued for repair.
     pub fn read_images<'a>(
         &'a self,
         version: &'a Version,
@@ -56,13 +56,14 @@ impl Storage {
             .flat_map(move |run| {
                 let first = run[0].1;
                 let data = version.files[&first.file]
-                    .read_slots(first.slot, run.len())
+                    .read_range(first.offset..run[run.len() - 1].1.get_end_offset())
                     .map(Bytes::from);
-                run.iter().enumerate().map(move |(index, entry)| {
+                run.iter().map(move |entry| {
                     let data = data
                         .as_ref()
                         .map_err(|error| self.report_corruption(relation, entry, error))?;
-                    let data = data.slice(index * PAGE_SIZE..(index + 1) * PAGE_SIZE);
+                    let start = (entry.1.offset - first.offset) as usize;
+                    let data = data.slice(start..start + usize::from(entry.1.length));
                     Some(PageImage {
                         hash: entry.1.hash,
                         data,
@@ -90,7 +91,7 @@ impl Storage {
                     || self.read_images(version, relation, &[*entry]).next()?.ok();
                 image.ok().or_else(read_single_image).unwrap_or(PageImage {
                     hash: entry.1.hash,
-                    data: Bytes::from_static(&[0; PAGE_SIZE]),
+                    data: Bytes::from_static(&[0; PAGE_SIZE]).slice(..usize::from(entry.1.length)),
                 })
             })
             .collect()
@@ -137,10 +138,10 @@ impl Storage {
             .ok()
     }
 
-    /// Stores `image` in a new slot, because the old one may be on a bad sector.
+    /// Stores `image` at a new position, because the old one may be on a bad sector.
     pub fn repair_image(&self, key: &ImageKey, image: &PageImage) -> StorageResult<()> {
         if image.hash != PageHash(key.hash)
-            || !image.is_intact()
+            || image.decompress().is_none()
             || !self.corrupt_images.lock().contains(key)
         {
             return Ok(());

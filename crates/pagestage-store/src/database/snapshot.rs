@@ -2,8 +2,8 @@
 //!
 //! The sender writes the encoded catalog. The receiver answers with one [`ImageMask`] per batch of
 //! the catalog's non-zero images, which selects those that it lacks, and the sender writes these in
-//! catalog order. The catalog's hashes cover the images. Extents are not part of a snapshot: they
-//! belong to their holders.
+//! catalog order. The catalog has their lengths and hashes. Extents are not part of a snapshot:
+//! they belong to their holders.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use pagestage_proto::{PAGE_SIZE, PageImage, RelationId};
+use pagestage_proto::{PageImage, RelationId};
 
 use super::checkpoint::remove_unreferenced_files;
 use super::error::{IoContext, StorageError, StorageResult};
@@ -234,7 +234,8 @@ impl Storage {
     ) -> StorageResult<Vec<(RelationId, PageEntry)>> {
         let mut bad_images = Vec::new();
         for (relation, entries) in batches {
-            let mut data = vec![0; entries.len() * PAGE_SIZE];
+            let lengths = entries.iter().map(|(_, image)| usize::from(image.length));
+            let mut data = vec![0; lengths.sum()];
             input
                 .read_exact(&mut data)
                 .with_path("read", Path::new(STREAM_NAME))?;
@@ -243,7 +244,7 @@ impl Storage {
                 .iter()
                 .map(|(_, stored)| PageImage {
                     hash: stored.hash,
-                    data: data.split_to(PAGE_SIZE),
+                    data: data.split_to(stored.length.into()),
                 })
                 .collect();
             self.update_draft(appender, draft, |draft, batch| {

@@ -141,7 +141,7 @@ impl State {
             .chain(builds)
     }
 
-    /// Yields every image that occupies a slot.
+    /// Yields every image that occupies space in a file.
     pub fn iter_stored_images(&self) -> impl Iterator<Item = StoredImage> {
         self.iter_stored_entries().map(|(_, (_, image))| image)
     }
@@ -165,7 +165,7 @@ impl State {
         }
     }
 
-    /// Yields the entry of every image that occupies a slot.
+    /// Yields the entry of every image that occupies space in a file.
     pub fn iter_stored_entries(&self) -> impl Iterator<Item = (RelationId, PageEntry)> {
         (self.iter_page_indexes())
             .flat_map(|(id, pages)| pages.iter_stored_entries().map(move |entry| (id, entry)))

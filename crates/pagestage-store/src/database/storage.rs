@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use imbl::OrdMap;
+use pagestage_proto::PAGE_SIZE;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::checkpoint::CheckpointHistory;
@@ -75,6 +76,7 @@ pub(super) struct Storage {
     pub synced_bytes: AtomicU64,
     pub is_checkpoint_requested: AtomicBool,
     appended_bytes: AtomicU64,
+    appended_image_count: AtomicU64,
     /// Not an `ArcSwap`, whose every store visits each thread of the process.
     current: RwLock<Arc<Version>>,
     publication_lock: Mutex<()>,
@@ -107,6 +109,7 @@ impl Storage {
             synced_bytes: AtomicU64::default(),
             is_checkpoint_requested: AtomicBool::default(),
             appended_bytes: AtomicU64::default(),
+            appended_image_count: AtomicU64::default(),
             current: RwLock::new(Arc::new(version)),
             publication_lock: Mutex::default(),
             published: Condvar::new(),
@@ -160,15 +163,9 @@ impl Storage {
         draft: &mut Version,
         change: impl FnOnce(&mut Version, &mut ImageBatch) -> T,
     ) -> StorageResult<T> {
-        let first_slot = appender
-            .active_file
-            .as_ref()
-            .map_or(0, |file| file.get_slot_count());
-        appender
-            .batch
-            .reset_position(appender.active_id, first_slot);
+        (appender.batch).reset_position(appender.active_id, appender.active_file.as_deref());
         let output = change(draft, &mut appender.batch);
-        let batch_bytes = appender.batch.as_bytes().len() as u64;
+        let batch_bytes = appender.batch.count_bytes();
         if batch_bytes == 0 {
             return Ok(output);
         }
@@ -179,7 +176,9 @@ impl Storage {
                 None => ImageFile::create(&self.directory, appender.active_id)?,
             })),
         };
-        file.append_batch(&appender.batch)?;
+        file.append_batch(&mut appender.batch)?;
+        self.appended_image_count
+            .fetch_add(appender.batch.count_images(), Ordering::Relaxed);
         self.appended_bytes
             .fetch_add(batch_bytes, Ordering::Relaxed);
         if !draft.files.contains_key(&file.id) {
@@ -202,6 +201,11 @@ impl Storage {
     /// Returns the image bytes written since the replica was opened.
     pub fn get_appended_bytes(&self) -> u64 {
         self.appended_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the size of those images before compression.
+    pub fn get_appended_page_bytes(&self) -> u64 {
+        self.appended_image_count.load(Ordering::Relaxed) * PAGE_SIZE as u64
     }
 
     pub fn check_health(&self) -> StorageResult<()> {

@@ -111,6 +111,8 @@ impl Service {
 
         let mut data = Vec::with_capacity(COMMAND_HEADER_BYTES + size_bytes);
         encode_into(&Command::Append(request), &mut data);
+        // Raft keeps the buffer, and its memory limits count only the length.
+        data.shrink_to_fit();
         replica.group.throttle.admit_append(data.len());
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         replica

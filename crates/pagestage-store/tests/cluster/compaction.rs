@@ -13,7 +13,7 @@ fn node_without_space_for_extents_compacts_during_writes() {
     let mut cluster = TestCluster::start_with_config(1, |config| {
         config.bulk.min_free_space = ByteSize::pib(1024);
         config.database.retention = Duration::ZERO;
-        config.database.image_file_size = ByteSize::kib(64);
+        config.database.image_file_size = ByteSize::kib(60);
     });
     let first_file =
         (cluster.get_config_mut(0).data_directory).join("databases/0/0000000000.images");

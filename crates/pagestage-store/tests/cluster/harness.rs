@@ -14,6 +14,8 @@ use pagestage_proto::{
 };
 use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const DATABASE: DatabaseId = DatabaseId(0);
@@ -102,10 +104,12 @@ pub fn copy_directory(source: &Path, destination: &Path) {
     }
 }
 
+/// Returns a page that is stored compressed, but still fills logs and files almost like a raw one.
 fn build_page(database: DatabaseId, block: u32) -> Vec<u8> {
-    [database.0.to_le_bytes(), (!block).to_le_bytes()]
-        .concat()
-        .repeat(PAGE_SIZE / 8)
+    let mut page = vec![0; PAGE_SIZE];
+    SmallRng::seed_from_u64(u64::from(database.0) << 32 | u64::from(block))
+        .fill(&mut page[..PAGE_SIZE - 512]);
+    page
 }
 
 /// Appends pages to one relation.

@@ -76,7 +76,7 @@ fn file_that_a_snapshot_references_is_not_reused() {
 fn spare_file_that_a_snapshot_installation_deleted_is_not_reused() {
     let mut replica = Replica::new();
     let relation = replica.create_relation(1, &[1; FILE_IMAGE_COUNT]);
-    // Zero pages occupy no slot, so the installation does not use the spare file itself.
+    // Zero pages occupy no space, so the installation does not use the spare file itself.
     replace_images(&mut replica, relation, 0);
     let mut stream = Vec::new();
     replica

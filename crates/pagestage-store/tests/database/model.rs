@@ -211,7 +211,11 @@ impl Model {
                 let blocks = expected.forks[usize::from(fork)].get_or_insert_default();
                 blocks.resize(blocks.len().max(first_block + fills.len()), 0);
                 blocks[first_block..][..fills.len()].copy_from_slice(&fills);
-                let images = fills.into_iter().map(make_image).collect();
+                let create_image = |fill: u8| match fill % 2 {
+                    0 => make_image(fill),
+                    _ => compress_image(make_image(fill)),
+                };
+                let images = fills.into_iter().map(create_image).collect();
                 Record::WritePages {
                     relation,
                     fork: Fork(fork),

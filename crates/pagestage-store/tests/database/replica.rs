@@ -281,6 +281,7 @@ impl Replica {
                 block_count,
             } => vec![extent.id.sequence as u8; block_count as usize],
             PageRun::Image(image) => {
+                let image = image.decompress().unwrap();
                 assert_eq!(image, make_image(image.data[0]));
                 vec![image.data[0]]
             }
@@ -318,6 +319,11 @@ pub fn get_build_id(relation: RelationId) -> BuildId {
 
 pub fn make_image(fill: u8) -> PageImage {
     PageImage::new(vec![fill; PAGE_SIZE].into())
+}
+
+pub fn compress_image(mut image: PageImage) -> PageImage {
+    image.compress(&mut PageCompressor::new(Codec::Zstd));
+    image
 }
 
 pub fn compute_digest(first_block: u32, fills: &[u8]) -> Digest {

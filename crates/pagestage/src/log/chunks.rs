@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use bytes::Bytes;
-use pagestage_proto::{DecodeError, PAGE_SIZE, PageImage, Record};
+use pagestage_proto::{DecodeError, PAGE_SIZE, Record};
 use pagestage_shmem::{
     CacheAligned, Event, Layout, Placement, ProcessId, Region, Shared, SharedBytes, shared_struct,
 };
@@ -248,20 +248,11 @@ impl ChunkPool {
             chunk = header.next_chunk.load(Relaxed);
         }
         metadata.truncate(first_header.metadata_size.load(Relaxed) as usize);
-        let mut record = pagestage_proto::decode(&metadata)?;
+        let mut record: Record = pagestage_proto::decode(&metadata)?;
         let mut pages = Bytes::from(pages);
-        visit_images(&mut record, |image| image.data = pages.split_to(PAGE_SIZE));
-        Ok(record)
-    }
-}
-
-/// Calls `visit` on each page image of `record`, in order.
-pub(super) fn visit_images(record: &mut Record, visit: impl FnMut(&mut PageImage)) {
-    match record {
-        Record::WritePages { images, .. } => images.iter_mut().for_each(visit),
-        Record::BuildPages { pages, .. } => {
-            pages.iter_mut().map(|page| &mut page.image).for_each(visit)
+        for image in record.iter_images_mut() {
+            image.data = pages.split_to(PAGE_SIZE);
         }
-        _ => {}
+        Ok(record)
     }
 }

@@ -27,7 +27,7 @@ use pagestage_shmem::{
     shared_struct,
 };
 
-use self::chunks::{ChunkLayout, ChunkPool, visit_images};
+use self::chunks::{ChunkLayout, ChunkPool};
 pub use self::config::LogConfig;
 use self::sequence::{Sequence, SequenceLayout};
 pub(crate) use self::writer::LogWriter;
@@ -361,10 +361,8 @@ impl Reservation<'_> {
     /// If `record` exceeds the remaining reservation or [`MAX_APPEND_BYTES`].
     pub(crate) fn append(&mut self, record: &Record) -> Lsn {
         let mut record = record.clone();
-        let mut pages = Vec::with_capacity(record.count_pages());
-        visit_images(&mut record, |image| {
-            pages.push(std::mem::take(&mut image.data))
-        });
+        let pages = (record.iter_images_mut()).map(|image| std::mem::take(&mut image.data));
+        let pages = Vec::from_iter(pages);
         self.append_parts(&record, &pages)
     }
 
