@@ -95,7 +95,7 @@ impl Default for ReplicationConfig {
             max_unapplied_log: ByteSize::mib(32),
             snapshot_rate: ByteSize::mib(128),
             disk_reserve: ByteSize::mib(32),
-            min_free_space: ByteSize::mib(128),
+            min_free_space: ByteSize::mib(512),
         }
     }
 }

@@ -86,6 +86,15 @@ mod tests {
         assert_eq!(reserve_copies().unwrap().file_count, 4);
     }
 
+    /// Holes cannot free compressed images that share their disk blocks with live ones.
+    #[test]
+    fn store_that_refuses_pages_can_compact_a_half_live_file_by_default() {
+        let file_bytes = crate::database::DatabaseConfig::default().image_file_size.0;
+        let min_free_bytes = crate::ReplicationConfig::default().min_free_space.0;
+        // Admitted backlogs can take the other half.
+        assert!(SharedSpace::can_copy(file_bytes / 2, min_free_bytes / 2));
+    }
+
     #[test]
     fn full_disk_admits_only_empty_files() {
         let space = SharedSpace::default();
