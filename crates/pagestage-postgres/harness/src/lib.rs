@@ -5,6 +5,7 @@
 pub mod bench;
 pub mod dataset;
 pub mod demo;
+pub mod differential;
 pub mod kill_run;
 mod pgbench;
 mod run_directory;

@@ -1,7 +1,8 @@
-//! The program behind `postgres/run-demo`, `postgres/run-bench` and `postgres/run-tests --kills`.
+//! The program behind `postgres/run-demo`, `postgres/run-bench` and the long runs of
+//! `postgres/run-tests`.
 
 use clap::Parser;
-use pagestage_postgres_harness::{bench, demo, kill_run};
+use pagestage_postgres_harness::{bench, demo, differential, kill_run};
 
 #[derive(Parser)]
 enum Command {
@@ -11,6 +12,10 @@ enum Command {
     Bench(bench::BenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
     Kill(kill_run::KillOptions),
+    /// Compare random schedules of statements and recoveries with a server without the extension.
+    Schedules(differential::ScheduleOptions),
+    /// Run or reduce the script of a schedule.
+    Replay(differential::ReplayOptions),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -18,5 +23,7 @@ fn main() -> anyhow::Result<()> {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Bench(options) => bench::run_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
+        Command::Schedules(options) => differential::run_schedules(&options),
+        Command::Replay(options) => differential::replay_file(&options),
     }
 }

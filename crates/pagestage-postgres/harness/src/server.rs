@@ -30,6 +30,11 @@ impl Server {
 
     /// Returns a stopped server with a new data directory.
     pub fn initialize(directory: PathBuf) -> Result<Self> {
+        Self::initialize_with(directory, &[])
+    }
+
+    /// Like [`Self::initialize`], with further `arguments` for `initdb`.
+    pub fn initialize_with(directory: PathBuf, arguments: &[&str]) -> Result<Self> {
         let server = Self::new(directory)?;
         run_command(
             create_command("initdb")
@@ -39,6 +44,7 @@ impl Server {
                     "--encoding=UTF8",
                     "--no-sync",
                 ])
+                .args(arguments)
                 .arg(server.get_data_directory()),
         )?;
         server.append_settings("listen_addresses = ''\nmax_prepared_transactions = 8")?;
@@ -116,7 +122,23 @@ impl Server {
 
     /// Performs a fast shutdown.
     pub fn stop(&mut self) -> Result<()> {
-        send_signal(self.get_pid()?, Signal::SIGINT)?;
+        self.stop_with(Signal::SIGINT)
+    }
+
+    /// Performs an immediate shutdown.
+    pub fn stop_immediately(&mut self) -> Result<()> {
+        self.stop_with(Signal::SIGQUIT)
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        !matches!(
+            self.postmaster.as_mut().map(Child::try_wait),
+            Some(Ok(None))
+        )
+    }
+
+    fn stop_with(&mut self, signal: Signal) -> Result<()> {
+        send_signal(self.get_pid()?, signal)?;
         let mut postmaster = self.postmaster.take().context("the server is stopped")?;
         let status = retry_until_ok(|| postmaster.try_wait()?.context("the server does not stop"))?;
         ensure!(

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use postgres::SimpleQueryMessage;
 use postgres::error::DbError;
 use postgres::types::FromSqlOwned;
 
@@ -59,6 +60,20 @@ impl Session {
 
     pub fn query_rows(&mut self, query: &str) -> Result<Vec<postgres::Row>> {
         self.0.query(query, &[]).with_context(|| query.to_owned())
+    }
+
+    /// Returns each row of a statement as text, followed by its row count.
+    pub fn query_text(&mut self, statement: &str) -> Result<Vec<String>> {
+        let messages = (self.0.simple_query(statement)).with_context(|| statement.to_owned())?;
+        let format_message = |message| match message {
+            SimpleQueryMessage::Row(row) => {
+                let values = (0..row.len()).map(|index| row.get(index).unwrap_or("NULL"));
+                Some(values.collect::<Vec<_>>().join("|"))
+            }
+            SimpleQueryMessage::CommandComplete(row_count) => Some(format!("{row_count} rows")),
+            _ => None,
+        };
+        Ok(messages.into_iter().filter_map(format_message).collect())
     }
 
     /// Returns the result of `SELECT count(*) FROM source`.

@@ -2,6 +2,7 @@
 
 mod builds;
 mod commands;
+mod differential;
 mod load;
 mod operations;
 mod outages;

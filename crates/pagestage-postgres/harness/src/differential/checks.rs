@@ -1,0 +1,279 @@
+//! Checks of one server while no session is in a transaction. Prepared transactions may exist.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use pagestage_cluster::LocalCluster;
+use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
+
+use super::index_method::{self, Scan};
+use super::instance::STORE_TABLESPACE;
+use crate::{Server, Session};
+
+/// A relation of one database, as the catalog describes it.
+pub struct Relation {
+    name: String,
+    kind: String,
+    persistence: String,
+    tablespace: String,
+    /// The relation's number, if it were in the store.
+    number: u64,
+    /// The path of the first segment, relative to the data directory.
+    path: String,
+    /// The table of an index.
+    table: Option<String>,
+    is_btree: bool,
+    is_valid: bool,
+    /// A transaction older than the index prevents its use.
+    has_xmin_limit: bool,
+    /// `None` if a prepared transaction has an exclusive lock on its table or any of its indexes.
+    block_count: Option<i64>,
+    is_user_defined: bool,
+}
+
+/// Shared catalogs, and temporary relations that a crash has left in the catalog, are omitted.
+pub fn list_relations(session: &mut Session) -> Result<Vec<Relation>> {
+    let rows = session.query_rows(&format!(
+        "WITH locked AS MATERIALIZED (
+             SELECT coalesce(indrelid, relation) AS oid
+             FROM pg_locks LEFT JOIN pg_index ON indexrelid = relation
+             WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL
+             AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+         SELECT class.oid::regclass::text, relkind::text, relpersistence::text, spcname::text,
+                pg_database.oid::bigint << 32 | pg_relation_filenode(class.oid)::bigint,
+                pg_relation_filepath(class.oid), indrelid::regclass::text,
+                relam = 403, indisvalid IS NOT FALSE, indcheckxmin IS TRUE,
+                CASE WHEN coalesce(indrelid, class.oid) NOT IN (TABLE locked)
+                     THEN pg_relation_size(class.oid) / {PAGE_SIZE} END,
+                relnamespace = 'public'::regnamespace AND relname !~ '^spatial_ref_sys'
+         FROM pg_class AS class LEFT JOIN pg_index ON indexrelid = class.oid
+         JOIN pg_database ON datname = current_database()
+         JOIN pg_tablespace ON pg_tablespace.oid = coalesce(nullif(reltablespace, 0), dattablespace)
+         WHERE relkind IN ('r', 'i', 't', 'm', 'S') AND relpersistence <> 't' AND NOT relisshared
+         ORDER BY 1"
+    ))?;
+    let parse_row = |row: postgres::Row| Relation {
+        name: row.get(0),
+        kind: row.get(1),
+        persistence: row.get(2),
+        tablespace: row.get(3),
+        number: row.get::<_, i64>(4) as u64,
+        path: row.get(5),
+        table: row.get(6),
+        is_btree: row.get(7),
+        is_valid: row.get(8),
+        has_xmin_limit: row.get(9),
+        block_count: row.get(10),
+        is_user_defined: row.get(11),
+    };
+    Ok(rows.into_iter().map(parse_row).collect())
+}
+
+/// Returns the names of the databases that a schedule can change.
+pub fn list_databases(session: &mut Session) -> Result<Vec<String>> {
+    session.query_column("SELECT datname::text FROM pg_database WHERE NOT datistemplate ORDER BY 1")
+}
+
+/// Returns a line for each database, tablespace and prepared transaction.
+pub fn describe_cluster(session: &mut Session) -> Result<Vec<String>> {
+    session.query_column(
+        "SELECT format('database %s in %s', datname, spcname)
+         FROM pg_database JOIN pg_tablespace ON pg_tablespace.oid = dattablespace
+         UNION ALL SELECT 'tablespace ' || spcname FROM pg_tablespace
+         UNION ALL SELECT 'prepared transaction ' || gid FROM pg_prepared_xacts ORDER BY 1",
+    )
+}
+
+/// Returns a line for each user-defined relation, with a digest of its rows. It only reads.
+pub fn describe_relations(session: &mut Session, relations: &[Relation]) -> Result<Vec<String>> {
+    let mut lines = Vec::new();
+    for relation in relations.iter().filter(|relation| relation.is_user_defined) {
+        let name = &relation.name;
+        let contents = match (relation.block_count, relation.kind.as_str()) {
+            (None, _) => "locked".into(),
+            (_, "i") => format!("valid: {}", relation.is_valid),
+            (_, "S") => session.query_value(&format!("SELECT last_value::text FROM {name}"))?,
+            _ => session.query_value(&format!(
+                "SELECT format('%s rows, digest %s', count(*), sum(hashtextextended(entry::text, 0)))
+                 FROM {name} AS entry"
+            ))?,
+        };
+        lines.push(format!(
+            "{name} (persistence {}, in {}): {contents}",
+            relation.persistence, relation.tablespace
+        ));
+    }
+    Ok(lines)
+}
+
+/// Runs amcheck and compares index scans with sequential scans, on the user-defined relations and
+/// on the catalogs that schedules rewrite.
+pub fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> {
+    let has_prepared = session.count_rows("pg_prepared_xacts")? > 0;
+    for relation in relations {
+        let name = &relation.name;
+        let table = relation.table.as_ref().unwrap_or(name);
+        let is_selected = relation.is_user_defined
+            || ["pg_class", "pg_attribute", "pg_index"].contains(&table.as_str());
+        if !is_selected || !relation.is_valid || relation.block_count.is_none() {
+            continue;
+        }
+        if relation.table.is_none() {
+            let problems: Vec<String> = session.query_column(&format!(
+                "SELECT msg FROM verify_heapam('{name}', check_toast => true)"
+            ))?;
+            ensure!(problems.is_empty(), "amcheck: {name}: {problems:?}");
+            continue;
+        }
+        if relation.is_btree {
+            // The stricter function would wait for the writes of prepared transactions.
+            let function = match has_prepared {
+                true => "bt_index_check",
+                false => "bt_index_parent_check",
+            };
+            session.run_statement(&format!("SELECT {function}('{name}', true)"))?;
+        }
+        if relation.is_user_defined && !(has_prepared && relation.has_xmin_limit) {
+            check_index_scan(session, name, table)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<()> {
+    let (method, number) = index_method::parse_index_name(index)
+        .with_context(|| format!("expected an index named METHOD_NUMBER, found {index}"))?;
+    match method.scan {
+        Scan::Ambiguous => {}
+        Scan::Predicate(predicate) => {
+            let predicate = predicate.replace("{number}", number);
+            session.compare_scans(index, &format!("{table} WHERE {predicate}"))?;
+        }
+        Scan::Distance(min_percentage) => {
+            session.run_script(
+                "SET ivfflat.probes = 100; SET hnsw.ef_search = 1000;
+                 SET hnsw.iterative_scan = relaxed_order",
+            )?;
+            let query = format!("SELECT ctid::text FROM {table}");
+            let distance = index_method::DISTANCE.replace("{number}", number);
+            let actual: Vec<String> =
+                session.query_with_index(index, &format!("{query} ORDER BY {distance}"))?;
+            let mut missing = BTreeSet::<String>::from_iter(session.query_without_index(&query)?);
+            let row_count = missing.len();
+            ensure!(
+                actual.iter().all(|tuple| missing.remove(tuple))
+                    && actual.len() * 100 >= row_count * min_percentage,
+                "{index} returns {} rows, and misses {} of the {row_count} of {table}",
+                actual.len(),
+                missing.len()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the store holds the logged `relations` of its tablespace and no others (P2).
+/// `relations` are those of all databases.
+pub fn check_store(
+    session: &mut Session,
+    cluster: &LocalCluster,
+    store_database: DatabaseId,
+    relations: &[Relation],
+) -> Result<()> {
+    let (_, infos) =
+        (cluster.create_client()?).list_relations(store_database, ReadPoint::Latest)?;
+    let mut visible: BTreeMap<u64, i64> = infos
+        .iter()
+        .map(|info| {
+            (
+                info.relation.number.0,
+                info.fork_sizes[0].unwrap_or(0).into(),
+            )
+        })
+        .collect();
+    let numbers: Vec<i64> =
+        session.query_column("SELECT relation_number::bigint FROM pagestage_relations")?;
+    let mut orphans: BTreeSet<u64> = numbers.into_iter().map(|number| number as u64).collect();
+    for relation in relations {
+        if relation.tablespace != STORE_TABLESPACE {
+            continue;
+        }
+        orphans.remove(&relation.number);
+        if relation.persistence != "p" {
+            continue;
+        }
+        let (actual, expected) = (visible.remove(&relation.number), relation.block_count);
+        // A concurrent build that failed after its upload stays hidden.
+        ensure!(
+            actual.map_or(!relation.is_valid, |_| expected.is_none()
+                || actual == expected),
+            "{} has {expected:?} blocks, but {actual:?} in the store",
+            relation.name
+        );
+    }
+    ensure!(
+        visible.is_empty(),
+        "the store has relations that no catalog has: {visible:?}"
+    );
+    ensure!(
+        orphans.is_empty() || session.count_rows("pg_prepared_xacts")? > 0,
+        "hidden relations {orphans:?} are in no catalog"
+    );
+    Ok(())
+}
+
+/// Removes the local files that crashed transactions have left, as PostgreSQL never does. No
+/// transaction may be prepared. The directories of `skipped_tablespace` stay unchanged.
+pub fn remove_orphaned_files(
+    server: &Server,
+    relations: &[Relation],
+    skipped_tablespace: Option<&str>,
+) -> Result<()> {
+    let mut session = server.connect()?;
+    // The next checkpoint expects the files of dropped relations to exist.
+    session.run_statement("CHECKPOINT")?;
+    let directories: Vec<String> = session.query_column(&format!(
+        "SELECT CASE spcname WHEN 'pg_default' THEN 'base'
+                ELSE format('pg_tblspc/%s/PG_17_%s', pg_tablespace.oid, catalog_version_no) END
+                || '/' || pg_database.oid
+         FROM pg_tablespace, pg_database, pg_control_system()
+         WHERE NOT datistemplate AND spcname NOT IN ('pg_global', '{}')",
+        skipped_tablespace.unwrap_or_default()
+    ))?;
+    let paths: BTreeSet<_> = relations.iter().map(|relation| &relation.path).collect();
+    for directory in directories {
+        let path = server.get_data_directory().join(&directory);
+        if !path.exists() {
+            continue;
+        }
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let stem = name.split(['_', '.']).next().unwrap_or_default();
+            if stem.parse::<u32>().is_ok() && !paths.contains(&format!("{directory}/{stem}")) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a process crashed, or if one that serves no client logged an error.
+pub fn check_log(server: &Server) -> Result<()> {
+    for line in server.read_log().lines() {
+        let is_crash = [
+            " PANIC: ",
+            "TRAP: ",
+            "terminated by signal",
+            "reinitializing",
+        ]
+        .iter()
+        .any(|text| line.contains(text));
+        let is_background_error = line.contains(" ERROR:  ")
+            && !line.contains("client backend ERROR:")
+            && !line.contains("parallel worker ERROR:");
+        ensure!(!is_crash && !is_background_error, "server log: {line}");
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! One server of a schedule, with its sessions and tablespace directories.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use postgres::error::SqlState;
+
+use super::script::SessionName;
+use crate::{Server, Session, retry_until_ok, run_command};
+
+/// On the reference, this is a local tablespace like the others.
+pub const STORE_TABLESPACE: &str = "pagestage";
+pub const TABLESPACES: &[&str] = &[STORE_TABLESPACE, "local_a", "local_b"];
+
+/// A statement's rows and row count as text, or the server's error.
+pub type Outcome = Result<Vec<String>, StatementError>;
+
+#[derive(Debug)]
+pub struct StatementError {
+    pub code: SqlState,
+    pub message: String,
+}
+
+pub struct Instance {
+    pub server: Server,
+    /// Each session with the pid of its backend.
+    sessions: BTreeMap<SessionName, (Session, i32)>,
+    tablespace_parent: PathBuf,
+}
+
+impl Instance {
+    /// Returns a stopped server in `directory`, with a copy of the data directory `template`.
+    pub fn create(directory: PathBuf, template: &Path) -> Result<Self> {
+        let instance = Self {
+            tablespace_parent: directory.join("tablespaces"),
+            server: Server::new(directory)?,
+            sessions: BTreeMap::new(),
+        };
+        let data_directory = instance.server.get_data_directory();
+        run_command(
+            Command::new("cp")
+                .arg("-a")
+                .args([template, &data_directory]),
+        )?;
+        instance.create_tablespace_directories()?;
+        Ok(instance)
+    }
+
+    fn create_tablespace_directories(&self) -> Result<()> {
+        for name in TABLESPACES {
+            fs::create_dir_all(self.tablespace_parent.join(name))?;
+        }
+        Ok(())
+    }
+
+    /// Starts the server again if [`Self::check_failed_start`] permits that.
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        if self.server.wait_until_ready().is_err() {
+            self.check_failed_start()?;
+            self.server.start()?;
+        }
+        Ok(())
+    }
+
+    /// Permits one fault of unpatched PostgreSQL, outside the store: after the rollback of a new
+    /// unlogged relation, a crash loses the abort record. Redo creates the init fork again, and the
+    /// reset fails on the empty main fork. The next start removes that file.
+    pub fn check_failed_start(&self) -> Result<()> {
+        let log = self.server.read_log();
+        let last_start = log.rsplit("starting PostgreSQL").next().unwrap_or_default();
+        let find_path = || {
+            let (_, suffix) = last_start.split_once("startup FATAL:  could not create file \"")?;
+            let (path, _) = suffix.split_once("\": File exists")?;
+            fs::canonicalize(self.server.get_data_directory().join(path)).ok()
+        };
+        let store_directory = self.tablespace_parent.join(STORE_TABLESPACE);
+        ensure!(
+            find_path().is_some_and(|path| !path.starts_with(store_directory)),
+            "the server does not start"
+        );
+        Ok(())
+    }
+
+    pub fn stop_server(&mut self) -> Result<()> {
+        self.server.stop()?;
+        self.sessions.clear();
+        Ok(())
+    }
+
+    pub fn kill_server(&mut self) -> Result<()> {
+        self.server.kill()?;
+        self.sessions.clear();
+        Ok(())
+    }
+
+    pub fn get_session(&mut self, name: &SessionName) -> Result<&mut Session> {
+        let (session, _) = match self.sessions.entry(name.clone()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut session = self.server.connect_to(&name.database)?;
+                let pid = session.query_value("SELECT pg_backend_pid()")?;
+                entry.insert((session, pid))
+            }
+        };
+        Ok(session)
+    }
+
+    /// Waits until the backends have exited, and thereby released their locks and relations.
+    pub fn close_sessions(&mut self) -> Result<()> {
+        let sessions = std::mem::take(&mut self.sessions);
+        let pids: Vec<_> = sessions.into_values().map(|(_, pid)| pid).collect();
+        retry_until_ok(|| {
+            for pid in &pids {
+                let is_running = Path::new(&format!("/proc/{pid}")).exists();
+                ensure!(!is_running, "backend {pid} does not exit");
+            }
+            Ok(())
+        })
+    }
+
+    /// Fails only if the server gives no answer.
+    pub fn run_statement(&mut self, name: &SessionName, sql: &str) -> Result<Outcome> {
+        let sql = sql.replace("{tablespaces}", &self.tablespace_parent.to_string_lossy());
+        let result = (self.get_session(name)).and_then(|session| session.query_text(&sql));
+        result.map(Ok).or_else(|error| {
+            let server_error = error.downcast_ref().and_then(postgres::Error::as_db_error);
+            let outcome = server_error.map(|error| {
+                Err(StatementError {
+                    code: error.code().clone(),
+                    message: error.message().to_owned(),
+                })
+            });
+            outcome.ok_or(error)
+        })
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        if !self.server.has_exited() {
+            // Unlike SIGKILL, an immediate shutdown removes the shared memory segments.
+            let _ = self.server.stop_immediately();
+        }
+        let _ = fs::remove_dir_all(self.server.get_directory());
+    }
+}

@@ -1,0 +1,309 @@
+//! Runs each step on the subject, which has the extension, and on the reference, which does not.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use pagestage_fault::{Action, Rule};
+use pagestage_proto::DatabaseId;
+use postgres::error::SqlState;
+
+use super::checks::{self, Relation};
+use super::environment::{DataTemplates, Store};
+use super::instance::{Instance, Outcome, STORE_TABLESPACE, StatementError};
+use super::script::{Recovery, SessionName, Step};
+use crate::retry_until_ok;
+
+const SUBJECT_SETTINGS: &str = "
+    shared_preload_libraries = pagestage
+    pagestage.cache_entries = 32
+    pagestage.max_relations = 4096
+    pagestage.segment_size = 256kB
+    pagestage.staging_min_free_space = 0
+    pagestage.staging_quota = 1GB";
+
+/// How often each kind of step and each error code occurred.
+pub type Counters = BTreeMap<String, u64>;
+
+struct Servers {
+    subject: Instance,
+    reference: Instance,
+}
+
+pub struct Runner<'a> {
+    templates: &'a DataTemplates,
+    store: &'a Store,
+    store_database: DatabaseId,
+    /// `None` until a step needs them.
+    servers: Option<Servers>,
+    has_orphaned_files: bool,
+    /// The steps so far, including one that failed.
+    pub steps: Vec<Step>,
+    pub counters: Counters,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(templates: &'a DataTemplates, store: &'a mut Store) -> Result<Self> {
+        Ok(Self {
+            templates,
+            store_database: store.allocate_database()?,
+            store,
+            servers: None,
+            has_orphaned_files: false,
+            steps: Vec::new(),
+            counters: Counters::new(),
+        })
+    }
+
+    /// Returns whether a crash may have left local files, which can differ between the servers.
+    /// [`Step::Verify`] removes them unless a transaction is prepared.
+    pub fn has_orphaned_files(&self) -> bool {
+        self.has_orphaned_files
+    }
+
+    /// Returns the end of the subject's log.
+    pub fn read_log_tail(&self) -> String {
+        let read_tail = |servers: &Servers| servers.subject.server.read_log_tail();
+        self.servers.as_ref().map(read_tail).unwrap_or_default()
+    }
+
+    /// Returns the rows of a query that is not a part of the schedule.
+    pub fn query_reference(&mut self, session: &SessionName, query: &str) -> Result<Vec<String>> {
+        let reference = &mut self.get_servers()?.reference;
+        let mut rows = reference.get_session(session)?.query_text(query)?;
+        // The last element is the row count.
+        rows.pop();
+        Ok(rows)
+    }
+
+    /// Fails if the servers disagree or a check fails. Returns `false` for a statement's error.
+    pub fn run_step(&mut self, step: Step) -> Result<bool> {
+        self.steps.push(step.clone());
+        match &step {
+            Step::EnableChecksums => {}
+            Step::Configure(setting) => {
+                if let Some(servers) = &self.servers {
+                    servers.append_setting(setting)?;
+                }
+            }
+            Step::Statement(session, sql) => {
+                let outcome = self.compare_statement(session, sql)?;
+                self.increment_counter(match &outcome {
+                    Ok(_) => "statements that succeeded".into(),
+                    Err(error) => format!("statements with error {}", error.code.code()),
+                });
+                return Ok(outcome.is_ok());
+            }
+            Step::Disconnect => self.close_sessions()?,
+            Step::Verify => self.verify_servers()?,
+            Step::Recover(recovery) => {
+                self.increment_counter(step.to_string());
+                self.recover_servers(*recovery)?;
+                self.verify_servers()?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn increment_counter(&mut self, name: String) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+
+    fn get_servers(&mut self) -> Result<&mut Servers> {
+        if self.servers.is_none() {
+            let servers = self.create_servers()?;
+            let servers = self.servers.insert(servers);
+            servers.subject.server.spawn_postmaster()?;
+            servers.reference.server.spawn_postmaster()?;
+            servers.wait_until_ready()?;
+            let mut session = servers.subject.server.connect()?;
+            session.run_statement("CREATE EXTENSION pagestage")?;
+        }
+        Ok(self.servers.as_mut().expect("the servers exist"))
+    }
+
+    fn create_servers(&self) -> Result<Servers> {
+        let has_checksums = self.steps.contains(&Step::EnableChecksums);
+        let create_instance = |name: &str, settings: &str| -> Result<Instance> {
+            let instance = Instance::create(
+                self.store.directory.get_path().join(name),
+                &self.templates.get_data_directory(has_checksums),
+            )?;
+            instance.server.append_settings(settings)?;
+            Ok(instance)
+        };
+        let subject_settings = format!(
+            "{SUBJECT_SETTINGS}\npagestage.cluster = '{}'\npagestage.database = {}",
+            self.store.cluster.get_directory().display(),
+            self.store_database.0
+        );
+        let servers = Servers {
+            subject: create_instance("subject", &subject_settings)?,
+            // SIGKILL loses no write.
+            reference: create_instance("reference", "fsync = off")?,
+        };
+        for step in &self.steps {
+            if let Step::Configure(setting) = step {
+                servers.append_setting(setting)?;
+            }
+        }
+        Ok(servers)
+    }
+
+    fn compare_statement(&mut self, session: &SessionName, sql: &str) -> Result<Outcome> {
+        let Servers { subject, reference } = self.get_servers()?;
+        let actual = subject.run_statement(session, sql)?;
+        if actual.as_ref().is_err_and(is_documented_refusal) {
+            return Ok(actual);
+        }
+        let expected = (reference.run_statement(session, sql)).context("on the reference")?;
+        // Messages contain OIDs and paths, which differ.
+        let [actual_summary, expected_summary] =
+            [&actual, &expected].map(|outcome| outcome.as_ref().map_err(|error| &error.code));
+        ensure!(
+            actual_summary == expected_summary,
+            "the statement returns {actual:?}, but {expected:?} on the reference"
+        );
+        if let Err(error) = &actual {
+            let is_internal = error.code.code().starts_with("XX");
+            ensure!(!is_internal, "both servers return {error:?}");
+        }
+        Ok(actual)
+    }
+
+    fn close_sessions(&mut self) -> Result<()> {
+        let servers = self.get_servers()?;
+        servers.subject.close_sessions()?;
+        servers.reference.close_sessions()
+    }
+
+    fn recover_servers(&mut self, recovery: Recovery) -> Result<()> {
+        self.has_orphaned_files |= recovery != Recovery::Restart;
+        let servers = self.get_servers()?;
+        for instance in [&mut servers.subject, &mut servers.reference] {
+            match recovery {
+                Recovery::Restart => instance.stop_server()?,
+                _ => instance.kill_server()?,
+            }
+        }
+        servers.reference.server.spawn_postmaster()?;
+        if recovery == Recovery::DoubleCrash {
+            crash_after_redo(&mut servers.subject)?;
+        }
+        servers.subject.server.spawn_postmaster()?;
+        servers.wait_until_ready()
+    }
+
+    fn verify_servers(&mut self) -> Result<()> {
+        self.close_sessions()?;
+        let (store, store_database) = (self.store, self.store_database);
+        let has_orphaned_files = self.has_orphaned_files;
+        let Servers { subject, reference } = self.get_servers()?;
+        let (expected, reference_relations) =
+            describe_server(reference).context("on the reference")?;
+        let (actual, relations) = describe_server(subject)?;
+        compare_descriptions(&actual, &expected)?;
+        if let Err(error) = check_databases(subject, &relations) {
+            check_databases(reference, &reference_relations).context("on the reference too")?;
+            return Err(error);
+        }
+        let [relations, reference_relations] = [relations, reference_relations]
+            .map(|databases| databases.into_values().flatten().collect::<Vec<_>>());
+
+        let session = subject.get_session(&SessionName::new(0, "postgres"))?;
+        if checks::check_store(session, &store.cluster, store_database, &relations).is_err() {
+            // Drops and extensions reach the store asynchronously, but before a checkpoint ends.
+            session.run_statement("CHECKPOINT")?;
+            checks::check_store(session, &store.cluster, store_database, &relations)?;
+        }
+        let has_prepared = session.count_rows("pg_prepared_xacts")? > 0;
+        checks::check_log(&subject.server)?;
+        if has_orphaned_files && !has_prepared {
+            checks::remove_orphaned_files(&subject.server, &relations, Some(STORE_TABLESPACE))?;
+            checks::remove_orphaned_files(&reference.server, &reference_relations, None)?;
+            self.has_orphaned_files = false;
+        }
+        self.close_sessions()
+    }
+}
+
+impl Servers {
+    fn append_setting(&self, setting: &str) -> Result<()> {
+        self.subject.server.append_settings(setting)?;
+        // At this level PostgreSQL does not log the pages of a new database, and can lose them.
+        let setting = setting.replace("wal_level = minimal", "wal_level = replica");
+        self.reference.server.append_settings(&setting)
+    }
+
+    fn wait_until_ready(&mut self) -> Result<()> {
+        self.reference
+            .wait_until_ready()
+            .context("on the reference")?;
+        self.subject.wait_until_ready()
+    }
+}
+
+/// The extension refuses file-level copies from or to its tablespace.
+fn is_documented_refusal(error: &StatementError) -> bool {
+    error.code == SqlState::FEATURE_NOT_SUPPORTED
+        && (error.message).ends_with("from or to a tablespace of a storage manager extension")
+}
+
+fn crash_after_redo(subject: &mut Instance) -> Result<()> {
+    let pause = (subject.server.enable_faults()?).arm_point(
+        "postgres.checkpoint.buffers_written",
+        Rule::once(Action::Pause),
+    )?;
+    subject.server.spawn_postmaster()?;
+    retry_until_ok(|| {
+        let has_ended = pause.count_hits() > 0 || subject.server.has_exited();
+        has_ended.then_some(()).context("redo does not end")
+    })?;
+    if pause.count_hits() == 0 {
+        return subject.check_failed_start();
+    }
+    subject.kill_server()
+}
+
+/// The relations of each database.
+type Catalogs = BTreeMap<String, Vec<Relation>>;
+
+/// Returns lines that are equal on servers with the same logical contents.
+fn describe_server(instance: &mut Instance) -> Result<(Vec<String>, Catalogs)> {
+    let session = instance.get_session(&SessionName::new(0, "postgres"))?;
+    let mut lines = checks::describe_cluster(session)?;
+    let mut catalogs = Catalogs::new();
+    for database in checks::list_databases(session)? {
+        let mut describe_database = || -> Result<_> {
+            let session = instance.get_session(&SessionName::new(0, &database))?;
+            let relations = checks::list_relations(session)?;
+            Ok((checks::describe_relations(session, &relations)?, relations))
+        };
+        let (descriptions, relations) =
+            describe_database().with_context(|| format!("in {database}"))?;
+        lines.extend(descriptions.iter().map(|line| format!("{database}.{line}")));
+        catalogs.insert(database, relations);
+    }
+    Ok((lines, catalogs))
+}
+
+fn compare_descriptions(actual: &[String], expected: &[String]) -> Result<()> {
+    let subtract = |left: &[String], right: &[String]| -> Vec<String> {
+        let lines = left.iter().filter(|line| !right.contains(line));
+        lines.cloned().collect()
+    };
+    ensure!(
+        actual == expected,
+        "the contents differ: {:?}, but {:?} on the reference",
+        subtract(actual, expected),
+        subtract(expected, actual)
+    );
+    Ok(())
+}
+
+fn check_databases(instance: &mut Instance, catalogs: &Catalogs) -> Result<()> {
+    for (database, relations) in catalogs {
+        let session = instance.get_session(&SessionName::new(0, database))?;
+        checks::check_relations(session, relations).with_context(|| format!("in {database}"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! The text form of a schedule: one step per line.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result};
+
+/// Identifies a connection. It is opened by the first statement that names it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionName {
+    pub number: u32,
+    pub database: String,
+}
+
+impl SessionName {
+    pub fn new(number: u32, database: &str) -> Self {
+        Self {
+            number,
+            database: database.to_owned(),
+        }
+    }
+}
+
+/// A way to stop the servers and start them again. [`Step::Verify`] is implied after each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Recovery {
+    /// A fast shutdown.
+    Restart,
+    /// SIGKILL of every process.
+    Crash,
+    /// A crash, and a second one at the end of redo, which is therefore repeated.
+    DoubleCrash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Step {
+    /// Selects data checksums. It has no effect after the first start.
+    EnableChecksums,
+    /// A line of `postgresql.conf`, for the next start.
+    Configure(String),
+    /// One SQL statement. `{tablespaces}` stands for the parent of the tablespace directories.
+    Statement(SessionName, String),
+    /// Closes all sessions.
+    Disconnect,
+    /// Closes all sessions, and runs all checks.
+    Verify,
+    Recover(Recovery),
+}
+
+const COMMANDS: &[(&str, Step)] = &[
+    ("\\checksums", Step::EnableChecksums),
+    ("\\disconnect", Step::Disconnect),
+    ("\\verify", Step::Verify),
+    ("\\restart", Step::Recover(Recovery::Restart)),
+    ("\\crash", Step::Recover(Recovery::Crash)),
+    ("\\double-crash", Step::Recover(Recovery::DoubleCrash)),
+];
+
+impl fmt::Display for Step {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Configure(setting) => write!(formatter, "\\set {setting}"),
+            Self::Statement(SessionName { number, database }, sql) => {
+                write!(formatter, "{number}@{database}: {sql}")
+            }
+            _ => {
+                let command = COMMANDS.iter().find(|(_, step)| step == self);
+                formatter.write_str(command.expect("COMMANDS lists the other steps").0)
+            }
+        }
+    }
+}
+
+impl FromStr for Step {
+    type Err = Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        if let Some((_, step)) = COMMANDS.iter().find(|(name, _)| *name == line) {
+            return Ok(step.clone());
+        }
+        if let Some(setting) = line.strip_prefix("\\set ") {
+            return Ok(Self::Configure(setting.to_owned()));
+        }
+        let parse_statement = || {
+            let (session, sql) = line.split_once(": ")?;
+            let (number, database) = session.split_once('@')?;
+            let session = SessionName::new(number.parse().ok()?, database);
+            Some(Self::Statement(session, sql.to_owned()))
+        };
+        parse_statement()
+            .with_context(|| format!("expected a command or NUMBER@DATABASE: SQL, found {line:?}"))
+    }
+}
+
+/// Ignores empty lines and those that start with `#`.
+pub fn parse_script(script: &str) -> Result<Vec<Step>> {
+    script
+        .lines()
+        .map(str::trim)
+        .filter(|line| !line.is_empty() && !line.starts_with('#'))
+        .map(str::parse)
+        .collect()
+}
+
+pub fn format_script(steps: &[Step]) -> String {
+    steps.iter().map(|step| format!("{step}\n")).collect()
+}
