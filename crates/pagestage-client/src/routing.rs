@@ -48,6 +48,7 @@ impl RoutingTable {
                 id: seed.id,
                 address: seed.address.clone(),
                 is_draining: false,
+                zone: None,
             })
             .collect();
         Self {

@@ -10,7 +10,7 @@ use pagestage_transport::Role;
 use crate::config_file::{CLIENT_FILE_NAME, load_client_config};
 use crate::error::{ClusterError, PathContext, Result};
 use crate::files::write_private_file;
-use crate::templates::{ConfigWriter, NodeSettings, get_node_role};
+use crate::templates::{ConfigWriter, NodeSettings, get_node_role, select_zone, validate_zones};
 use crate::{ClusterLayout, Node};
 
 const DEFAULT_STORE_PORT: u16 = 7400;
@@ -102,6 +102,8 @@ impl Host {
 pub struct Deployment {
     /// The machine of each store node. It listens on the port, and for monitoring on the next one.
     pub store_hosts: Vec<Host>,
+    /// The zone of each store host, or an empty list, which changes no node's zone.
+    pub store_zones: Vec<String>,
     /// The machine of each compute node. The port is for monitoring.
     pub compute_hosts: Vec<Host>,
     /// The parent of each node's directory on its machine.
@@ -157,6 +159,7 @@ impl Deployment {
         let settings = NodeSettings {
             node,
             host: Some(host.name.clone()),
+            zone: select_zone(&self.store_zones, node),
             data_directory: self
                 .data_directory
                 .join(node.to_string())
@@ -211,6 +214,14 @@ impl Deployment {
                 self.store_hosts.len()
             )));
         }
+        if ![0, self.store_hosts.len()].contains(&self.store_zones.len()) {
+            return Err(ClusterError::Refused(format!(
+                "{} store hosts need one zone each, not {} zones",
+                self.store_hosts.len(),
+                self.store_zones.len()
+            )));
+        }
+        validate_zones(&self.store_zones)?;
         let mut addresses = HashSet::new();
         for (node, host) in self.iter_nodes() {
             let (store_port, monitoring_port) = host.get_ports(node);

@@ -118,6 +118,10 @@ impl LocalCluster {
             .list_store_nodes()
             .iter()
             .partition(|&&node| self.get_membership(node) == Membership::Joining);
+        // A cluster with zones is founded only once every node in `members` runs.
+        for &node in &joining_nodes {
+            self.spawn_node(node, &[])?;
+        }
         self.start_nodes(&members)?;
         joining_nodes
             .into_iter()
@@ -126,7 +130,6 @@ impl LocalCluster {
     }
 
     fn add_member(&self, node: Node) -> Result<()> {
-        self.spawn_node(node, &[])?;
         let member = StoreAddress {
             id: StoreNodeId(node.get_index() as u32),
             address: self.get_store_address(node.get_index()).to_string(),
@@ -134,6 +137,7 @@ impl LocalCluster {
         self.create_client()?
             .send_admin_request(Route::AnyNode, AdminRequest::AddNode(member))?;
         self.set_membership(node, Membership::Member)?;
+        self.update_client_files()?;
         self.start_node(node)
     }
 
@@ -341,11 +345,16 @@ impl LocalCluster {
             .apply_overrides(overrides, |file| (self.options.validate_config)(node, file))
     }
 
-    /// Stops a store node that has left the store, and lists the remaining ones in the clients'
-    /// files, which would otherwise name no member once the initial nodes have all been removed.
+    /// Stops a store node that has left the store, and removes it from the clients' files.
     pub fn remove_store_node(&self, node: Node) -> Result<()> {
         self.stop_node(node)?;
         self.set_membership(node, Membership::Removed)?;
+        self.update_client_files()
+    }
+
+    /// Lists the store nodes in the clients' files, which would otherwise name no running member once
+    /// the initial nodes have all been removed or lost.
+    fn update_client_files(&self) -> Result<()> {
         let store_nodes = Vec::from_iter(self.list_store_nodes().into_iter().map(|node| {
             let id = node.get_index() as u32;
             let address = self.get_store_address(node.get_index()).to_string();

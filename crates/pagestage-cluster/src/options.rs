@@ -15,6 +15,9 @@ pub struct ClusterOptions {
     pub store_node_count: usize,
     /// The number of compute nodes. The default is 2.
     pub compute_node_count: usize,
+    /// Store node `i` gets the zone at index `i` modulo the length. An empty list, the default,
+    /// changes no node's zone.
+    pub store_zones: Vec<String>,
     /// Whether all connections use mutual TLS.
     pub tls: bool,
     /// Keys that are merged into the configuration file of every store node.
@@ -42,6 +45,7 @@ impl ClusterOptions {
             executable: executable.into(),
             store_node_count: 3,
             compute_node_count: 2,
+            store_zones: Vec::new(),
             tls: false,
             store_overrides: toml::Table::new(),
             compute_overrides: toml::Table::new(),

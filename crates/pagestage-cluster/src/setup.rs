@@ -8,7 +8,7 @@ use crate::config_file::CLIENT_FILE_NAME;
 use crate::error::{ClusterError, Result};
 use crate::files::{create_private_directory, lock_directory};
 use crate::layout::{Membership, validate_node_counts};
-use crate::templates::{ConfigWriter, NodeSettings};
+use crate::templates::{ConfigWriter, NodeSettings, select_zone, validate_zones};
 use crate::{ClusterLayout, ClusterOptions, ConfigFile, Node};
 
 /// Writes the missing files of the cluster that `options` describes to `directory`.
@@ -18,6 +18,7 @@ pub(crate) fn initialize_directory(
     temporary: bool,
 ) -> Result<ClusterLayout> {
     validate_node_counts(options.store_node_count, options.compute_node_count)?;
+    validate_zones(&options.store_zones)?;
     create_private_directory(directory)?;
     let _lock = lock_directory(directory)?;
     let layout = if ClusterLayout::exists(directory) {
@@ -106,6 +107,7 @@ fn write_config_files(layout: &ClusterLayout, options: &ClusterOptions) -> Resul
             &NodeSettings {
                 node,
                 host: None,
+                zone: select_zone(&options.store_zones, node),
                 data_directory,
                 listen_address,
                 monitoring_address,

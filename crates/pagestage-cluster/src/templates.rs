@@ -1,14 +1,14 @@
 //! The configuration files of a cluster's nodes and clients.
 //!
-//! Files hold only the keys that have no default, and an existing file is never replaced.
+//! Files hold only the keys that have no default, and an existing file changes only for zones.
 
 use std::net::SocketAddr;
 use std::path::Path;
 
 use pagestage_client::ClientConfig;
-use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
+use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId, validate_zone};
 use pagestage_transport::Role;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use crate::Node;
@@ -21,6 +21,7 @@ use crate::files::write_private_file;
 pub(crate) struct NodeSettings {
     pub(crate) node: Node,
     pub(crate) host: Option<String>,
+    pub(crate) zone: Option<String>,
     pub(crate) data_directory: String,
     /// `None` for a compute node.
     pub(crate) listen_address: Option<SocketAddr>,
@@ -133,10 +134,34 @@ impl ConfigWriter {
             settings.monitoring_address,
         );
         insert_value(&mut table, "monitoring", monitoring);
-        write_new_file(
-            &directory.join(settings.node.get_config_file_name()),
-            &table,
-        )
+        let path = directory.join(settings.node.get_config_file_name());
+        write_new_file(&path, &table)?;
+        if let Some(zone) = settings.zone.as_deref() {
+            self.set_zone(&path, zone)?;
+        }
+        Ok(())
+    }
+
+    /// Also appends the added nodes to `members`. The founders of a lost zone would otherwise hear
+    /// only from each other, and found a second cluster (R11).
+    fn set_zone(&self, path: &Path, zone: &str) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Keys {
+            members: Vec<StoreAddress>,
+        }
+        let file = ConfigFile::read(path)?;
+        let Keys { mut members } = file.deserialize()?;
+        let last_id = members.iter().map(|member| member.id).max();
+        members.extend(
+            (self
+                .store_nodes
+                .iter()
+                .filter(|node| Some(node.id) > last_id))
+            .cloned(),
+        );
+        let mut overrides = toml::toml! { zone = zone };
+        insert_value(&mut overrides, "members", members);
+        file.apply_overrides(&overrides, |_| Ok(()))
     }
 
     fn create_client_table(&self, role: Role) -> Table {
@@ -160,6 +185,18 @@ impl ConfigWriter {
             authority.issue_certificate(role, host, directory)?;
         }
         Ok(())
+    }
+}
+
+pub(crate) fn validate_zones(zones: &[String]) -> Result<()> {
+    (zones.iter().try_for_each(|zone| validate_zone(zone))).map_err(ClusterError::Refused)
+}
+
+/// Assigns `zones` to the store nodes in order, and repeats them for further nodes.
+pub(crate) fn select_zone(zones: &[String], node: Node) -> Option<String> {
+    match node {
+        Node::Store(index) => zones.iter().cycle().nth(index).cloned(),
+        Node::Compute(_) => None,
     }
 }
 

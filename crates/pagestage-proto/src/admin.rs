@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, StoreAddress, StoreMember, StoreNodeId};
+use crate::{BuildId, DatabaseId, StoreAddress, StoreMember, StoreNodeId};
 
 /// A Raft group of the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,8 +70,18 @@ pub struct NodeStatus {
     /// Extents of the databases that the node leads with too few good copies. `None` until it has
     /// counted them since the last restart of a member and its last change of leadership.
     pub under_replicated_extents: Option<u64>,
+    /// The builds of those databases that the loss of one zone would make unreadable (R11).
+    pub single_zone_builds: Vec<SingleZoneBuild>,
     pub members: Vec<MemberStatus>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// A build with extents whose reachable copies are all in one zone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SingleZoneBuild {
+    pub build: BuildId,
+    pub zone: String,
+    pub extent_count: u64,
 }
 
 /// A member, and whether the reporting node currently hears from it.

@@ -16,6 +16,7 @@ pub const EXTENT_COPY_COUNT: usize = 3;
 
 /// Returns the fewest durable copies with which an extent may commit in a store of `member_count`
 /// nodes: two, so that the loss of one disk loses nothing (P5), unless the store has one node.
+/// Copies in the same failure domain count once (R11).
 pub fn get_min_copy_count(member_count: usize) -> usize {
     if member_count == 1 { 1 } else { 2 }
 }
@@ -89,6 +90,10 @@ pub enum BulkRequest {
     PutRelayedExtent(RelayedPut),
     /// Answers [`BulkResponse::ExtentFollows`] with an extent that the node keeps for a relay.
     TakeRetainedExtent(ExtentId),
+    /// Tells a node that it holds copies of these extents of one build and is not among their
+    /// logged holders. It deletes each once the holders confirm a full set of copies. Answers
+    /// [`BulkResponse::Done`] at once.
+    ReleaseExtents(BuildId, Vec<ExtentDescriptor>),
 }
 
 /// A successful response on the bulk channel.

@@ -16,6 +16,7 @@ mod ids;
 mod page;
 mod record;
 mod request;
+mod zone;
 
 pub use build::*;
 pub use codec::*;
@@ -25,6 +26,7 @@ pub use ids::*;
 pub use page::*;
 pub use record::*;
 pub use request::*;
+pub use zone::*;
 
 /// Version of the wire protocol, exchanged when a connection opens.
 pub const PROTOCOL_VERSION: u32 = 2;

@@ -112,6 +112,8 @@ pub struct StoreMember {
     pub address: String,
     /// A draining node serves what it has and receives no new replica or extent.
     pub is_draining: bool,
+    /// The `zone` in the node's configuration, as it last reported it (R11).
+    pub zone: Option<String>,
 }
 
 /// Membership and placement (R8). Any node answers from its own, possibly stale, copy.

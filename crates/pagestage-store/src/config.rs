@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId};
+use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId, validate_zone};
 use pagestage_transport::TlsConfig;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,10 @@ pub struct StoreConfig {
     pub cluster_id: ClusterId,
     pub node_id: StoreNodeId,
     pub data_directory: PathBuf,
+    /// The set of nodes that can fail together with this one, such as an availability zone or a
+    /// rack. With three or more zones, no two copies of any data are in the same one (R11).
+    #[serde(default)]
+    pub zone: Option<String>,
     /// Any address but a loopback one requires `tls` (R9).
     #[serde(default = "get_default_listen_address")]
     pub listen_address: SocketAddr,
@@ -134,6 +138,7 @@ impl StoreConfig {
             cluster_id,
             node_id,
             data_directory,
+            zone: None,
             listen_address: get_default_listen_address(),
             max_connections: get_default_max_connections(),
             members,
@@ -177,6 +182,7 @@ impl StoreConfig {
                 self.max_connections
             )
         })?;
+        self.zone.as_deref().map_or(Ok(()), validate_zone)?;
         require(!self.members.is_empty(), || {
             "members must list at least one store node".into()
         })?;

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId};
+use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode};
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use crate::database::SharedSpace;
 use crate::disk::sync_parent;
 use crate::lifecycle::Lifecycle;
-use crate::versioned_file::{read_versioned_file, upgrade_versioned_file, write_versioned_file};
+use crate::versioned_file::{FORMAT_VERSION, read_versioned_file, write_versioned_file};
 use crate::{NodeError, StoreConfig};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -54,18 +54,20 @@ impl DataDirectory {
 
         let identity_path = path.join("identity");
         let identity = (config.cluster_id, config.node_id);
-        match read_versioned_file::<(ClusterId, StoreNodeId)>(&identity_path)? {
-            None => write_versioned_file(&identity_path, &identity)?,
-            Some(stored_identity) if stored_identity == identity => {
-                upgrade_versioned_file(&identity_path, &identity)?
-            }
-            Some((cluster, node)) => {
-                return Err(NodeError::WrongIdentity {
-                    path,
-                    cluster,
-                    node,
-                });
-            }
+        let stored_file = read_versioned_file(&identity_path)?;
+        if let Some((_, body)) = &stored_file
+            && let (cluster, node) = decode::<(ClusterId, StoreNodeId)>(body)?
+            && (cluster, node) != identity
+        {
+            return Err(NodeError::WrongIdentity {
+                path,
+                cluster,
+                node,
+            });
+        }
+        // The new version precedes any other write, so that an older release refuses the directory.
+        if stored_file.is_none_or(|(version, _)| version < FORMAT_VERSION) {
+            write_versioned_file(&identity_path, &identity)?;
         }
 
         let reserve_path = path.join("reserve");

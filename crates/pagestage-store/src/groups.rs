@@ -18,8 +18,9 @@ use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
 use crate::liveness::Liveness;
 use crate::metadata::REPLICA_COUNT;
-use crate::metadata::{Metadata, MetadataCommand, Placement};
+use crate::metadata::{ClusterState, Metadata, MetadataCommand, Placement};
 use crate::peer_activity::PeerActivities;
+use crate::placement::Planner;
 use crate::{NodeError, StoreConfig};
 
 /// Replicas that replay their logs at the same time during startup.
@@ -201,19 +202,34 @@ impl Groups {
             .map_err(remove_redirect)
     }
 
+    /// Returns the zones that reachable members report and that differ from those in `state`.
+    pub(crate) fn collect_unrecorded_zones(
+        &self,
+        state: &ClusterState,
+    ) -> BTreeMap<StoreNodeId, Option<String>> {
+        let mut zones = self.liveness.collect_values(|report| report.zone.clone());
+        zones.retain(|node, zone| {
+            (state.members.get(node)).is_some_and(|member| member.zone != *zone)
+        });
+        zones
+    }
+
     /// Places `database` unless this node knows its placement.
     pub(crate) fn place_database(
         &self,
         database: DatabaseId,
         deadline: Instant,
     ) -> Result<(), StoreError> {
-        let is_placed = self
-            .metadata
-            .get_state()
-            .placements
-            .contains_key(&GroupId::Database(database));
+        let state = self.metadata.get_state();
+        let is_placed = state.placements.contains_key(&GroupId::Database(database));
         if is_placed || self.get_database(database).is_some() {
             return Ok(());
+        }
+        // The database's first writes could otherwise be acknowledged within one zone (R11).
+        if !self.collect_unrecorded_zones(&state).is_empty() {
+            return Err(build_unavailable_error(
+                "the store is recording the zones of its members",
+            ));
         }
         let incarnations = self.liveness.collect_incarnations();
         let reachable_nodes = incarnations
@@ -386,10 +402,30 @@ impl Groups {
                 return Err(format!("{id} has no leader"));
             }
         }
-        state
-            .members
-            .get(&node_id)
-            .map(drop)
-            .ok_or_else(|| format!("store node {node_id} has not been added to the cluster"))
+        match state.members.get(&node_id) {
+            None => Err(format!(
+                "store node {node_id} has not been added to the cluster"
+            )),
+            Some(member) if member.zone != self.config.zone => Err(format!(
+                "the zone of store node {node_id} is not recorded yet"
+            )),
+            Some(_) if self.is_choosing_first_voters(&state) => {
+                Err("the metadata group is choosing its voters".to_owned())
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Returns whether a cluster without databases is still moving the metadata group from its
+    /// founders, who were chosen without knowledge of the zones.
+    fn is_choosing_first_voters(&self, state: &ClusterState) -> bool {
+        if state.iterate_databases().next().is_some() {
+            return false;
+        }
+        let mut replicas = state.get_replicas(GroupId::Metadata).to_vec();
+        replicas.sort();
+        let planner = Planner::new(state, |node| self.liveness.get_health(node));
+        planner.plan_repair(GroupId::Metadata).is_some()
+            || self.metadata_group.get_status().voters != replicas
     }
 }

@@ -15,7 +15,8 @@ const SLOW_WRITE_LATENCY: Duration = Duration::from_millis(10);
 /// and this many times as long as those of every other replica of the group.
 const SLOW_WRITE_RATIO: u32 = 8;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// In order of decreasing fitness to keep a replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Reachable,
     Unreachable,

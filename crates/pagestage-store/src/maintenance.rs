@@ -15,7 +15,7 @@ use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::metadata::MetadataCommand;
-use crate::placement::plan_move;
+use crate::placement::Planner;
 use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT, Service};
 
 const TICKS_PER_REPORT: u64 = 4;
@@ -106,6 +106,7 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
             .members
             .get(&node_id)
             .map(|member| member.address.clone()),
+        zone: groups.config.zone.clone(),
         log_write_latency,
         is_low_on_space: groups.context.is_low_on_space(),
         is_drained: service.is_drained(),
@@ -154,12 +155,13 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
             voters: list_founders(&groups.config),
         });
     }
+    let unrecorded_zones = groups.collect_unrecorded_zones(&state);
+    if !unrecorded_zones.is_empty() {
+        return Some(MetadataCommand::SetZones(unrecorded_zones));
+    }
     let leaders = groups.liveness.collect_leader_reports();
-    plan_move(
-        &state,
-        |node| groups.liveness.get_health(node),
-        |group| Some(leaders.get(&group)?.voters.clone()),
-    )
+    Planner::new(&state, |node| groups.liveness.get_health(node))
+        .plan_move(|group| Some(leaders.get(&group)?.voters.clone()))
 }
 
 fn run_compaction(groups: &Groups) {

@@ -1,6 +1,6 @@
 //! The state machine of the metadata group: members and placements (R8).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use arc_swap::ArcSwap;
 use crossbeam_channel::Sender;
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
-    ClusterMap, DatabaseId, StoreAddress, StoreError, StoreMember, StoreNodeId, decode, encode,
+    ClusterMap, DatabaseId, StoreAddress, StoreError, StoreMember, StoreNodeId, ZoneMap, decode,
+    encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ use crate::NodeError;
 use crate::consensus::{SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
+use crate::placement::choose_replicas;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
 
 /// Replicas of each group, in a cluster that has as many members.
@@ -49,6 +51,8 @@ pub(crate) enum MetadataCommand {
         expected: Vec<StoreNodeId>,
         replicas: Vec<StoreNodeId>,
     },
+    /// Records the zones that members have reported (R11).
+    SetZones(BTreeMap<StoreNodeId, Option<String>>),
 }
 
 /// The nodes that should hold a group. Its leader changes the Raft configuration to match.
@@ -67,6 +71,31 @@ pub(crate) struct ClusterState {
     pub(crate) applied_index: u64,
     pub(crate) members: BTreeMap<StoreNodeId, StoreMember>,
     pub(crate) placements: BTreeMap<GroupId, Placement>,
+    /// Nodes that have been removed. A repeated removal of one succeeds.
+    former_members: BTreeSet<StoreNodeId>,
+}
+
+/// Decodes the state of format version 1, which had no zones and no former members.
+fn decode_version_1(body: &[u8]) -> Result<ClusterState, NodeError> {
+    type Members = BTreeMap<StoreNodeId, (StoreNodeId, String, bool)>;
+    let (applied_index, members, placements): (_, Members, _) = decode(body)?;
+    let to_member = |(id, address, is_draining)| {
+        (
+            id,
+            StoreMember {
+                id,
+                address,
+                is_draining,
+                zone: None,
+            },
+        )
+    };
+    Ok(ClusterState {
+        applied_index,
+        members: members.into_values().map(to_member).collect(),
+        placements,
+        former_members: BTreeSet::new(),
+    })
 }
 
 impl ClusterState {
@@ -95,11 +124,18 @@ impl ClusterState {
                     .entry(node)
                     .and_modify(|member| member.is_draining = true);
             }
-            MetadataCommand::RemoveNode(node) if self.members.contains_key(&node) => {
+            MetadataCommand::RemoveNode(node)
+                if self.former_members.contains(&node) && !self.members.contains_key(&node) => {}
+            MetadataCommand::RemoveNode(node) => {
                 self.check_departure(node)?;
                 self.members.remove(&node);
+                self.former_members.insert(node);
             }
-            MetadataCommand::RemoveNode(_) => {}
+            MetadataCommand::SetZones(zones) => {
+                for (node, zone) in zones {
+                    (self.members.entry(node)).and_modify(|member| member.zone = zone);
+                }
+            }
             MetadataCommand::CreateDatabase {
                 database,
                 incarnations,
@@ -125,12 +161,14 @@ impl ClusterState {
     }
 
     fn insert_member(&mut self, StoreAddress { id, address }: StoreAddress) {
+        let zone = self.members.remove(&id).and_then(|member| member.zone);
         self.members.insert(
             id,
             StoreMember {
                 id,
                 address,
                 is_draining: false,
+                zone,
             },
         );
     }
@@ -187,6 +225,10 @@ impl ClusterState {
             .map(|member| member.id)
     }
 
+    pub(crate) fn build_zone_map(&self) -> ZoneMap {
+        ZoneMap::new(self.members.values())
+    }
+
     /// Returns the placement of `group`, which is empty if it has none.
     pub(crate) fn get_replicas(&self, group: GroupId) -> &[StoreNodeId] {
         self.placements
@@ -215,32 +257,6 @@ impl ClusterState {
     }
 }
 
-pub(crate) fn count_replicas(state: &ClusterState, node: StoreNodeId) -> usize {
-    state
-        .iterate_databases()
-        .filter(|(_, placement)| placement.replicas.contains(&node))
-        .count()
-}
-
-pub(crate) fn count_preferred_leaders(state: &ClusterState, node: StoreNodeId) -> usize {
-    state
-        .iterate_databases()
-        .filter(|(_, placement)| placement.replicas.first() == Some(&node))
-        .count()
-}
-
-/// Returns the least loaded members for a new database, with its preferred leader first.
-fn choose_replicas(
-    state: &ClusterState,
-    is_live: impl Fn(StoreNodeId) -> bool,
-) -> Vec<StoreNodeId> {
-    let mut nodes: Vec<_> = state.iterate_active_nodes().collect();
-    nodes.sort_by_cached_key(|node| (!is_live(*node), count_replicas(state, *node)));
-    nodes.truncate(REPLICA_COUNT);
-    nodes.sort_by_cached_key(|node| count_preferred_leaders(state, *node));
-    nodes
-}
-
 /// This node's copy of the state. It is small and rarely changes, so each entry rewrites its file.
 pub(crate) struct Metadata {
     path: PathBuf,
@@ -251,12 +267,19 @@ pub(crate) struct Metadata {
 impl Metadata {
     /// Loads the state. `changes` is signalled after every later change.
     pub(crate) fn open(path: PathBuf, changes: Sender<()>) -> Result<Self, NodeError> {
-        let stored_state = read_versioned_file(&path).map_err(|error| match error {
+        let stored_file = read_versioned_file(&path).map_err(|error| match error {
             // The identity file has the directory's version, so another one here is a damaged field.
             NodeError::UnsupportedVersion { path, .. } => NodeError::CorruptFile(path),
             error => error,
         })?;
-        let state = ArcSwap::from_pointee(stored_state.unwrap_or_default());
+        let stored_state = match stored_file {
+            None => Ok(ClusterState::default()),
+            Some((1, body)) => decode_version_1(&body),
+            Some((_, body)) => decode(&body).map_err(NodeError::from),
+        };
+        // The checksum covers the body, so it is the version field that is damaged.
+        let stored_state = stored_state.map_err(|_| NodeError::CorruptFile(path.clone()))?;
+        let state = ArcSwap::from_pointee(stored_state);
         Ok(Self {
             path,
             state,

@@ -1,95 +1,206 @@
-//! Moves of replicas between nodes (R7, R8). These functions only decide; they change nothing.
+//! Where the replicas of each group belong (R7, R8, R11). These functions only decide; they change
+//! nothing.
 
-use pagestage_proto::StoreNodeId;
+use std::collections::BTreeMap;
+
 use pagestage_proto::admin::GroupId;
+use pagestage_proto::{StoreNodeId, ZoneMap};
 
 use crate::liveness::Health;
-use crate::metadata::{
-    ClusterState, MetadataCommand, REPLICA_COUNT, count_preferred_leaders, count_replicas,
-};
+use crate::metadata::{ClusterState, MetadataCommand, REPLICA_COUNT};
 
 /// Groups that may be moving at once. Each move sends a snapshot.
 const MAX_CONCURRENT_MOVES: usize = 4;
 
-/// Returns the next change of a placement: first to restore lost copies and to drain nodes, then to
-/// even out the load. `get_voters` returns a group's sorted voters, if it has a leader.
-pub(crate) fn plan_move(
-    state: &ClusterState,
-    get_health: impl Fn(StoreNodeId) -> Health,
-    get_voters: impl Fn(GroupId) -> Option<Vec<StoreNodeId>>,
-) -> Option<MetadataCommand> {
-    let mut candidates: Vec<_> = state
-        .iterate_active_nodes()
-        .filter(|node| get_health(*node) == Health::Reachable)
-        .collect();
-    candidates.sort_by_cached_key(|node| count_replicas(state, *node));
-    let must_leave = |node: &StoreNodeId| {
-        get_health(*node) == Health::Lost
-            || state
-                .members
-                .get(node)
-                .is_none_or(|member| member.is_draining)
-    };
-    let is_moving = |group: GroupId| {
-        let mut replicas = state.get_replicas(group).to_vec();
-        replicas.sort();
-        get_voters(group).is_some_and(|voters| voters != replicas)
-    };
-    // A group without a leader cannot change members, and its founders need its original placement.
-    let mut led_groups = state
-        .placements
-        .keys()
-        .copied()
-        .filter(|group| get_voters(*group).is_some());
-    let moving_count = led_groups.clone().filter(|group| is_moving(*group)).count();
-
-    let repair = led_groups
-        .clone()
-        .filter(|group| moving_count < MAX_CONCURRENT_MOVES || is_moving(*group))
-        .find_map(|group| {
-            let replicas = state.get_replicas(group);
-            let source = replicas.iter().copied().find(must_leave);
-            let destination = candidates.iter().find(|node| !replicas.contains(node))?;
-            (source.is_some() || replicas.len() < REPLICA_COUNT)
-                .then(|| build_move(state, group, source, *destination))
-        });
-    if repair.is_some() || moving_count > 0 {
-        return repair;
-    }
-
-    let (&destination, &source) = (candidates.first()?, candidates.last()?);
-    let group = led_groups.find(|group| {
-        let replicas = state.get_replicas(*group);
-        *group != GroupId::Metadata
-            && replicas.contains(&source)
-            && replicas
-                .iter()
-                .all(|node| *node != destination && candidates.contains(node))
-    })?;
-    (count_replicas(state, source) > count_replicas(state, destination) + 1)
-        .then(|| build_move(state, group, Some(source), destination))
+/// The number of replicas of a group, and how many of them may share a failure domain.
+#[derive(Debug, Clone, Copy)]
+struct Shape {
+    replica_count: usize,
+    max_per_domain: usize,
 }
 
-fn build_move(
-    state: &ClusterState,
-    group: GroupId,
-    source: Option<StoreNodeId>,
-    destination: StoreNodeId,
-) -> MetadataCommand {
-    let expected = state.get_replicas(group).to_vec();
-    let mut replicas = expected.clone();
-    replicas.retain(|node| Some(*node) != source);
-    replicas.push(destination);
-    if group != GroupId::Metadata {
-        // The sort is stable, so the preferred leader changes only if that evens out the leaders.
-        replicas.sort_by_cached_key(|node| {
-            count_preferred_leaders(state, *node) - usize::from(expected.first() == Some(node))
-        });
+const STANDARD_SHAPE: Shape = Shape {
+    replica_count: REPLICA_COUNT,
+    max_per_domain: 1,
+};
+
+impl Shape {
+    /// Adds the first suitable of `nodes` to `replicas`, in as many failure domains as possible.
+    fn fill_replicas(
+        self,
+        replicas: &mut Vec<StoreNodeId>,
+        nodes: &[StoreNodeId],
+        zones: &ZoneMap,
+    ) {
+        for limit in 1..=self.max_per_domain {
+            for &node in nodes {
+                if replicas.len() < self.replica_count
+                    && !replicas.contains(&node)
+                    && zones.count_in_domain(replicas, node) < limit
+                {
+                    replicas.push(node);
+                }
+            }
+        }
     }
-    MetadataCommand::SetReplicas {
-        group,
-        expected,
-        replicas,
+}
+
+fn count_replicas(state: &ClusterState, node: StoreNodeId) -> usize {
+    state
+        .iterate_databases()
+        .filter(|(_, placement)| placement.replicas.contains(&node))
+        .count()
+}
+
+fn count_preferred_leaders(state: &ClusterState, node: StoreNodeId) -> usize {
+    state
+        .iterate_databases()
+        .filter(|(_, placement)| placement.replicas.first() == Some(&node))
+        .count()
+}
+
+/// Returns the least loaded members for a new database, with its preferred leader first. Every
+/// replica of the metadata group calls it when it applies a command, so a change of its result for
+/// an existing state needs a new command.
+pub(crate) fn choose_replicas(
+    state: &ClusterState,
+    is_live: impl Fn(StoreNodeId) -> bool,
+) -> Vec<StoreNodeId> {
+    let mut nodes: Vec<_> = state.iterate_active_nodes().collect();
+    nodes.sort_by_cached_key(|node| (!is_live(*node), count_replicas(state, *node)));
+    let mut replicas = Vec::new();
+    STANDARD_SHAPE.fill_replicas(&mut replicas, &nodes, &state.build_zone_map());
+    replicas.sort_by_cached_key(|node| count_preferred_leaders(state, *node));
+    replicas
+}
+
+/// Plans changes of placements from one observation of the cluster.
+pub(crate) struct Planner<'a> {
+    state: &'a ClusterState,
+    zones: ZoneMap,
+    /// The health of each member that is not draining.
+    health: BTreeMap<StoreNodeId, Health>,
+    /// The nodes that can take a replica, and their replica counts, least loaded first.
+    candidates: Vec<(StoreNodeId, usize)>,
+}
+
+impl<'a> Planner<'a> {
+    pub(crate) fn new(state: &'a ClusterState, get_health: impl Fn(StoreNodeId) -> Health) -> Self {
+        let health: BTreeMap<_, _> = (state.iterate_active_nodes())
+            .map(|node| (node, get_health(node)))
+            .collect();
+        let mut candidates: Vec<_> = (health.iter())
+            .filter(|(_, health)| **health == Health::Reachable)
+            .map(|(node, _)| (*node, count_replicas(state, *node)))
+            .collect();
+        candidates.sort_by_key(|(_, replica_count)| *replica_count);
+        Self {
+            state,
+            zones: state.build_zone_map(),
+            health,
+            candidates,
+        }
+    }
+
+    /// Returns the next change of a placement: first to restore lost copies, to drain nodes and to
+    /// separate zones, then to even out the load. `get_voters` returns a group's sorted voters, if
+    /// it has a leader.
+    pub(crate) fn plan_move(
+        &self,
+        get_voters: impl Fn(GroupId) -> Option<Vec<StoreNodeId>>,
+    ) -> Option<MetadataCommand> {
+        let is_moving = |group: GroupId| {
+            let mut replicas = self.state.get_replicas(group).to_vec();
+            replicas.sort();
+            get_voters(group).is_some_and(|voters| voters != replicas)
+        };
+        // A group without a leader cannot change members, and its founders need its original placement.
+        let led_groups =
+            (self.state.placements.keys().copied()).filter(|group| get_voters(*group).is_some());
+        let moving_count = led_groups.clone().filter(|group| is_moving(*group)).count();
+
+        let repair = led_groups
+            .clone()
+            .filter(|group| moving_count < MAX_CONCURRENT_MOVES || is_moving(*group))
+            .find_map(|group| self.plan_repair(group));
+        if repair.is_some() || moving_count > 0 {
+            return repair;
+        }
+        self.plan_balancing(led_groups.filter(|group| *group != GroupId::Metadata))
+    }
+
+    /// Returns the change that gives `group` its shape on nodes that can keep their replicas.
+    pub(crate) fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
+        self.build_change(group, &self.select_replicas(group, STANDARD_SHAPE))
+    }
+
+    /// Keeps as many of the current replicas as `shape` and their health allow.
+    fn select_replicas(&self, group: GroupId, shape: Shape) -> Vec<StoreNodeId> {
+        let mut current = self.state.get_replicas(group).to_vec();
+        // A draining or removed node ranks with the lost ones.
+        let get_health =
+            |node: &StoreNodeId| self.health.get(node).copied().unwrap_or(Health::Lost);
+        current.sort_by_key(get_health);
+        let staying_count = current.partition_point(|node| get_health(node) <= Health::Unreachable);
+        let candidates = self.candidates.iter().map(|(node, _)| node);
+        let preferred_nodes =
+            Vec::from_iter(current[..staying_count].iter().chain(candidates).copied());
+        let mut replicas = Vec::new();
+        shape.fill_replicas(&mut replicas, &preferred_nodes, &self.zones);
+        // A replica stays until a node in an unused zone can take it: with two replicas in one zone,
+        // that zone could acknowledge writes by itself (R11).
+        shape.fill_replicas(&mut replicas, &current, &self.zones);
+        shape.fill_replicas(&mut replicas, &current, &ZoneMap::default());
+        replicas
+    }
+
+    /// Returns the move between the two nodes whose replica counts differ the most.
+    fn plan_balancing(
+        &self,
+        groups: impl Iterator<Item = GroupId> + Clone,
+    ) -> Option<MetadataCommand> {
+        let is_candidate =
+            |node: &StoreNodeId| self.candidates.iter().any(|(other, _)| other == node);
+        for &(destination, destination_count) in &self.candidates {
+            let sources = (self.candidates.iter().rev())
+                .take_while(|(_, count)| *count > destination_count + 1);
+            for &(source, _) in sources {
+                for group in groups.clone() {
+                    let mut replicas = self.state.get_replicas(group).to_vec();
+                    if replicas.contains(&source) && replicas.iter().all(is_candidate) {
+                        replicas.retain(|node| *node != source);
+                        if !self.zones.shares_domain(&replicas, destination) {
+                            replicas.push(destination);
+                            return self.build_change(group, &replicas);
+                        }
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns the command that places `group` on `nodes`, unless it is there.
+    fn build_change(&self, group: GroupId, nodes: &[StoreNodeId]) -> Option<MetadataCommand> {
+        let expected = self.state.get_replicas(group).to_vec();
+        let mut replicas = expected.clone();
+        replicas.retain(|node| nodes.contains(node));
+        replicas.extend(nodes.iter().filter(|node| !expected.contains(node)));
+        if replicas == expected {
+            return None;
+        }
+        if group != GroupId::Metadata {
+            // The sort is stable, so the preferred leader changes only if that evens out the leaders.
+            replicas.sort_by_cached_key(|node| {
+                count_preferred_leaders(self.state, *node)
+                    - usize::from(expected.first() == Some(node))
+            });
+        }
+        Some(MetadataCommand::SetReplicas {
+            group,
+            expected,
+            replicas,
+        })
     }
 }
 
@@ -139,7 +250,7 @@ mod tests {
                 voters.sort();
                 Some(voters)
             };
-            match plan_move(state, &get_health, get_voters) {
+            match Planner::new(state, &get_health).plan_move(get_voters) {
                 Some(command) => state.apply_command(command).unwrap(),
                 None => {
                     return state
@@ -195,5 +306,56 @@ mod tests {
                 .get_replicas(GroupId::Metadata)
                 .contains(&StoreNodeId(0))
         );
+    }
+
+    /// Each character of `zones` is the zone of one node.
+    fn set_zones(state: &mut ClusterState, zones: &str) {
+        let zones = zones.chars().map(|zone| Some(zone.to_string()));
+        let command = MetadataCommand::SetZones((0..).map(StoreNodeId).zip(zones).collect());
+        state.apply_command(command).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_three_zones_per_group(state: &ClusterState) {
+        for (group, placement) in &state.placements {
+            let domain_count = state.build_zone_map().count_domains(&placement.replicas);
+            assert_eq!(domain_count, 3, "{group}: {placement:?}");
+        }
+    }
+
+    #[test]
+    fn existing_replicas_move_into_distinct_zones_and_are_even_within_each() {
+        let mut state = build_state(7, 24);
+        set_zones(&mut state, "aaaabbc");
+        let replica_counts = run_moves(&mut state, |_| Health::Reachable);
+        assert_eq!(replica_counts, [6, 6, 6, 6, 12, 12, 24]);
+        assert_three_zones_per_group(&state);
+        let new_replicas = choose_replicas(&state, |node| node.0 != 6);
+        assert_eq!(state.build_zone_map().count_domains(&new_replicas), 3);
+    }
+
+    #[test]
+    fn a_lost_node_is_replaced_only_from_an_unused_zone() {
+        let mut state = build_state(6, 8);
+        set_zones(&mut state, "aabbcc");
+        run_moves(&mut state, |_| Health::Reachable);
+        for (first_lost_node, expected) in [(4, [4; 6]), (5, [4, 4, 4, 4, 8, 0])] {
+            let get_health = |node: StoreNodeId| match node.0 >= first_lost_node {
+                true => Health::Lost,
+                false => Health::Reachable,
+            };
+            assert_eq!(run_moves(&mut state, get_health), expected);
+            assert_three_zones_per_group(&state);
+        }
+    }
+
+    #[test]
+    fn the_replicas_of_a_removed_zone_are_rebuilt_in_the_other_two() {
+        let mut state = build_state(5, 8);
+        set_zones(&mut state, "aabbc");
+        run_moves(&mut state, |_| Health::Reachable);
+        let command = MetadataCommand::RemoveNode(StoreNodeId(4));
+        state.apply_command(command).unwrap();
+        assert_eq!(run_moves(&mut state, |_| Health::Reachable), [6; 4]);
     }
 }

@@ -5,16 +5,15 @@ use std::io;
 use std::path::Path;
 
 use pagestage_fault::DurableFile;
-use pagestage_proto::{decode, encode};
+use pagestage_proto::encode;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::NodeError;
 use crate::disk::sync_parent;
 
 /// Version of the directory layout, of the versioned files and of the Raft log's contents.
-const FORMAT_VERSION: u32 = 2;
-/// The Raft log of version 1 has no compressed page images, and is otherwise the same.
+pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Version 1 has no compressed page images in the Raft log, and no zones in the metadata.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
 /// Atomically replaces `path` with the format version, the body's CRC-32C and the body.
@@ -42,20 +41,9 @@ pub(crate) fn write_versioned_file(path: &Path, value: &impl Serialize) -> Resul
     replace_file().map_err(NodeError::for_file("write", path))
 }
 
-/// Rewrites the file of `value` at `path` if it has an older version, so that an older release
-/// refuses the directory. That release would reject log records that this one has acknowledged.
-pub(crate) fn upgrade_versioned_file(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
-    let contents = fs::read(path).map_err(NodeError::for_file("read", path))?;
-    if contents.starts_with(&FORMAT_VERSION.to_le_bytes()) {
-        return Ok(());
-    }
-    write_versioned_file(path, value)
-}
-
-/// Reads what [`write_versioned_file`] wrote, or returns `None` if there is no file.
-pub(crate) fn read_versioned_file<T: DeserializeOwned>(
-    path: &Path,
-) -> Result<Option<T>, NodeError> {
+/// Returns the version and the body of what [`write_versioned_file`] wrote, or `None` if there is
+/// no file.
+pub(crate) fn read_versioned_file(path: &Path) -> Result<Option<(u32, Vec<u8>)>, NodeError> {
     let contents = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.map_err(NodeError::for_file("read", path))?,
@@ -75,5 +63,5 @@ pub(crate) fn read_versioned_file<T: DeserializeOwned>(
     if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
         return Err(NodeError::CorruptFile(path.to_owned()));
     }
-    Ok(Some(decode(body)?))
+    Ok(Some((found, body.to_vec())))
 }

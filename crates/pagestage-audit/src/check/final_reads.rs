@@ -12,7 +12,7 @@ use pagestage_cluster::load_client_config;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse};
 use pagestage_proto::{
     BuildId, BuildOutcome, DatabaseId, MAX_READ_BLOCKS, ReadPoint, RelationId, RelationNumber,
-    Request, StoreError, StoreNodeId,
+    Request, StoreError, StoreNodeId, ZoneMap,
 };
 
 use super::{CheckReport, Property, retry_until_timeout};
@@ -147,11 +147,14 @@ fn read_from_all_replicas(
     })
 }
 
-/// Requires that repair has restored three readable copies of each extent of `build` (R2, R7).
+/// Requires that repair has restored three readable copies of each extent of `build`, in distinct
+/// failure domains (R2, R7, R11).
 fn check_extent_copies(client: &mut StoreClient, build: BuildId) -> Result<()> {
     let pool = BulkPool::new(client.connector().clone());
     let mut holders = BTreeMap::<u32, Vec<StoreNodeId>>::new();
-    for member in client.get_cluster_map()?.members {
+    let members = client.get_cluster_map()?.members;
+    let zones = ZoneMap::new(&members);
+    for member in members {
         let headers = match pool.call(&member, &BulkRequest::ListExtents(build), REQUEST_TIMEOUT) {
             Ok(BulkResponse::Extents(headers)) => headers,
             // Only the database's writer and an administrator may list its extents.
@@ -174,7 +177,7 @@ fn check_extent_copies(client: &mut StoreClient, build: BuildId) -> Result<()> {
                 .extend(is_readable.then_some(member.id));
         }
     }
-    holders.retain(|_, nodes| nodes.len() < REPLICA_COUNT);
+    holders.retain(|_, nodes| zones.count_domains(nodes) < REPLICA_COUNT);
     ensure!(
         holders.is_empty(),
         "extents of build {build} have too few holders: {holders:?}"

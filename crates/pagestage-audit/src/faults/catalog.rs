@@ -62,6 +62,7 @@ pub enum FaultKind {
     StoreDescriptors,
     OldDisk,
     EmptyDisk,
+    DestroyZone,
 }
 
 /// Where a build of the targeted database stood when a fault was injected.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestage_cluster::ClusterOptions;
+use pagestage_cluster::{ClusterOptions, Node};
 use pagestage_fault::{MUTATION_VARIABLE, Mutation};
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use rand::RngExt;
@@ -18,6 +18,8 @@ pub const DATABASE_COUNT: usize = 2;
 #[derive(Debug, Clone, Serialize)]
 pub struct ClusterSettings {
     pub store_node_count: usize,
+    /// Whether store nodes 0 and 1, 2 and 3, and 4 and 5 form zones.
+    pub has_zones: bool,
     pub tls: bool,
     /// Whether checkpoints, log compaction and the reclamation of history happen during the run.
     pub has_short_retention: bool,
@@ -31,6 +33,7 @@ impl Default for ClusterSettings {
     fn default() -> Self {
         Self {
             store_node_count: 3,
+            has_zones: false,
             tls: false,
             has_short_retention: true,
             segment_pages: 4,
@@ -43,8 +46,10 @@ impl Default for ClusterSettings {
 
 impl ClusterSettings {
     pub fn generate(rng: &mut StdRng) -> Self {
+        let store_node_count = [3, 3, 5, 6][rng.random_range(0..4)];
         Self {
-            store_node_count: if rng.random_ratio(1, 3) { 5 } else { 3 },
+            store_node_count,
+            has_zones: store_node_count == 6,
             tls: rng.random_ratio(1, 8),
             has_short_retention: rng.random_ratio(2, 3),
             segment_pages: 1 << rng.random_range(1..=4),
@@ -54,6 +59,10 @@ impl ClusterSettings {
         }
     }
 
+    pub fn get_zone(&self, node: Node) -> Option<String> {
+        (self.has_zones).then(|| format!("zone-{}", node.get_index() / 2))
+    }
+
     /// The cluster has one spare compute node, which can replace a writer.
     pub fn to_cluster_options(&self, options: &RunOptions) -> ClusterOptions {
         let environment = self
@@ -61,6 +70,9 @@ impl ClusterSettings {
             .map(|mutation| (MUTATION_VARIABLE.into(), mutation.to_string().into()));
         ClusterOptions {
             store_node_count: self.store_node_count,
+            store_zones: (0..self.store_node_count)
+                .filter_map(|index| self.get_zone(Node::Store(index)))
+                .collect(),
             compute_node_count: DATABASE_COUNT + 1,
             tls: self.tls,
             fault_injection: true,

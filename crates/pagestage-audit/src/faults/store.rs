@@ -62,7 +62,11 @@ impl Testbed {
                     None => return Ok(None),
                 }
             }
-            StoreIoError | StoreBitFlip | OldDisk | EmptyDisk => faulty_node,
+            StoreIoError | StoreBitFlip | OldDisk | EmptyDisk | DestroyZone => faulty_node,
+            // A drain of both nodes of a zone would suspend R11.
+            DrainStoreNode if self.report.settings.has_zones => {
+                Node::Store(self.choose_item(&[0, 2, 4]))
+            }
             _ => self.choose_item(&store_nodes),
         };
         let fail_with = |errno: Errno| Rule::always(Action::Error(errno.raw_os_error()));
@@ -122,6 +126,7 @@ impl Testbed {
                 .find_process(node)
                 .and_then(Process::exhaust_descriptors),
             OldDisk | EmptyDisk => Some(self.replace_disk(kind == OldDisk)?),
+            DestroyZone => self.destroy_zone()?,
             _ => unreachable!("{kind} is a fault of a compute node"),
         };
         Ok(fault.map(|fault| (fault, node.to_string())))
@@ -274,14 +279,35 @@ impl Testbed {
     pub(super) fn replace_disk(&mut self, has_backup: bool) -> Result<Fault> {
         let node = self.faulty_disk_node;
         let fault = self.kill_nodes(&[node])?;
-        self.pending_power_losses.remove(&node);
-        let data_directory = self.get_data_directory(node);
+        self.erase_disk(node)?;
         if has_backup {
-            copy_directory(&self.get_backup_directory(), &data_directory)?;
-        } else if data_directory.exists() {
-            fs::remove_dir_all(data_directory)?;
+            copy_directory(&self.get_backup_directory(), &self.get_data_directory(node))?;
         }
         Ok(fault)
+    }
+
+    /// Kills all nodes in the zone of the faulty disk, and gives them empty disks.
+    fn destroy_zone(&mut self) -> Result<Option<Fault>> {
+        let settings = &self.report.settings;
+        let Some(zone) = settings.get_zone(self.faulty_disk_node) else {
+            return Ok(None);
+        };
+        let mut nodes = self.cluster.list_store_nodes();
+        nodes.retain(|node| settings.get_zone(*node).as_ref() == Some(&zone));
+        let fault = self.kill_nodes(&nodes)?;
+        nodes
+            .into_iter()
+            .try_for_each(|node| self.erase_disk(node))?;
+        Ok(Some(fault))
+    }
+
+    fn erase_disk(&mut self, node: Node) -> Result<()> {
+        self.pending_power_losses.remove(&node);
+        let data_directory = self.get_data_directory(node);
+        if data_directory.exists() {
+            fs::remove_dir_all(data_directory)?;
+        }
+        Ok(())
     }
 
     /// Flips a few bits in random files under `directory`, and describes where.

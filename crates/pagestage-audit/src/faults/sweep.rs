@@ -46,7 +46,10 @@ pub fn list_points() -> Vec<&'static str> {
 fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
     let has_prefix = |prefix| point.starts_with(prefix);
     let (kind, phase) = match point {
-        "bulk.repair.relocate" | "store.membership.skip_removal" | "store.replica.unlink" => {
+        "bulk.repair.relocate"
+        | "bulk.reclaim.moved_copy"
+        | "store.membership.skip_removal"
+        | "store.replica.unlink" => {
             return Some((
                 FaultKind::PauseFollower,
                 Phase::Unknown,
@@ -68,10 +71,10 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
 /// Kills the process that reaches `point`. After recovery, holds a process there and cuts the power
 /// of all nodes. Reports a violation if the point is not reached.
 pub fn crash_at_point(point: &str, options: &RunOptions) -> Result<RunReport> {
-    // A replica is removed only after it has moved to a spare node.
+    // A replica or a copy is removed only after it has moved to a spare node.
     let store_node_count = if matches!(
         point,
-        "store.membership.skip_removal" | "store.replica.unlink"
+        "bulk.reclaim.moved_copy" | "store.membership.skip_removal" | "store.replica.unlink"
     ) {
         5
     } else {

@@ -48,7 +48,8 @@ pub struct Testbed {
     pub rng: StdRng,
     pub report: RunReport,
     pub timeout: Duration,
-    /// The only store node whose disk may be lost or damaged, as the fault model requires.
+    /// The only store node whose disk may be lost or damaged, except for the loss of its whole
+    /// zone, as the fault model requires.
     pub faulty_disk_node: Node,
     /// Store nodes whose unsynced writes are discarded before their next start.
     pub pending_power_losses: BTreeMap<Node, PowerLoss>,
@@ -119,6 +120,12 @@ impl Testbed {
             executable: options.executable.clone(),
         };
         fs::create_dir(testbed.get_history_directory())?;
+        if testbed.report.settings.has_zones {
+            // The loss of a zone is covered once the store nodes are ready (R11).
+            testbed
+                .cluster
+                .start_nodes(&testbed.cluster.list_store_nodes())?;
+        }
         for index in 0..DATABASE_COUNT {
             let writer = testbed.create_writer(Node::Compute(index), DatabaseId(index as u32))?;
             testbed.writers.push(writer);

@@ -16,6 +16,9 @@ pub struct InitArguments {
     /// The machines of the store nodes, separated by commas [default port: 7400]
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', num_args = 1.., required = true)]
     store_hosts: Vec<Host>,
+    /// The zone of each store host, in the same order, separated by commas
+    #[arg(long, value_name = "ZONE", value_delimiter = ',', num_args = 1..)]
+    store_zones: Vec<String>,
     /// The machines of the compute nodes, separated by commas [default monitoring port: 7402]
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', num_args = 1..)]
     compute_hosts: Vec<Host>,
@@ -35,12 +38,14 @@ pub fn write_deployment(arguments: InitArguments) -> Result<Report> {
     let InitArguments {
         output_directory,
         store_hosts,
+        store_zones,
         compute_hosts,
         data_directory,
         renew_certificates,
     } = arguments;
     let nodes = Deployment {
         store_hosts,
+        store_zones,
         compute_hosts,
         data_directory,
         renew_certificates,

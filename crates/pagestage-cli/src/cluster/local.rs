@@ -24,6 +24,9 @@ pub struct UpArguments {
     /// Number of compute nodes; node i writes database i [default: as before, or 2]
     #[arg(long, value_name = "COUNT")]
     compute_nodes: Option<usize>,
+    /// Zones for the store nodes in order, separated by commas; the list repeats for further nodes
+    #[arg(long, value_name = "ZONE", value_delimiter = ',', num_args = 1..)]
+    store_zones: Vec<String>,
     /// Create the cluster with mutual TLS
     #[arg(long)]
     tls: bool,
@@ -60,6 +63,7 @@ pub fn start_cluster(arguments: UpArguments) -> Result<Report> {
     options.compute_node_count = arguments
         .compute_nodes
         .unwrap_or(options.compute_node_count);
+    options.store_zones = arguments.store_zones;
     options.tls = arguments.tls;
     options.startup_timeout = arguments.timeout;
     for table in &arguments.set_store {

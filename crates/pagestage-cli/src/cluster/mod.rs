@@ -4,6 +4,7 @@ mod init;
 mod local;
 mod membership;
 mod status;
+mod zones;
 
 use std::path::PathBuf;
 

@@ -14,6 +14,7 @@ use pagestage_proto::admin::{
 use pagestage_proto::{StoreAddress, StoreNodeId};
 use serde::Serialize;
 
+use super::zones::ZoneReport;
 use crate::cluster_directory::ClusterDirectory;
 use crate::output::{Report, format_optional, format_table};
 use crate::parallel::map_concurrently;
@@ -29,12 +30,15 @@ struct ClusterStatus {
     problems: Vec<String>,
     nodes: Vec<NodeRow>,
     groups: Vec<GroupRow>,
+    #[serde(flatten)]
+    zones: ZoneReport,
 }
 
 #[derive(Default, Serialize)]
 struct NodeRow {
     name: String,
     state: &'static str,
+    zone: Option<String>,
     address: Option<String>,
     pid: Option<u32>,
     monitoring_address: Option<SocketAddr>,
@@ -79,6 +83,7 @@ pub fn get_cluster_status(cluster: &ClusterDirectory) -> Result<Report> {
     status.add_groups(&probes);
     let members = Vec::from_iter(probes.iter().map(|probe| probe.member.id));
     status.check_voters(&members);
+    status.add_zones(&probes);
     status.healthy = status.problems.is_empty();
     Ok(Report {
         is_success: status.healthy,
@@ -273,6 +278,17 @@ impl ClusterStatus {
         }
     }
 
+    /// The rows of the store nodes must come first, in the order of `probes`.
+    fn add_zones(&mut self, probes: &[StoreProbe]) {
+        let statuses = Vec::from_iter(probes.iter().flat_map(|probe| &probe.result));
+        let groups = (self.groups.iter()).map(|row| (row.name.as_str(), row.replicas.as_slice()));
+        self.zones = ZoneReport::new(&statuses, groups);
+        self.problems.extend(self.zones.list_problems());
+        for (row, probe) in self.nodes.iter_mut().zip(probes) {
+            row.zone = self.zones.get_zone(probe.member.id);
+        }
+    }
+
     fn format_text(&self) -> String {
         let node_rows = self.nodes.iter().map(|row| {
             [
@@ -283,6 +299,7 @@ impl ClusterStatus {
                 format_optional(row.monitoring_address),
                 format_optional(row.stored_bytes.map(ByteSize)),
                 format_optional(row.disk_available_bytes.map(ByteSize)),
+                format_optional(row.zone.as_ref()),
             ]
         });
         let mut sections = vec![format_table(
@@ -294,6 +311,7 @@ impl ClusterStatus {
                 "MONITORING",
                 "STORED",
                 "DISK FREE",
+                "ZONE",
             ],
             node_rows,
         )];
@@ -307,6 +325,7 @@ impl ClusterStatus {
             });
             sections.push(format_table(["GROUP", "LEADER", "REPLICAS"], group_rows));
         }
+        sections.extend(self.zones.format_warning());
         sections.push(match self.problems.as_slice() {
             [] => "The cluster is healthy.".to_owned(),
             problems => format!("Problems:\n  {}", problems.join("\n  ")),

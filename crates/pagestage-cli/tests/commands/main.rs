@@ -11,3 +11,4 @@ mod monitoring;
 mod processes;
 mod relations;
 mod tls;
+mod zones;

@@ -24,7 +24,12 @@ fn added_node_takes_over_from_a_drained_one() {
         cluster.run_json("cluster drain-node store-0")["state"],
         "drained"
     );
-    cluster.run_json("cluster remove-node store-0");
+    cluster
+        .run_command("cluster remove-node store-9")
+        .assert_error(1, "store node 9 is not a member");
+    for _ in 0..2 {
+        cluster.run_json("cluster remove-node store-0");
+    }
     cluster.run_json("cluster up");
     assert_eq!(cluster.get_pid(Node::Store(0)), None);
     let status = cluster.wait_for_status(|status| status["healthy"] == true);

@@ -23,9 +23,13 @@ impl Inventory {
         extents: &[ExtentDescriptor],
     ) -> Self {
         let holder_ids = BTreeSet::from_iter(extents.iter().flat_map(|extent| &extent.holders));
-        let holders = members
-            .iter()
-            .filter(|member| holder_ids.contains(&member.id));
+        let holders = (members.iter()).filter(|member| holder_ids.contains(&member.id));
+        Self::fetch_from(pool, &Vec::from_iter(holders), build)
+    }
+
+    /// Asks each of `nodes`.
+    pub fn fetch_from(pool: &BulkPool, nodes: &[&StoreMember], build: BuildId) -> Self {
+        let holders = nodes.iter().copied();
         let request = BulkRequest::ListExtents(build);
         let requests = holders.clone().map(|holder| (holder, &request));
         let results = pool.call_all(requests, RESPONSE_TIMEOUT);
@@ -46,6 +50,17 @@ impl Inventory {
     /// Returns whether `node` answered.
     pub fn has_answered(&self, node: StoreNodeId) -> bool {
         self.copies.contains_key(&node)
+    }
+
+    /// Iterates over the nodes that have a copy of `extent` and are not among its holders.
+    pub fn iterate_unlisted_nodes(
+        &self,
+        extent: &ExtentDescriptor,
+    ) -> impl Iterator<Item = StoreNodeId> {
+        (self.copies.iter())
+            .filter(|(_, headers)| headers.contains_key(&extent.id.sequence))
+            .map(|(node, _)| *node)
+            .filter(|node| !extent.holders.contains(node))
     }
 
     /// Returns the distinct holders of `extent` whose copy has its block range, digest and size.

@@ -1,9 +1,9 @@
-//! Choice of the store nodes that receive an extent (R2).
+//! Choice of the store nodes that receive an extent (R2, R11).
 
 use std::time::{Duration, Instant};
 
 use pagestage_proto::bulk::get_min_copy_count;
-use pagestage_proto::{StoreMember, StoreNodeId};
+use pagestage_proto::{StoreMember, StoreNodeId, ZoneMap};
 use parking_lot::Mutex;
 
 /// Time after a failure at which a node is tried again, with one extent at a time.
@@ -23,18 +23,34 @@ struct Node {
 }
 
 impl Node {
-    fn is_eligible(&self, excluded: &[StoreNodeId]) -> bool {
+    fn is_available(&self) -> bool {
         let is_retry_due =
             |failure: Failure| self.in_flight_count == 0 && failure.time.elapsed() >= RETRY_DELAY;
-        !self.member.is_draining
-            && !excluded.contains(&self.member.id)
-            && self.failure.is_none_or(is_retry_due)
+        !self.member.is_draining && self.failure.is_none_or(is_retry_due)
+    }
+}
+
+/// The nodes that cannot take another copy of one extent.
+#[derive(Debug, Default)]
+pub(super) struct Exclusions {
+    /// Nodes that hold a copy or are receiving one. Their whole failure domains are excluded.
+    pub(super) assigned_nodes: Vec<StoreNodeId>,
+    /// Nodes that have failed in the current attempt.
+    pub(super) failed_nodes: Vec<StoreNodeId>,
+}
+
+impl Exclusions {
+    fn permits_node(&self, node: &Node, zones: &ZoneMap) -> bool {
+        node.is_available()
+            && !self.failed_nodes.contains(&node.member.id)
+            && !zones.shares_domain(&self.assigned_nodes, node.member.id)
     }
 }
 
 #[derive(Debug)]
 struct State {
     nodes: Vec<Node>,
+    zones: ZoneMap,
     /// Index from which the next selection searches, so that ties go round-robin.
     cursor: usize,
 }
@@ -54,6 +70,7 @@ impl NodeSelector {
     pub(super) fn new(first_index: usize) -> Self {
         Self(Mutex::new(State {
             nodes: Vec::new(),
+            zones: ZoneMap::default(),
             cursor: first_index,
         }))
     }
@@ -61,6 +78,7 @@ impl NodeSelector {
     /// Replaces the membership, and keeps what is known about the remaining nodes.
     pub(super) fn set_members(&self, members: Vec<StoreMember>) {
         let mut state = self.0.lock();
+        state.zones = ZoneMap::new(&members);
         let to_node = |member: StoreMember| {
             let known = state.nodes.iter().find(|node| node.member.id == member.id);
             Node {
@@ -77,8 +95,10 @@ impl NodeSelector {
         state.nodes.iter().map(|node| node.member.clone()).collect()
     }
 
-    pub(super) fn get_min_copy_count(&self) -> usize {
-        get_min_copy_count(self.0.lock().nodes.len())
+    /// Returns whether an extent with copies on `holders` may commit.
+    pub(super) fn are_sufficient(&self, holders: &[StoreNodeId]) -> bool {
+        let state = self.0.lock();
+        state.zones.count_domains(holders) >= get_min_copy_count(state.nodes.len())
     }
 
     /// Returns whether the last attempt on some node found its disk full.
@@ -88,17 +108,22 @@ impl NodeSelector {
         failures.any(|failure| failure.is_full)
     }
 
-    /// Returns how many nodes [`Self::select_node`] could select.
-    pub(super) fn count_eligible_nodes(&self, excluded: &[StoreNodeId]) -> usize {
-        let state = self.0.lock();
-        (state.nodes.iter().filter(|node| node.is_eligible(excluded))).count()
+    /// Returns how many more copies [`Self::select_node`] could place.
+    pub(super) fn count_eligible_domains(&self, exclusions: &Exclusions) -> usize {
+        let State { nodes, zones, .. } = &*self.0.lock();
+        let eligible_nodes = (nodes.iter()).filter(|node| exclusions.permits_node(node, zones));
+        zones.count_domains(&Vec::from_iter(eligible_nodes.map(|node| node.member.id)))
     }
 
-    pub(super) fn select_node(&self, excluded: &[StoreNodeId]) -> Option<NodeLease<'_>> {
-        let State { nodes, cursor } = &mut *self.0.lock();
+    pub(super) fn select_node(&self, exclusions: &Exclusions) -> Option<NodeLease<'_>> {
+        let State {
+            nodes,
+            zones,
+            cursor,
+        } = &mut *self.0.lock();
         let index = (0..nodes.len())
             .map(|offset| (*cursor + offset) % nodes.len())
-            .filter(|index| nodes[*index].is_eligible(excluded))
+            .filter(|index| exclusions.permits_node(&nodes[*index], zones))
             .min_by_key(|index| nodes[*index].in_flight_count)?;
         *cursor = index + 1;
         nodes[index].in_flight_count += 1;

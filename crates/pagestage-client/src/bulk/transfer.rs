@@ -13,7 +13,7 @@ use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
 use pagestage_transport::{Connection, TransportError, wait_readable};
 
-use super::placement::{NodeLease, NodeSelector};
+use super::placement::{Exclusions, NodeLease, NodeSelector};
 use super::{
     BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
     Replication, UploadError, send_chunks,
@@ -59,8 +59,7 @@ pub(super) struct Transfer<'a> {
     id: ExtentId,
     extent: &'a [u8],
     pending_copies: Vec<PendingCopy<'a>>,
-    /// Nodes that hold a copy, are receiving one, or have failed in the current attempt.
-    excluded_nodes: Vec<StoreNodeId>,
+    exclusions: Exclusions,
     holders: Vec<StoreNodeId>,
     /// The node that was asked to verify every page. Copies are identical, so one suffices.
     verifier: Option<StoreNodeId>,
@@ -85,7 +84,7 @@ impl<'a> Transfer<'a> {
             id,
             extent,
             pending_copies: Vec::new(),
-            excluded_nodes: Vec::new(),
+            exclusions: Exclusions::default(),
             holders: Vec::new(),
             verifier: None,
             source: None,
@@ -93,14 +92,14 @@ impl<'a> Transfer<'a> {
     }
 
     /// Sends copies until the extent has all of them or no node is left to try, and returns the
-    /// number of durable copies. Another call tries the failed nodes again.
-    pub(super) fn send_copies(&mut self) -> Result<usize, UploadError> {
-        self.excluded_nodes.clone_from(&self.holders);
+    /// holders of durable copies. Another call tries the failed nodes again.
+    pub(super) fn send_copies(&mut self) -> Result<&[StoreNodeId], UploadError> {
+        self.exclusions.failed_nodes.clear();
         loop {
             self.control.check_not_cancelled()?;
             self.request_credits()?;
             if self.pending_copies.is_empty() {
-                return Ok(self.holders.len());
+                return Ok(&self.holders);
             }
             let start = Instant::now();
             let connections = self.pending_copies.iter().map(|copy| &copy.connection);
@@ -137,9 +136,9 @@ impl<'a> Transfer<'a> {
 
     fn request_credits(&mut self) -> Result<(), UploadError> {
         while self.can_start_copy()
-            && let Some(lease) = self.selector.select_node(&self.excluded_nodes)
+            && let Some(lease) = self.selector.select_node(&self.exclusions)
         {
-            self.excluded_nodes.push(lease.member.id);
+            self.exclusions.assigned_nodes.push(lease.member.id);
             let request = BulkRequest::AcquireExtentCredit(CreditRequest {
                 build: self.id.build,
                 byte_count: self.extent.len() as u32,
@@ -164,7 +163,7 @@ impl<'a> Transfer<'a> {
             Ok(CopyProgress::Pending) => self.pending_copies.push(copy),
             Ok(CopyProgress::Throttled) => {
                 // The next selection may prefer a node that is less busy.
-                self.excluded_nodes.retain(|excluded| *excluded != node);
+                self.unassign_node(node);
                 self.pool.release_connection(node, copy.connection);
             }
             Ok(CopyProgress::Durable) => {
@@ -213,7 +212,7 @@ impl<'a> Transfer<'a> {
         let recipient_count = match self.replication {
             Replication::FanOut => 0,
             Replication::Relay => (self.count_unassigned_copies() - 1)
-                .min(self.selector.count_eligible_nodes(&self.excluded_nodes)),
+                .min(self.selector.count_eligible_domains(&self.exclusions)),
         };
         // A source does not verify, so that no recipient waits for the decompression.
         if recipient_count == 0 {
@@ -246,6 +245,10 @@ impl<'a> Transfer<'a> {
         Ok(())
     }
 
+    fn unassign_node(&mut self, node: StoreNodeId) {
+        (self.exclusions.assigned_nodes).retain(|assigned| *assigned != node);
+    }
+
     /// Records the failure of one node. Fails if other nodes would fail in the same way.
     fn handle_failure(
         &mut self,
@@ -261,6 +264,8 @@ impl<'a> Transfer<'a> {
             tracing::warn!(build = %self.id.build, %node, %error, "cannot store an extent");
         }
         lease.record_failure(error.is_store_full());
+        self.unassign_node(node);
+        self.exclusions.failed_nodes.push(node);
         self.verifier.take_if(|verifier| *verifier == node);
         self.source.take_if(|source| *source == node);
         Ok(())

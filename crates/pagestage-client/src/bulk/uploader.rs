@@ -127,13 +127,18 @@ impl Uploader {
     /// Asks the holders what they have, and returns the ranges of the extents that lack the copies
     /// to commit. After a refused prepare, another pass over these ranges completes the upload.
     pub fn find_lost_ranges(&self) -> Vec<BlockRange> {
+        // The refusal may follow from a change of zones that the cached membership lacks.
+        self.membership.lock().1 = None;
         self.refresh_membership();
         let extents = self.get_extents();
         let members = self.selector.get_members();
         let inventory = Inventory::fetch(&self.pool, &members, self.build, &extents);
-        let min_copy_count = self.selector.get_min_copy_count();
         (extents.iter())
-            .filter(|extent| inventory.get_confirmed_holders(extent).len() < min_copy_count)
+            .filter(|extent| {
+                !self
+                    .selector
+                    .are_sufficient(&inventory.get_confirmed_holders(extent))
+            })
             .map(|extent| {
                 let first_block = extent.first_block.0;
                 (extent.fork, first_block..first_block + extent.block_count)
@@ -191,7 +196,7 @@ impl Uploader {
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {
             self.refresh_membership();
-            if transfer.send_copies()? >= self.selector.get_min_copy_count() {
+            if self.selector.are_sufficient(transfer.send_copies()?) {
                 return transfer.finish();
             }
             backoff.wait(&self.control, self.selector.has_full_node())?;

@@ -2,6 +2,7 @@
 //! credits that keep them from delaying foreground requests (R6).
 
 mod admission;
+mod balance;
 mod buffer;
 mod config;
 mod metrics;
@@ -14,6 +15,7 @@ mod repair_plan;
 mod scrub;
 mod server;
 mod storage;
+mod surplus;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +28,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_client::bulk::BulkPool;
 use pagestage_client::rate_control::{LatencySamples, Tick};
+use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::{
     BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentId, Manifest, PageImage, StoreError,
     StoreNodeId,
@@ -42,6 +45,7 @@ pub use config::BulkConfig;
 use metrics::BulkMetrics;
 use relay::RelayState;
 use storage::ExtentStorage;
+use surplus::SurplusCopies;
 
 /// The fault points of this module.
 pub const FAULT_POINTS: &[&str] = &[
@@ -56,6 +60,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "bulk.recovery.scan",
     "bulk.reclaim.truncate",
     "bulk.reclaim.unlink",
+    "bulk.reclaim.moved_copy",
     "bulk.repair.relocate",
 ];
 
@@ -74,7 +79,7 @@ pub trait ClusterView: Send + Sync {
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 
-    /// Returns a value that changes when a member restarts or the node's leaderships change.
+    /// Returns a value that changes with a member's restart or zone, and with the node's leaderships.
     fn get_topology_version(&self) -> u64;
 
     /// Returns the durations, since the last call, of the log writes that held foreground pages.
@@ -101,9 +106,12 @@ struct BulkNode {
     admission: Admission,
     buffers: BufferPool,
     relay: RelayState,
+    surplus: SurplusCopies,
     metrics: BulkMetrics,
     /// [`ClusterView::get_topology_version`] at the start of the last complete round of repair.
     audited_topology: Mutex<Option<u64>>,
+    /// The result of that round.
+    single_zone_builds: Mutex<Vec<SingleZoneBuild>>,
     /// Disconnects at shutdown.
     stop_receiver: Receiver<()>,
 }
@@ -178,7 +186,9 @@ impl BulkStore {
                 }),
                 buffers: BufferPool::default(),
                 relay: RelayState::new(config.max_extents_in_flight),
+                surplus: SurplusCopies::default(),
                 audited_topology: Mutex::default(),
+                single_zone_builds: Mutex::default(),
                 config,
                 metrics,
                 stop_receiver,
@@ -251,6 +261,11 @@ impl BulkStore {
     /// Returns how many extents of the databases that this node leads lack a good copy.
     pub fn count_under_replicated_extents(&self) -> u64 {
         self.node.metrics.under_replicated_extents.get() as u64
+    }
+
+    /// Lists the builds of those databases that the loss of one zone would make unreadable (R11).
+    pub fn list_single_zone_builds(&self) -> Vec<SingleZoneBuild> {
+        self.node.single_zone_builds.lock().clone()
     }
 
     /// Returns whether [`Self::count_under_replicated_extents`] reflects every known restart, which

@@ -1,8 +1,8 @@
-//! The proof that a manifest's extents are durable (R3).
+//! The proof that a manifest's extents are durable (R3, R11).
 
 use pagestage_client::bulk::Inventory;
 use pagestage_proto::bulk::get_min_copy_count;
-use pagestage_proto::{BuildId, Manifest, StoreError};
+use pagestage_proto::{BuildId, Manifest, StoreError, ZoneMap};
 
 use super::BulkNode;
 
@@ -17,24 +17,28 @@ pub(super) fn verify_manifest(
         return Err(StoreError::Unavailable { detail });
     }
     let min_copy_count = get_min_copy_count(members.len());
+    let zones = ZoneMap::new(&members);
     let inventory = Inventory::fetch(&node.peers, &members, build, &manifest.extents);
     for extent in &mut manifest.extents {
         let confirmed_holders = inventory.get_confirmed_holders(extent);
-        let copy_count = confirmed_holders.len();
+        let copy_count = zones.count_domains(&confirmed_holders);
         if copy_count >= min_copy_count {
             extent.holders = confirmed_holders;
             continue;
         }
-        let unreachable_count = (members.iter())
-            .filter(|member| extent.holders.contains(&member.id))
-            .filter(|member| !inventory.has_answered(member.id))
-            .count();
+        let unreachable_holders = Vec::from_iter(
+            (members.iter().map(|member| member.id))
+                .filter(|node| extent.holders.contains(node) && !inventory.has_answered(*node)),
+        );
+        let unreachable_count = unreachable_holders.len();
+        let possible_count =
+            zones.count_domains(&[confirmed_holders, unreachable_holders].concat());
         let detail = format!(
             "extent {} (fork {}, {} blocks from block {}) has {copy_count} of {min_copy_count} \
-             required copies, and {unreachable_count} unreachable holders",
+             required copies in distinct failure domains, and {unreachable_count} unreachable holders",
             extent.id.sequence, extent.fork, extent.block_count, extent.first_block
         );
-        return Err(if copy_count + unreachable_count >= min_copy_count {
+        return Err(if possible_count >= min_copy_count {
             StoreError::Unavailable { detail }
         } else {
             StoreError::BuildIncomplete { build, detail }

@@ -1,18 +1,19 @@
 //! Reconciles the node's extents with logged outcomes, and frees space at a steady rate (R5).
 //!
 //! A copy is deleted only on positive evidence that no later event can reverse: its build is
-//! reclaimable, the committed manifest does not list it, or the node is draining and other nodes
-//! confirm a full set of copies. A surplus copy on any other node stays until its build goes.
+//! reclaimable, the committed manifest does not list it, or it has moved and its holders confirm a
+//! full set of copies (see [`super::surplus`]).
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{Inventory, RESPONSE_TIMEOUT};
-use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition, EXTENT_COPY_COUNT};
+use pagestage_client::bulk::RESPONSE_TIMEOUT;
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition};
 use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreMember};
 
 use super::admission::{Claim, Claimant};
+use super::surplus::{remove_moved_copies, remove_released_copies};
 use super::{BulkNode, Stopped};
 use crate::database::BuildExtents;
 
@@ -56,6 +57,7 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
                 Disposition::Undecided => {}
             }
         }
+        remove_released_copies(node, &map)?;
         delete_obsolete_files(node, Instant::now() + node.config.maintenance_interval)?;
         node.sleep(next_round - Instant::now())?;
     }
@@ -128,12 +130,6 @@ fn remove_unneeded_extents(
     build: BuildId,
     manifest: &Manifest,
 ) -> Result<(), Stopped> {
-    let successors = node.is_draining(map).then(|| {
-        // Two draining nodes must not each rely on the other's copy.
-        let mut members = map.members.clone();
-        members.retain(|member| !member.is_draining);
-        Inventory::fetch(&node.peers, &members, build, &manifest.extents)
-    });
     let descriptors: HashMap<_, _> = (manifest.extents.iter())
         .map(|descriptor| (descriptor.id, descriptor))
         .collect();
@@ -142,24 +138,24 @@ fn remove_unneeded_extents(
         if descriptor.is_some_and(|descriptor| descriptor.holders.contains(&node.id)) {
             node.storage.mark_acknowledged(&extent);
         }
-        let is_needed = match (descriptor, &successors) {
-            (None, _) => false,
-            (Some(_), None) => true,
-            (Some(descriptor), Some(inventory)) => {
-                inventory.get_confirmed_holders(descriptor).len() < EXTENT_COPY_COUNT
-            }
-        };
-        if !is_needed {
+        if descriptor.is_none() {
             let start_time = Instant::now();
             node.storage.remove_extent(extent.header().id);
             pace_reclamation(node, extent.get_stored_bytes(), start_time)?;
         }
     }
+    if node.is_draining(map) {
+        remove_moved_copies(node, map, build, manifest.extents.clone())?;
+    }
     Ok(())
 }
 
 /// Waits for the credits and the rate of a step that began at `start_time` (R6).
-fn pace_reclamation(node: &BulkNode, freed_bytes: u64, start_time: Instant) -> Result<(), Stopped> {
+pub(super) fn pace_reclamation(
+    node: &BulkNode,
+    freed_bytes: u64,
+    start_time: Instant,
+) -> Result<(), Stopped> {
     let claim = Claim {
         claimant: Claimant::Reclamation,
         // A discard delays commits as much as a write of the same size.

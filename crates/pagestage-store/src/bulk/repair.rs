@@ -1,20 +1,25 @@
-//! Restores the copies of the extents of the databases that this node leads (R2, R4, R7).
+//! Restores and moves the copies of the extents of the databases that this node leads (R2, R4, R7,
+//! R11).
 //!
-//! A round costs one small request per member. A build's holders are asked for their inventory only
+//! A round costs one small request per member. The members are asked for a build's inventory only
 //! when its manifest or the health of a member has changed since the build was last found in order.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::{BulkError, Inventory, RESPONSE_TIMEOUT};
+use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, EXTENT_COPY_COUNT};
-use pagestage_proto::{BuildId, Manifest, StoreError, StoreMember, StoreNodeId};
+use pagestage_proto::{
+    BuildId, DatabaseId, ExtentDescriptor, Manifest, StoreError, StoreMember, StoreNodeId, ZoneMap,
+};
 use pagestage_transport::TransportError;
 use parking_lot::Mutex;
 
+use super::balance::Balancer;
 use super::repair_plan::{NodeHealth, RepairPlan, StoreHealth};
 use super::{BulkNode, Stopped};
 use crate::database::{BuildExtents, ExtentRelocation};
@@ -29,14 +34,19 @@ const REPAIR_TIME_SLICE: Duration = Duration::from_secs(10);
 /// does not stall the round. A slow copy continues on the target, and a later request finds it.
 const COPY_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
 
-/// Bounds the size of one log entry.
+/// Bounds the size of one log entry, and of one release.
 const MAX_RELOCATIONS_PER_ENTRY: usize = 1024;
+
+/// Bounds the size of a status response.
+const MAX_REPORTED_BUILDS: usize = 10_000;
 
 /// The inputs and the result of the last audit of a build.
 struct Audit {
     manifest: Arc<Manifest>,
     health: Arc<StoreHealth>,
+    zones: Arc<ZoneMap>,
     under_replicated_count: usize,
+    single_zone_builds: Vec<SingleZoneBuild>,
     needs_repeat: bool,
 }
 
@@ -45,32 +55,54 @@ struct Round<'a> {
     node: &'a BulkNode,
     members: Vec<StoreMember>,
     health: Arc<StoreHealth>,
+    zones: Arc<ZoneMap>,
+    start_time: Instant,
 }
 
 pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
     let mut audits = HashMap::<BuildId, Audit>::new();
     let mut unreachable_since = HashMap::new();
+    let mut moving_databases = HashSet::new();
     loop {
         node.sleep(node.config.maintenance_interval)?;
         let topology_version = node.cluster.get_topology_version();
         let builds = node.cluster.list_led_builds();
         let mut previous_audits = std::mem::take(&mut audits);
+        let mut balancers = HashMap::<DatabaseId, Balancer>::new();
         if builds.is_empty() {
             unreachable_since.clear();
         } else {
             let round = Round::probe_members(node, &mut unreachable_since);
-            for (build, manifest) in builds {
+            for (build, manifest) in &builds {
                 // A long round outlasts some builds, and each failed copy of one would cost credits.
-                if is_reclaimable(node, build) {
+                if is_reclaimable(node, *build) {
                     continue;
                 }
-                let audit = (previous_audits.remove(&build))
+                let database = build.database;
+                let create_balancer = || {
+                    let extents = (builds
+                        .iter()
+                        .filter(|(other, _)| other.database == database))
+                    .flat_map(|(_, manifest)| &manifest.extents);
+                    Balancer::new(extents, &round.health, moving_databases.contains(&database))
+                };
+                let audit = (previous_audits.remove(build))
                     .filter(|audit| !audit.needs_repeat && audit.health == round.health)
-                    .filter(|audit| audit.manifest == manifest)
-                    .unwrap_or_else(|| round.audit_build(build, manifest));
-                audits.insert(build, audit);
+                    .filter(|audit| audit.zones == round.zones && audit.manifest == *manifest)
+                    .unwrap_or_else(|| {
+                        let balancer = balancers.entry(database).or_insert_with(create_balancer);
+                        round.audit_build(*build, manifest.clone(), balancer)
+                    });
+                audits.insert(*build, audit);
             }
         }
+        balancers.retain(|_, balancer| balancer.has_moves());
+        moving_databases = balancers.into_keys().collect();
+        let single_zone_builds = audits.values().flat_map(|audit| &audit.single_zone_builds);
+        *node.single_zone_builds.lock() = single_zone_builds
+            .take(MAX_REPORTED_BUILDS)
+            .cloned()
+            .collect();
         let counts = audits.values().map(|audit| audit.under_replicated_count);
         (node.metrics.under_replicated_extents).set(counts.sum::<usize>() as i64);
         *node.audited_topology.lock() = Some(topology_version);
@@ -111,21 +143,23 @@ impl<'a> Round<'a> {
             .collect();
         Self {
             node,
+            zones: Arc::new(ZoneMap::new(&members)),
+            start_time: Instant::now(),
             members,
             health: Arc::new(health),
         }
     }
 
-    /// Compares the manifest with what its holders have, and repairs the difference.
-    fn audit_build(&self, build: BuildId, manifest: Arc<Manifest>) -> Audit {
-        let mut reachable_members = self.members.clone();
-        reachable_members.retain(|member| self.is_reachable(member.id));
-        let inventory = Inventory::fetch(
-            &self.node.peers,
-            &reachable_members,
-            build,
-            &manifest.extents,
-        );
+    /// Compares the manifest with what the members have, and repairs the difference.
+    fn audit_build(
+        &self,
+        build: BuildId,
+        manifest: Arc<Manifest>,
+        balancer: &mut Balancer,
+    ) -> Audit {
+        let reachable_members = (self.members.iter()).filter(|member| self.is_reachable(member.id));
+        let inventory =
+            Inventory::fetch_from(&self.node.peers, &Vec::from_iter(reachable_members), build);
 
         // A node that answered the probe but not the inventory request has not lost its copies.
         let mut health = StoreHealth::clone(&self.health);
@@ -136,15 +170,39 @@ impl<'a> Round<'a> {
         }
         let expected_copy_count = EXTENT_COPY_COUNT.min(self.members.len());
         let mut under_replicated_count = 0;
+        let mut single_zone_counts = BTreeMap::<&str, u64>::new();
+        let mut releases = BTreeMap::<StoreNodeId, Vec<ExtentDescriptor>>::new();
         let mut plans = Vec::new();
+        // A long round leaves the moves to the next one, so that they delay no repair for long.
+        let may_move = self.start_time.elapsed() < REPAIR_TIME_SLICE;
         for extent in &manifest.extents {
             let confirmed_holders = inventory.get_confirmed_holders(extent);
-            under_replicated_count += usize::from(confirmed_holders.len() < expected_copy_count);
-            let plan = RepairPlan::new(extent, &confirmed_holders, &health);
+            let copy_count = self.zones.count_domains(&confirmed_holders);
+            under_replicated_count += usize::from(copy_count < expected_copy_count);
+            if let Some(zone) =
+                (self.zones).find_zone_with(&confirmed_holders, confirmed_holders.len())
+            {
+                *single_zone_counts.entry(zone).or_default() += 1;
+            }
+            let mut plan = RepairPlan::new(extent, &confirmed_holders, &health, &self.zones);
             if plan.has_next_target() || plan.get_changed_holders().is_some() {
-                plans.push((confirmed_holders.len(), plan));
+                plans.push((copy_count, plan));
+            } else if copy_count < EXTENT_COPY_COUNT {
+                continue;
+            } else if may_move
+                && let Some((source, destination)) = balancer.plan_move(extent, &self.zones)
+            {
+                plan.move_copy(source, destination);
+                plans.push((copy_count, plan));
+            } else {
+                for node in inventory.iterate_unlisted_nodes(extent) {
+                    releases.entry(node).or_default().push(extent.clone());
+                }
             }
         }
+        let has_deferred_moves = !may_move || balancer.is_exhausted();
+        let has_releases = !releases.is_empty();
+        self.release_copies(build, releases);
         // A round can take a time slice per build, and the gauge must not read zero until it ends.
         let gauge = &self.node.metrics.under_replicated_extents;
         gauge.set(gauge.get().max(under_replicated_count as i64));
@@ -153,12 +211,42 @@ impl<'a> Round<'a> {
         let mut plans = Vec::from_iter(plans.into_iter().map(|(_, plan)| plan));
         self.execute_plans(&mut plans);
         self.log_new_holders(build, &plans);
+        let to_single_zone_build = |(zone, extent_count): (&str, u64)| SingleZoneBuild {
+            build,
+            zone: zone.to_owned(),
+            extent_count,
+        };
         Audit {
-            needs_repeat: !plans.is_empty() || health != *self.health,
+            needs_repeat: !plans.is_empty()
+                || has_releases
+                || has_deferred_moves
+                || health != *self.health,
+            zones: self.zones.clone(),
+            single_zone_builds: single_zone_counts
+                .into_iter()
+                .map(to_single_zone_build)
+                .collect(),
             health: self.health.clone(),
             under_replicated_count,
             manifest,
         }
+    }
+
+    /// Tells each node which of its copies have moved. A lost request is repeated in the next round.
+    fn release_copies(
+        &self,
+        build: BuildId,
+        mut releases: BTreeMap<StoreNodeId, Vec<ExtentDescriptor>>,
+    ) {
+        let requests = Vec::from_iter(self.members.iter().filter_map(|member| {
+            let mut extents = releases.remove(&member.id)?;
+            extents.truncate(MAX_RELOCATIONS_PER_ENTRY);
+            Some((member, BulkRequest::ReleaseExtents(build, extents)))
+        }));
+        let borrowed_requests = requests.iter().map(|(member, request)| (*member, request));
+        self.node
+            .peers
+            .call_all(borrowed_requests, RESPONSE_TIMEOUT);
     }
 
     fn is_reachable(&self, node: StoreNodeId) -> bool {

@@ -1,10 +1,10 @@
-//! Decides where the missing copies of an extent go (R7). It performs no I/O.
+//! Decides where the missing copies of an extent go (R7, R11). It performs no I/O.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use pagestage_proto::bulk::{BulkNodeState, EXTENT_COPY_COUNT};
-use pagestage_proto::{ExtentDescriptor, StoreNodeId};
+use pagestage_proto::{ExtentDescriptor, StoreNodeId, ZoneMap};
 
 /// What a leader knows about a member of the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,7 +22,8 @@ pub(super) type StoreHealth = BTreeMap<StoreNodeId, NodeHealth>;
 #[derive(Debug)]
 pub(super) struct RepairPlan<'a> {
     pub extent: &'a ExtentDescriptor,
-    /// The holders whose copies count towards [`EXTENT_COPY_COUNT`].
+    zones: &'a ZoneMap,
+    /// The holders whose copies count towards [`EXTENT_COPY_COUNT`], one per failure domain.
     counted_holders: Vec<StoreNodeId>,
     /// The nodes that could take a copy, best last.
     targets: Vec<StoreNodeId>,
@@ -34,34 +35,47 @@ impl<'a> RepairPlan<'a> {
         extent: &'a ExtentDescriptor,
         confirmed_holders: &[StoreNodeId],
         health: &StoreHealth,
+        zones: &'a ZoneMap,
     ) -> Self {
         let is_serving = |node: &_| matches!(health.get(node), Some(NodeHealth::Serving(_)));
         let is_unreachable = |node: &_| health.get(node) == Some(&NodeHealth::Unreachable);
-        let mut counted_holders =
-            Vec::from_iter(confirmed_holders.iter().copied().filter(is_serving));
+        let mut plan = Self {
+            extent,
+            zones,
+            counted_holders: Vec::new(),
+            targets: Vec::new(),
+        };
+        (confirmed_holders.iter().copied().filter(is_serving))
+            .for_each(|node| plan.record_copy(node));
         // A single remaining copy is too few to wait for another node's return.
-        if counted_holders.len() > 1 {
-            counted_holders.extend(extent.holders.iter().copied().filter(is_unreachable));
+        if plan.counted_holders.len() > 1 {
+            (extent.holders.iter().copied().filter(is_unreachable))
+                .for_each(|node| plan.record_copy(node));
         }
-        let mut targets: Vec<_> = (health.iter())
+        if plan.is_complete() {
+            return plan;
+        }
+        plan.targets = (health.iter())
             .filter(|(_, health)| matches!(health, NodeHealth::Serving(state) if !state.is_full))
             .map(|(node, _)| *node)
-            .filter(|node| !counted_holders.contains(node))
+            .filter(|node| !zones.shares_domain(&plan.counted_holders, *node))
             .collect();
         // A listed holder is restored first. Rendezvous hashing spreads the other copies, and makes
         // a new leader choose the node to which the last one already sent a copy.
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        targets.sort_by_cached_key(|node| {
+        plan.targets.sort_by_cached_key(|node| {
             (
                 extent.holders.contains(node),
                 hasher.hash_one((extent.id, node)),
             )
         });
-        Self {
-            extent,
-            counted_holders,
-            targets,
-        }
+        plan
+    }
+
+    /// Turns a complete plan into the move of the copy on `source` to `destination`.
+    pub fn move_copy(&mut self, source: StoreNodeId, destination: StoreNodeId) {
+        self.counted_holders.retain(|holder| *holder != source);
+        self.targets = vec![destination];
     }
 
     pub fn is_complete(&self) -> bool {
@@ -77,8 +91,12 @@ impl<'a> RepairPlan<'a> {
         self.has_next_target().then(|| self.targets.pop())?
     }
 
-    pub fn record_copy(&mut self, target: StoreNodeId) {
-        self.counted_holders.push(target);
+    /// Counts the copy on `node`, unless its failure domain already has one.
+    pub fn record_copy(&mut self, node: StoreNodeId) {
+        if !self.zones.shares_domain(&self.counted_holders, node) {
+            self.counted_holders.push(node);
+            (self.targets).retain(|target| !self.zones.shares_domain(&[node], *target));
+        }
     }
 
     /// Returns the holders to log, if they differ from the logged ones. No holder is dropped until
@@ -126,7 +144,8 @@ mod tests {
         };
         let health = (0..).map(StoreNodeId).zip(health.iter().copied()).collect();
         let confirmed = Vec::from_iter(confirmed.iter().copied().map(StoreNodeId));
-        let mut plan = RepairPlan::new(&extent, &confirmed, &health);
+        let zones = ZoneMap::default();
+        let mut plan = RepairPlan::new(&extent, &confirmed, &health, &zones);
         let mut targets = Vec::new();
         while let Some(target) = plan.take_next_target() {
             plan.record_copy(target);

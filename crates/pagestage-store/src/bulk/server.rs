@@ -130,13 +130,21 @@ impl Session<'_> {
                 is_full: node.storage.is_full(),
             }),
             BulkRequest::ListExtents(build) => {
-                let extents = node.storage.list_extents(build);
+                let withdrawn_extents = node.surplus.list_withdrawn_extents();
+                let mut extents = node.storage.list_extents(build);
+                extents.retain(|extent| !withdrawn_extents.contains(&extent.header().id));
                 let intact_extents = extents.iter().filter(|extent| !extent.is_damaged());
                 BulkResponse::Extents(intact_extents.map(|extent| *extent.header()).collect())
             }
             BulkRequest::GetExtent(id) => return self.send_extent(id).map(|()| None),
             BulkRequest::CopyExtent(descriptor) => {
                 copy_extent(node, &descriptor)?;
+                BulkResponse::Done
+            }
+            BulkRequest::ReleaseExtents(build, extents) => {
+                if node.storage.count_extents(build) > 0 {
+                    node.surplus.record_release(build, extents);
+                }
                 BulkResponse::Done
             }
             BulkRequest::GetDispositions(builds) => {

@@ -83,6 +83,7 @@ pub(crate) struct NodeReport {
     pub(crate) process_incarnation: u64,
     /// Lets a node with an empty disk answer members that its configuration does not list.
     pub(crate) address: Option<String>,
+    pub(crate) zone: Option<String>,
     pub(crate) log_write_latency: Duration,
     pub(crate) is_low_on_space: bool,
     pub(crate) is_drained: bool,

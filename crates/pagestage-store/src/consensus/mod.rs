@@ -96,6 +96,7 @@ pub(crate) struct Context {
     pub(crate) directory: Arc<DataDirectory>,
     /// The `members` of the configuration.
     configured_nodes: Vec<StoreNodeId>,
+    has_zone: bool,
     is_sending_snapshot: AtomicBool,
 }
 
@@ -117,6 +118,7 @@ impl Context {
             network,
             directory,
             configured_nodes: config.members.iter().map(|member| member.id).collect(),
+            has_zone: config.zone.is_some(),
             is_sending_snapshot: AtomicBool::new(false),
         }))
     }

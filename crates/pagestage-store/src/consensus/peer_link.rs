@@ -233,6 +233,7 @@ mod tests {
 
     fn create_message(sequence: u64, byte_count: usize) -> PeerMessage {
         PeerMessage::Report(NodeReport {
+            zone: None,
             process_incarnation: sequence,
             address: Some("x".repeat(byte_count)),
             log_write_latency: Duration::ZERO,

@@ -10,12 +10,14 @@
 //!    log ended at that position. It neither campaigns nor serves reads.
 //! 3. `Released`: its log has reached the position.
 
+use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreNodeId, encode};
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress};
 
 use super::message::{Body, GroupMessage, LogSummary};
 use super::ready::ReadPurpose;
+use super::recovery::INITIAL_POSITION;
 use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
 use super::storage::{Configuration, LogPosition};
 use super::{ELECTION_TICKS, to_raft_id};
@@ -253,6 +255,10 @@ impl Replica {
             [] => &self.target.voters,
             // The disk of a sole voter may date from before the group had other members.
             [voter] if voter == node_id => &self.context.configured_nodes,
+            // All founders may be in one zone, and have lost their disks together (R11).
+            _ if self.context.has_zone && self.is_founding_cluster() => {
+                &self.context.configured_nodes
+            }
             _ => voters,
         };
         nodes
@@ -260,6 +266,13 @@ impl Replica {
             .copied()
             .filter(|node| *node != node_id)
             .collect()
+    }
+
+    /// Returns whether no log of the metadata group is known to have an entry.
+    fn is_founding_cluster(&self) -> bool {
+        self.id == GroupId::Metadata
+            && self.get_last_position() <= INITIAL_POSITION
+            && (self.iterate_summaries()).all(|summary| summary.last_position <= INITIAL_POSITION)
     }
 
     /// Returns the newest configuration among this replica's and its peers'. An old disk's own

@@ -117,6 +117,7 @@ impl Service {
             extent_bytes: self.bulk.get_stored_bytes(),
             under_replicated_extents: (self.bulk.is_audit_current())
                 .then(|| self.bulk.count_under_replicated_extents()),
+            single_zone_builds: self.bulk.list_single_zone_builds(),
             members: members.collect(),
             replicas: groups
                 .list_groups()

@@ -49,6 +49,9 @@ impl ClusterView for Groups {
     fn get_topology_version(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         self.liveness.collect_incarnations().hash(&mut hasher);
+        for member in self.metadata.get_state().members.values() {
+            member.zone.hash(&mut hasher);
+        }
         for replica in self.list_databases() {
             (replica.id, replica.group.check_leadership().ok()).hash(&mut hasher);
         }

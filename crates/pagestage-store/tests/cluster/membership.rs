@@ -147,3 +147,20 @@ fn a_node_whose_configuration_lists_no_peer_adds_none() {
         "{refusal}"
     );
 }
+
+#[test]
+fn the_founders_of_a_lost_zone_do_not_found_a_second_cluster() {
+    let mut cluster = TestCluster::start_with_config(5, |config| {
+        config.zone = Some(["a", "a", "a", "b", "c"][config.node_id.0 as usize].into())
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    (0..5).for_each(|node| cluster.stop_node(node));
+    for node in 0..3 {
+        fs::remove_dir_all(&cluster.get_config_mut(node).data_directory).unwrap();
+        cluster.start_node(node);
+    }
+    assert_stalled(&cluster);
+    (3..5).for_each(|node| cluster.start_node(node));
+    writer.verify_replicas([0, 3, 4]);
+}

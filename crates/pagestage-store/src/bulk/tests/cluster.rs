@@ -170,12 +170,24 @@ impl TestCluster {
             directory: tempfile::tempdir().unwrap(),
         };
         (cluster.log.lock().map.placements).insert(BUILD.database, vec![StoreNodeId(0)]);
-        for index in 0..node_count {
-            let node = cluster.listen(index);
-            cluster.nodes.push(node);
-            cluster.start_node(index).unwrap();
-        }
+        (0..node_count).for_each(|_| cluster.add_node());
         cluster
+    }
+
+    pub fn add_node(&mut self) {
+        let index = self.nodes.len();
+        let node = self.listen(index);
+        self.nodes.push(node);
+        self.start_node(index).unwrap();
+    }
+
+    /// Each character of `zones` is the zone of one node.
+    pub fn set_zones(&self, zones: &str) {
+        let map = &mut self.log.lock().map;
+        map.version += 1;
+        for (member, zone) in map.members.iter_mut().zip(zones.chars()) {
+            member.zone = Some(zone.to_string());
+        }
     }
 
     /// Listens on a new port for a node without a store, which closes every connection.
@@ -203,11 +215,13 @@ impl TestCluster {
 
         let map = &mut self.log.lock().map;
         map.version += 1;
+        let zone = (map.members.get(index)).and_then(|member| member.zone.clone());
         map.members.retain(|member| member.id != id);
         let member = StoreMember {
             id,
             address: server.local_address().to_string(),
             is_draining: false,
+            zone,
         };
         map.members.insert(index, member);
         TestNode {

@@ -1,12 +1,16 @@
 //! Recovery, reclamation, repair, drain and scrubbing.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
+use pagestage_client::bulk::BulkPool;
+use pagestage_proto::bulk::{BulkRequest, BulkResponse};
 use pagestage_proto::*;
 
 use super::cluster::*;
+use crate::bulk::surplus::remove_moved_copies;
 use crate::database::BuildExtents;
 
 #[test]
@@ -201,4 +205,117 @@ fn repair_skips_a_build_that_was_reclaimed_during_its_round() {
     cluster.log.lock().map.version += 1;
     wait_until(|| cluster.get_store(0).is_audit_current());
     assert_eq!(cluster.get_store(0).count_under_replicated_extents(), 0);
+}
+
+/// Returns whether each extent has one intact copy in each zone of `zones`, and no node has more.
+fn has_one_copy_per_zone(cluster: &TestCluster, zones: &str) -> bool {
+    let extents = cluster.get_committed_extents();
+    let is_spread = |extent: &ExtentDescriptor| {
+        let holder_zones = (extent.holders.iter()).map(|node| zones.as_bytes()[node.0 as usize]);
+        holder_zones.collect::<BTreeSet<_>>().len() == 3
+    };
+    let extent_bytes: u64 = extents
+        .iter()
+        .map(|extent| u64::from(extent.stored_bytes))
+        .sum();
+    extents.iter().all(is_spread)
+        && cluster.has_copies(&extents, 3)
+        && list_stored_bytes(cluster, zones.len()).iter().sum::<u64>() == 3 * extent_bytes
+}
+
+fn list_stored_bytes(cluster: &TestCluster, node_count: usize) -> Vec<u64> {
+    Vec::from_iter((0..node_count).map(|index| cluster.get_store(index).get_stored_bytes()))
+}
+
+#[test]
+fn upload_puts_one_copy_in_each_zone_and_commits_with_two_zones_but_not_one() {
+    const ZONES: &str = "aaabbc";
+    let mut cluster = TestCluster::start(6);
+    cluster.set_zones(ZONES);
+    let zones = ZoneMap::new(&cluster.log.lock().map.members);
+    let mut extents = cluster.upload_pages(200).get_extents();
+    assert!((extents.iter()).all(|extent| zones.count_domains(&extent.holders) == 3));
+
+    let mut extent = extents.remove(0);
+    extent.holders.retain(|holder| holder.0 != 5);
+    cluster.prepare_build(vec![extent.clone()]).unwrap();
+    cluster.set_zones("aaaaab");
+    cluster.add_node();
+    cluster.set_zones("aaaaabc");
+    let result = cluster.prepare_build(vec![extent]);
+    assert!(
+        matches!(result, Err(StoreError::BuildIncomplete { .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn existing_copies_are_reported_and_then_move_into_distinct_zones() {
+    let mut cluster = TestCluster::start(3);
+    cluster.commit_build(&cluster.upload_pages(200));
+    cluster.set_zones("aaa");
+    let expected = [admin::SingleZoneBuild {
+        build: BUILD,
+        zone: "a".into(),
+        extent_count: 25,
+    }];
+    wait_until(|| cluster.get_store(0).list_single_zone_builds() == expected);
+
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.set_zones("aaabc");
+    wait_until(|| has_one_copy_per_zone(&cluster, "aaabc"));
+    wait_until(|| cluster.get_store(0).list_single_zone_builds().is_empty());
+}
+
+#[test]
+fn added_nodes_receive_their_share_of_existing_copies() {
+    let mut cluster = TestCluster::start(3);
+    cluster.set_zones("abc");
+    cluster.commit_build(&cluster.upload_pages(800));
+    (0..3).for_each(|_| cluster.add_node());
+    cluster.set_zones("abcabc");
+    wait_until(|| {
+        let stored_bytes = list_stored_bytes(&cluster, 6);
+        let total_bytes: u64 = stored_bytes.iter().sum();
+        has_one_copy_per_zone(&cluster, "abcabc")
+            && (stored_bytes.iter()).all(|bytes| 6 * bytes * 10 > total_bytes * 9)
+    });
+}
+
+#[test]
+fn releases_with_contradictory_holders_leave_a_full_set_of_copies() {
+    let cluster = TestCluster::start(6);
+    let mut extents = cluster.upload_pages(80).get_extents();
+    let pool = BulkPool::new(cluster.create_client().connector().clone());
+    let members = cluster.log.lock().map.members.clone();
+    let send_request = |index: usize, request| {
+        wait_until(|| {
+            pool.call(&members[index], &request, TEST_TIMEOUT).unwrap() == BulkResponse::Done
+        })
+    };
+    for (index, extent) in
+        (0..6).flat_map(|index| extents.iter().map(move |extent| (index, extent)))
+    {
+        send_request(index, BulkRequest::CopyExtent(extent.clone()));
+    }
+    // Nodes 0 to 2 are told that nodes 3 to 5 hold the extents, and the reverse.
+    let barrier = std::sync::Barrier::new(6);
+    std::thread::scope(|scope| {
+        for index in 0..6 {
+            let holders = (0..6)
+                .filter(|node| node / 3 != index as u32 / 3)
+                .map(StoreNodeId);
+            (extents.iter_mut()).for_each(|extent| extent.holders = holders.clone().collect());
+            let (store, extents, barrier) = (cluster.get_store(index), extents.clone(), &barrier);
+            let map = cluster.log.lock().map.clone();
+            scope.spawn(move || {
+                barrier.wait();
+                remove_moved_copies(&store.node, &map, BUILD, extents).unwrap();
+            });
+        }
+    });
+    for extent in &extents {
+        let holders = (0..6).filter(|index| cluster.verify_copy(*index, extent, 0).is_ok());
+        assert!(holders.count() >= 3, "{extent:?}");
+    }
 }

@@ -1,0 +1,38 @@
+# Zones
+
+## Problem
+
+Cutting off 4 of 12 store nodes made a committed 1 GiB index unreadable. Copies went to the least busy nodes, so about
+one extent in 55 had all three on any given four. Extents also never moved onto an added node.
+
+## Decisions
+
+These were compared by reasoning; only the chosen options were built.
+
+**A node reports its own zone.** A zone in each `members` entry would have changed the persisted `Initialize` and
+`AddNode` commands, and could disagree between files. The metadata leader logs one new command instead. The cost is a
+moment in which an added node has no zone; the store's check of a manifest covers an uploader that saw it so.
+
+**A node without a zone is its own failure domain.** If such nodes shared one, naming the second node of a rolling
+upgrade would make three zones and move a copy of everything onto each of those two nodes.
+
+**A lost copy waits for an unused zone.** Rebuilding a lost zone's replicas in the other two gives one zone two of
+three voters, which then acknowledge alone. `raft`'s commit groups would prevent that, but then one dead node stops
+the group, including the change that replaces it. For extents, rebuilding would add half to the other zones' disks
+during an outage. `remove-node` is the operator's way to give up a zone.
+
+**Moved copies are deleted in two steps.** A drain deleted a copy once three other nodes confirmed theirs, which is safe
+only because draining nodes do not count. When any node can be a source, two sets of holders with different old manifests can
+each confirm the other and delete everything. A node therefore hides its copy first. The leader names the copies to
+delete, because a node cannot tell a copy that has moved away from one that is not logged yet.
+
+**Extents are balanced per database.** Node totals would have 40 leaders correct the same difference at once, and
+include space that is about to be freed. Per-build balance never moves small builds. The two tolerances (a quarter to
+start, 4% to stop) are not tuned.
+
+## What went wrong
+
+The founders of the metadata group are the three lowest ids, which a natural host list puts in one zone. That zone,
+returning with empty disks, satisfied the restart quarantine among its own nodes and founded a second cluster. The test that
+destroys each zone passed anyway, because the real leader's heartbeat usually arrived first; review found it. With zones,
+founding now needs an answer from every configured member.
