@@ -195,6 +195,10 @@ fn load_client_config() -> Result<ClientConfig> {
                 *path = text.into();
             }
         }
+        // Backends inherit these contents, and use them while a renewal is incomplete.
+        pagestage_client::TlsCredentials::load(tls)
+            .map_err(|error| create_error(error.to_string()))?
+            .share_with_process();
     }
     Ok(config)
 }

@@ -58,8 +58,8 @@ impl TlsCredentials {
     }
 
     /// Makes the later listeners and clients of this process use `self`, so that one
-    /// [`Self::reload_files`] applies to all. Only the first call has an effect. The process must not
-    /// create a client in the child of a `fork`.
+    /// [`Self::reload_files`] applies to all. Only the first call has an effect. The child of a `fork`
+    /// inherits it, so no other thread may open a connection during a `fork`.
     pub fn share_with_process(self: &Arc<Self>) {
         PROCESS_CREDENTIALS.get_or_init(|| Arc::clone(self));
     }

@@ -46,6 +46,9 @@ fn server_uses_renewed_certificates_without_a_restart() -> Result<()> {
         format_insert("items", 1, ITEM_COUNT)
     ))?;
 
+    std::fs::write(&tls.private_key, "partially copied")?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+
     // The restarted store refuses the old certificate, and presents one of the new authority.
     testbed.cluster.down()?;
     let store_roles = [0, 1, 2].map(|index| Role::Store(StoreNodeId(index)));
