@@ -10,6 +10,7 @@ mod interrupt;
 mod node;
 mod output;
 mod parallel;
+mod postgres;
 mod relation;
 
 use std::path::PathBuf;
@@ -56,6 +57,9 @@ enum Command {
     /// List, export, verify and drop relations
     #[command(subcommand)]
     Relation(relation::RelationCommand),
+    /// Restore a PostgreSQL server from the store
+    #[command(subcommand)]
+    Postgres(postgres::PostgresCommand),
     /// Run one store node in the foreground
     Store {
         /// The node's configuration file
@@ -121,6 +125,7 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
         Command::Cluster(command) => cluster::run_command(command)?,
         Command::Build(command) => build::run_command(command, json_output)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,
+        Command::Postgres(command) => postgres::run_command(command)?,
         Command::Store { config } => exit_node(node::run_store_node(&config), json_output),
         Command::Compute { config } => exit_node(node::run_compute_node(&config), json_output),
         Command::Completions { shell } => generate_completions(shell)?,

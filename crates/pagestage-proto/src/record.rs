@@ -16,8 +16,9 @@ pub enum Visibility {
     /// Visible from the LSN of its create or commit record.
     #[default]
     Public,
-    /// Durable and kept across epochs, but visible only at [`crate::ReadPoint::Writer`] until
-    /// [`Record::ExposeRelation`]. A transactional host exposes or drops it with the transaction.
+    /// Durable and kept across epochs, but visible only at [`crate::ReadPoint::Writer`] and
+    /// [`crate::ReadPoint::ProvisionalAt`] until [`Record::ExposeRelation`]. A transactional host
+    /// exposes or drops it with the transaction.
     Provisional,
 }
 

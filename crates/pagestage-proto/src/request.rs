@@ -38,6 +38,9 @@ pub enum ReadPoint {
     /// `epoch` and `min_lsn`. Includes provisional relations. Fails with
     /// [`StoreError::EpochEnded`] on a replica that has applied the end of `epoch`.
     Writer { epoch: Epoch, min_lsn: Lsn },
+    /// Like [`Self::At`], and includes provisional relations. It is for a node that recovers or
+    /// follows the writer's host, and so knows the outcome of its transactions.
+    ProvisionalAt(Lsn),
 }
 
 /// Consecutive blocks of one fork.

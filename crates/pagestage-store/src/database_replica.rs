@@ -68,7 +68,7 @@ impl DatabaseReplica {
             Err(StoreError::Lagging { .. }) => {}
             result => return result,
         }
-        if let ReadPoint::At(lsn) = at
+        if let ReadPoint::At(lsn) | ReadPoint::ProvisionalAt(lsn) = at
             && self.group.wait_for_read_barrier(deadline).is_ok()
         {
             let last_lsn = self.database.get_last_lsn();

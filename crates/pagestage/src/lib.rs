@@ -56,6 +56,7 @@ mod state;
 mod statistics;
 mod store_map;
 mod types;
+mod writer_id;
 
 pub use catalog::MAX_BLOCK_COUNT;
 pub use config::{LimitsConfig, NodeConfig, PublishConfig, PublishMode, StagingConfig};
@@ -76,3 +77,4 @@ pub use read_ahead::ReadAhead;
 pub use service::Service;
 pub use statistics::Statistics;
 pub use types::{BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind};
+pub use writer_id::{generate_writer_id, load_writer_id, save_writer_id};

@@ -64,7 +64,7 @@ impl Relation {
             is_built: false,
             modified_lsn: lsn,
             fork_sizes: Fork::ALL.map(|fork| (fork == Fork::MAIN).then_some(0)),
-            previous_sizes: OrdMap::new(),
+            previous_sizes: OrdMap::unit((Fork::MAIN, lsn), None),
             truncations: OrdMap::new(),
         }
     }
@@ -89,6 +89,12 @@ impl Relation {
     /// Returns whether nodes other than the writer see the relation at `lsn`.
     pub fn is_public_at(&self, lsn: Lsn) -> bool {
         self.visibility == Visibility::Public && self.created_lsn <= lsn && !self.is_dropped_at(lsn)
+    }
+
+    /// Returns whether the relation is live at `lsn`, public or not. The size history answers,
+    /// because an expose record overwrites `created_lsn`.
+    pub fn exists_at(&self, lsn: Lsn) -> bool {
+        self.get_fork_size(Fork::MAIN, lsn).is_some() && !self.is_dropped_at(lsn)
     }
 
     pub fn is_dropped_at(&self, lsn: Lsn) -> bool {

@@ -20,14 +20,16 @@ pub struct View<'a> {
     storage: &'a Storage,
     version: Arc<Version>,
     lsn: Lsn,
-    is_writer: bool,
+    at: ReadPoint,
 }
 
 /// Returns the LSN that a read at `at` observes in `state`.
 fn resolve_read_point(state: &State, at: ReadPoint) -> Result<Lsn, StoreError> {
     let required_lsn = match at {
         ReadPoint::Latest => return Ok(state.last_lsn),
-        ReadPoint::At(lsn) if lsn <= state.last_lsn => return Ok(lsn),
+        ReadPoint::At(lsn) | ReadPoint::ProvisionalAt(lsn) if lsn <= state.last_lsn => {
+            return Ok(lsn);
+        }
         ReadPoint::Writer { epoch, .. } if state.has_epoch_ended(epoch) => {
             return Err(StoreError::EpochEnded {
                 database: state.database,
@@ -39,7 +41,9 @@ fn resolve_read_point(state: &State, at: ReadPoint) -> Result<Lsn, StoreError> {
         {
             return Ok(state.last_lsn);
         }
-        ReadPoint::At(lsn) | ReadPoint::Writer { min_lsn: lsn, .. } => lsn,
+        ReadPoint::At(lsn)
+        | ReadPoint::ProvisionalAt(lsn)
+        | ReadPoint::Writer { min_lsn: lsn, .. } => lsn,
     };
     Err(StoreError::Lagging {
         applied_lsn: state.last_lsn,
@@ -64,7 +68,7 @@ impl<'a> View<'a> {
             storage,
             version,
             lsn,
-            is_writer: matches!(at, ReadPoint::Writer { .. }),
+            at,
         })
     }
 
@@ -194,10 +198,12 @@ impl<'a> View<'a> {
     }
 
     fn is_visible(&self, relation: &Relation) -> bool {
-        if self.is_writer {
-            return relation.dropped_lsn.is_none();
-        }
-        relation.is_public_at(self.lsn) && !relation.is_dropped_at(self.version.state.horizon_lsn)
+        let is_visible = match self.at {
+            ReadPoint::Writer { .. } => return relation.dropped_lsn.is_none(),
+            ReadPoint::ProvisionalAt(_) => relation.exists_at(self.lsn),
+            ReadPoint::Latest | ReadPoint::At(_) => relation.is_public_at(self.lsn),
+        };
+        is_visible && !relation.is_dropped_at(self.version.state.horizon_lsn)
     }
 
     /// Fails if the answer depends on reclaimed history (R5). Behind the horizon that includes

@@ -132,15 +132,25 @@ impl StorageManager {
     /// Waits until every record that any process has appended so far is durable, and returns the
     /// LSN of the last.
     pub fn flush_log(&self) -> Result<Lsn> {
+        let lsn = self.get_last_lsn()?;
+        self.flush_log_to(lsn).map(|()| lsn)
+    }
+
+    /// Returns the LSN of the last record that any process has appended. It may not be durable.
+    pub fn get_last_lsn(&self) -> Result<Lsn> {
         self.inner.wait_for_admission()?;
-        let lsn = self.inner.node.log.get_last_lsn();
+        Ok(self.inner.node.log.get_last_lsn())
+    }
+
+    /// Waits until the records up to `lsn`, a result of [`Self::get_last_lsn`], are durable.
+    pub fn flush_log_to(&self, lsn: Lsn) -> Result<()> {
         let timer =
             (lsn > self.inner.node.log.get_durable_lsn()).then(|| self.inner.begin_request());
         self.inner.wait_until_durable(lsn)?;
         if let Some(timer) = timer.flatten() {
             timer.record_latency(RequestKind::LogFlush);
         }
-        Ok(lsn)
+        Ok(())
     }
 
     /// Returns whether `page_count` pages of `log.foreground_capacity` are free.

@@ -1,8 +1,8 @@
 //! The node's directories: exclusive use, the writer identity, free space and restart cleanup.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -10,10 +10,7 @@ use pagestage_proto::WriterId;
 
 use crate::staging::file::get_occupied_bytes;
 use crate::staging::segment::SEGMENT_EXTENSION;
-use crate::{Error, NodeConfig, Result};
-
-const WRITER_ID_FILE: &str = "writer-id";
-const WRITER_ID_HEADER: &str = "pagestage-writer-id 1\n";
+use crate::{Error, NodeConfig, Result, writer_id};
 
 /// A killed predecessor keeps its locks until it has exited.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,14 +39,11 @@ impl NodeDirectories {
             .into_iter()
             .map(StagingDirectory::open)
             .collect::<Result<_>>()?;
-        let path = config.data_directory.join(WRITER_ID_FILE);
-        let writer_id =
-            load_writer_id(&path).map_err(|error| Error::from_io("load", &path, &error))?;
         Ok(Self {
-            writer_id,
+            writer_id: writer_id::load_writer_id(&config.data_directory)?,
             staging,
             min_free_bytes: config.staging.min_free_space.0,
-            _writer_id_file: open_locked(&path)?,
+            _writer_id_file: open_locked(&writer_id::get_path(&config.data_directory))?,
         })
     }
 
@@ -164,40 +158,4 @@ fn open_locked(path: &Path) -> Result<File> {
         }
     };
     Err(Error::from_io("lock", path, &error))
-}
-
-fn load_writer_id(path: &Path) -> io::Result<WriterId> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return create_writer_id(path),
-        result => result?,
-    };
-    let writer_id = text
-        .strip_prefix(WRITER_ID_HEADER)
-        .and_then(|digits| digits.trim().parse().ok());
-    writer_id.ok_or_else(|| {
-        io::Error::other(format!(
-            "expected the line {:?} and a number",
-            WRITER_ID_HEADER.trim()
-        ))
-    })
-}
-
-fn create_writer_id(path: &Path) -> io::Result<WriterId> {
-    // A generator in process memory would repeat itself in the children of one `fork` parent.
-    let writer_id =
-        WriterId(rand::TryRng::try_next_u64(&mut rand::rngs::SysRng).map_err(io::Error::other)?);
-    let temporary_path = path.with_extension("tmp");
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(&temporary_path)?;
-    writeln!(file, "{WRITER_ID_HEADER}{writer_id}")?;
-    // Without this sync, a power loss after the rename could leave an empty file.
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    // Without this one, the node could come back as a second writer and wait for its own lease.
-    File::open(path.with_file_name("."))?.sync_all()?;
-    Ok(writer_id)
 }

@@ -1,0 +1,80 @@
+//! `pagestage postgres`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use pagestage_cluster::load_client_config;
+use pagestage_pgdata::{RestoreOptions, TablespaceMapping, restore_data_directory};
+use pagestage_proto::DatabaseId;
+
+use crate::cluster_directory::ClusterDirectory;
+use crate::output::Report;
+
+#[derive(clap::Subcommand)]
+pub enum PostgresCommand {
+    /// Create a data directory from the store; the database's previous server stops for good
+    Restore(RestoreArguments),
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    cluster: ClusterDirectory,
+    /// The server's pagestage.database
+    #[arg(long, value_name = "NUMBER")]
+    database: DatabaseId,
+    /// The data directory to create; it must be empty or not exist
+    #[arg(long, value_name = "DIRECTORY")]
+    pgdata: PathBuf,
+    /// Create the tablespace that was in the directory OLD in NEW; can be repeated
+    #[arg(long, value_name = "OLD=NEW")]
+    tablespace_mapping: Vec<String>,
+    /// The certificate for the restore and the restored server [default: from client.toml]
+    #[arg(long, value_name = "FILE", requires = "tls_private_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The private key of --tls-certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_private_key: Option<PathBuf>,
+}
+
+pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Result<Report> {
+    let mut store = load_client_config(&arguments.cluster.path)?;
+    // An empty value selects the files in client.toml, and not those of the previous server.
+    let mut tls_values = [String::new(), String::new()];
+    if let Some((certificate, private_key)) =
+        arguments.tls_certificate.zip(arguments.tls_private_key)
+    {
+        let tls =
+            (store.tls.as_mut()).context("--tls-certificate needs a cluster that uses TLS")?;
+        tls_values = [format_path(&certificate)?, format_path(&private_key)?];
+        (tls.certificate, tls.private_key) = (certificate, private_key);
+    }
+    let [certificate, private_key] = tls_values;
+    let report = restore_data_directory(&RestoreOptions {
+        store,
+        database: arguments.database,
+        data_directory: arguments.pgdata.clone(),
+        tablespace_mapping: TablespaceMapping::parse(&arguments.tablespace_mapping)?,
+        settings: vec![
+            ("pagestage.cluster", format_path(&arguments.cluster.path)?),
+            ("pagestage.database", arguments.database.to_string()),
+            ("pagestage.tls_certificate", certificate),
+            ("pagestage.tls_private_key", private_key),
+        ],
+    })?;
+    let text = format!(
+        "Restored {} of files. The first start replays {} of WAL:\n  pg_ctl start -D {:?}",
+        ByteSize(report.file_bytes),
+        ByteSize(report.wal_bytes),
+        arguments.pgdata
+    );
+    Ok(Report::new(text, report))
+}
+
+/// Returns `path` as the value of a setting, for a server with another working directory.
+fn format_path(path: &Path) -> Result<String> {
+    let text = std::path::absolute(path)?.into_os_string().into_string();
+    text.ok()
+        .with_context(|| format!("the path {path:?} is not UTF-8"))
+}

@@ -1,0 +1,53 @@
+//! Errors of this crate.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use pagestage_client::ClientError;
+use pagestage_proto::DatabaseId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    Manager(#[from] pagestage::Error),
+    #[error("could not {operation} {path:?}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("{0} is damaged or has an unknown format version")]
+    UnknownFormat(String),
+    #[error(
+        "store database {0} has no base copy of a PostgreSQL data directory; a server stores one \
+         when it starts"
+    )]
+    NoBaseCopy(DatabaseId),
+    #[error("directory {0:?} is not empty")]
+    DirectoryNotEmpty(PathBuf),
+    #[error(
+        "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another"
+    )]
+    TablespaceInUse(PathBuf),
+    #[error("expected OLD=NEW with two absolute paths, not {0:?}")]
+    InvalidMapping(String),
+}
+
+/// Adds the operation and the path to an I/O error.
+pub trait PathContext<T> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T> {
+        self.map_err(|cause| Error::Io {
+            operation,
+            path: path.as_ref().to_owned(),
+            cause,
+        })
+    }
+}

@@ -1,0 +1,19 @@
+//! The copy of a PostgreSQL data directory in the store (W1, W3, W5).
+//!
+//! The extension writes it, and [`restore_data_directory`] reads it. This crate holds what both
+//! need, and does not link to PostgreSQL. `docs/postgres.md` lists the formats.
+
+pub mod archive;
+mod control;
+mod error;
+pub mod layout;
+mod restore;
+mod snapshot;
+pub mod state_file;
+mod tablespace_mapping;
+
+pub use control::{Archive, BaseCopy, Control, LegacyControl, RunId, StoredControl};
+pub use error::{Error, PathContext, Result};
+pub use restore::{RestoreOptions, RestoreReport, restore_data_directory};
+pub use snapshot::{Attachment, Snapshot};
+pub use tablespace_mapping::TablespaceMapping;

@@ -1,0 +1,277 @@
+//! Creates a data directory from the store alone (W3, W5).
+//!
+//! The result is a data directory that has crashed at its base copy and lost its WAL. Its first
+//! start fetches the WAL from the store, like that of any directory that is behind.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Component, Path, PathBuf};
+
+use pagestage::ClientConfig;
+use pagestage_client::StoreClient;
+use pagestage_proto::DatabaseId;
+use serde::Serialize;
+
+use crate::archive::TABLESPACE_DIRECTORY;
+use crate::state_file::{self, RunState};
+use crate::tablespace_mapping::create_private_directory;
+use crate::{
+    Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
+    StoredControl, TablespaceMapping,
+};
+
+/// They would direct the restored server to the files of the original.
+const LOCATION_SETTINGS: [&str; 4] = [
+    "data_directory",
+    "hba_file",
+    "ident_file",
+    "external_pid_file",
+];
+
+/// The server refuses a directory without it, so it is written last.
+const VERSION_FILE: &str = "PG_VERSION";
+const PENDING_VERSION_FILE: &str = "PG_VERSION.pending";
+
+pub struct RestoreOptions {
+    /// Needs the database's writer certificate.
+    pub store: ClientConfig,
+    pub database: DatabaseId,
+    pub data_directory: PathBuf,
+    pub tablespace_mapping: TablespaceMapping,
+    /// Names and values that replace those in `postgresql.auto.conf`.
+    pub settings: Vec<(&'static str, String)>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RestoreReport {
+    /// The size of the restored files.
+    pub file_bytes: u64,
+    /// The WAL that the first start fetches and replays.
+    pub wal_bytes: u64,
+}
+
+/// Fences the database's server, which can then neither commit nor start again. After an error,
+/// the destination directories are empty.
+pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport> {
+    let directory = &options.data_directory;
+    if !state_file::list_directory(directory)?.is_empty() {
+        return Err(Error::DirectoryNotEmpty(directory.clone()));
+    }
+    let mut client = StoreClient::new(&options.store)?;
+    let snapshot = Snapshot::read_latest(&mut client, options.database)?;
+    get_archives(&snapshot)?;
+    create_private_directory(directory)?;
+    restore_files(options, &mut client, &snapshot).inspect_err(|_| {
+        // The first error is the one to report.
+        let _ = empty_directory(directory);
+    })
+}
+
+fn get_archives(snapshot: &Snapshot) -> Result<(Control, BaseCopy, Archive)> {
+    match snapshot.control {
+        StoredControl::Current(
+            control @ Control {
+                base_copy: Some(base_copy),
+                configuration: Some(configuration),
+                ..
+            },
+        ) => Ok((control, base_copy, configuration)),
+        _ => Err(Error::NoBaseCopy(snapshot.database)),
+    }
+}
+
+fn restore_files(
+    options: &RestoreOptions,
+    client: &mut StoreClient,
+    snapshot: &Snapshot,
+) -> Result<RestoreReport> {
+    let directory = &options.data_directory;
+    // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
+    let (_, first_copy, _) = get_archives(snapshot)?;
+    unpack_archive(options, snapshot.open_archive(client, first_copy.archive))?;
+
+    let writer_id = pagestage::generate_writer_id();
+    let attachment = Attachment::attach(client, options.database, writer_id, true)?;
+    let snapshot = &attachment.snapshot;
+    let (control, base_copy, configuration) = get_archives(snapshot)?;
+    let run_id = RunId::generate();
+    let checkpoint_lsn = attachment
+        .submit_control(client, [], &Control { run_id, ..control })
+        .wait_until_durable(options.store.timeout)?;
+    if base_copy != first_copy {
+        // The server has replaced the copy meanwhile, and reclaimed the WAL that the first needs.
+        empty_directory(directory)?;
+        unpack_archive(options, snapshot.open_archive(client, base_copy.archive))?;
+    }
+    unpack_archive(options, snapshot.open_archive(client, configuration))?;
+    edit_settings(&directory.join("postgresql.conf"), &LOCATION_SETTINGS, &[])?;
+    edit_settings(
+        &directory.join("postgresql.auto.conf"),
+        &LOCATION_SETTINGS,
+        &options.settings,
+    )?;
+
+    pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
+    options.tablespace_mapping.write(directory)?;
+    let state = RunState {
+        run_id,
+        next_run_id: run_id,
+        checkpoint_lsn,
+        checkpoint_wal_end: base_copy.redo_position,
+        is_restored: true,
+    };
+    state.write(directory)?;
+    let report = RestoreReport {
+        file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
+        wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
+    };
+    complete_directory(directory).map(|()| report)
+}
+
+fn unpack_archive(options: &RestoreOptions, input: impl Read) -> Result<()> {
+    let directory = &options.data_directory;
+    let mut archive =
+        tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
+    archive.set_preserve_mtime(false);
+    for entry in archive.entries().with_path("unpack into", directory)? {
+        let mut entry = entry.with_path("unpack into", directory)?;
+        let name = entry
+            .path()
+            .with_path("unpack into", directory)?
+            .into_owned();
+        // `Entry::unpack_in` would check this, but also refuses the links to tablespaces.
+        if !name
+            .components()
+            .all(|component| matches!(component, Component::Normal(_)))
+        {
+            return Err(Error::UnknownFormat(format!(
+                "the archive with the path {name:?}"
+            )));
+        }
+        let is_version_file = name == Path::new(VERSION_FILE);
+        let path = directory.join(if is_version_file {
+            Path::new(PENDING_VERSION_FILE)
+        } else {
+            &name
+        });
+        match entry.link_name().with_path("unpack", &path)? {
+            Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
+                options.tablespace_mapping.check_unused(&location)?;
+                options.tablespace_mapping.create_link(&location, &path)?;
+            }
+            _ => {
+                // The configuration's archive has no entries for directories.
+                fs::create_dir_all(path.with_file_name(""))
+                    .and_then(|()| entry.unpack(&path))
+                    .with_path("unpack", &path)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Removes the assignments of `removed_names` and `settings` from a file, and appends `settings`.
+fn edit_settings(path: &Path, removed_names: &[&str], settings: &[(&str, String)]) -> Result<()> {
+    let contents = state_file::read_file(path)?.unwrap_or_default();
+    let is_kept = |line: &&[u8]| {
+        let is_name_byte = |byte: &u8| byte.is_ascii_alphanumeric() || b"_.".contains(byte);
+        let name = line
+            .trim_ascii_start()
+            .split(|byte| !is_name_byte(byte))
+            .next()
+            .unwrap_or_default();
+        let mut names = removed_names
+            .iter()
+            .chain(settings.iter().map(|(name, _)| name));
+        !names.any(|removed| name.eq_ignore_ascii_case(removed.as_bytes()))
+    };
+    let lines = contents.split_inclusive(|&byte| byte == b'\n');
+    let mut output = lines.filter(is_kept).collect::<Vec<_>>().concat();
+    if output.last().is_some_and(|&byte| byte != b'\n') {
+        output.push(b'\n');
+    }
+    for (name, value) in settings {
+        let escaped = value
+            .replace('\\', r"\\")
+            .replace('\'', "''")
+            .replace('\n', r"\n");
+        output.extend(format!("{name} = '{escaped}'\n").bytes());
+    }
+    fs::write(path, output).with_path("write", path)
+}
+
+/// Returns the directories that the links in `pg_tblspc` select.
+fn list_tablespaces(directory: &Path) -> Result<Vec<PathBuf>> {
+    let links = directory.join(TABLESPACE_DIRECTORY);
+    Ok(state_file::list_directory(&links)?
+        .iter()
+        .map(|name| links.join(name))
+        .collect())
+}
+
+fn complete_directory(directory: &Path) -> Result<()> {
+    // After power loss, a directory with the version file must have all other files.
+    for path in list_tablespaces(directory)?
+        .iter()
+        .map(PathBuf::as_path)
+        .chain([directory])
+    {
+        File::open(path)
+            .and_then(|file| Ok(rustix::fs::syncfs(file)?))
+            .with_path("sync", path)?;
+    }
+    let path = directory.join(VERSION_FILE);
+    fs::rename(directory.join(PENDING_VERSION_FILE), &path).with_path("create", &path)?;
+    state_file::sync_directory(directory)
+}
+
+/// Removes what the restore has created in `directory` and in its tablespaces.
+fn empty_directory(directory: &Path) -> Result<()> {
+    let mut paths = Vec::new();
+    for tablespace in list_tablespaces(directory)? {
+        // A link exists only if its target had no such entry.
+        let names = state_file::list_directory(&tablespace)?;
+        paths.extend(
+            names
+                .iter()
+                .filter(|name| name.starts_with("PG_"))
+                .map(|name| tablespace.join(name)),
+        );
+    }
+    paths.extend(
+        state_file::list_directory(directory)?
+            .iter()
+            .map(|name| directory.join(name)),
+    );
+    paths.iter().try_for_each(|path| {
+        if path.is_dir() {
+            fs::remove_dir_all(path)
+        } else {
+            fs::remove_file(path)
+        }
+        .with_path("remove", path)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn edit_replaces_whole_names_and_quotes_values() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &file,
+            " Data_Directory='/old'\r\na.b 1\n# a.b = 2\na.bc = 3",
+        )
+        .unwrap();
+        edit_settings(
+            file.path(),
+            &LOCATION_SETTINGS,
+            &[("a.b", "it's\\\n".into())],
+        )
+        .unwrap();
+        let expected = "# a.b = 2\na.bc = 3\na.b = 'it''s\\\\\\n'\n";
+        assert_eq!(fs::read_to_string(&file).unwrap(), expected);
+    }
+}

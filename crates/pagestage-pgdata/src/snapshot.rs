@@ -1,0 +1,244 @@
+//! Access to the hidden relations without a compute node.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::time::Duration;
+
+use pagestage_client::{ClientError, LogAppender, StoreClient};
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange,
+    ReadPoint, Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility, WriterId,
+};
+
+use crate::layout::{self, CONTROL_RELATION, MAX_WAL_BATCH_PAGES, WAL_RELATION_BYTES};
+use crate::{Archive, Control, Error, Result, StoredControl};
+
+/// The client pipelines the requests of one read.
+const READ_BYTES: u64 = 16 << 20;
+
+/// A store database at one LSN, with its provisional relations.
+pub struct Snapshot {
+    pub database: DatabaseId,
+    pub lsn: Lsn,
+    pub relations: BTreeMap<RelationNumber, RelationInfo>,
+    pub control: StoredControl,
+}
+
+impl Snapshot {
+    /// Takes no epoch, and changes nothing (W5). A database that does not exist is empty.
+    pub fn read_latest(client: &mut StoreClient, database: DatabaseId) -> Result<Self> {
+        match client.get_latest_lsn(database) {
+            Err(ClientError::Store(StoreError::DatabaseNotFound(_))) => {
+                Self::read(client, database, Lsn(0))
+            }
+            lsn => Self::read(client, database, lsn?),
+        }
+    }
+
+    fn read(client: &mut StoreClient, database: DatabaseId, lsn: Lsn) -> Result<Self> {
+        let mut snapshot = Self {
+            database,
+            lsn,
+            relations: BTreeMap::new(),
+            control: StoredControl::Missing,
+        };
+        if lsn > Lsn(0) {
+            let (_, relations) = client.list_relations(database, ReadPoint::ProvisionalAt(lsn))?;
+            snapshot.relations.extend(
+                relations
+                    .into_iter()
+                    .map(|info| (info.relation.number, info)),
+            );
+        }
+        if snapshot.count_blocks(CONTROL_RELATION) > 0 {
+            let mut page = [0; PAGE_SIZE];
+            snapshot.read_pages(client, CONTROL_RELATION, BlockNumber(0), &mut page)?;
+            snapshot.control = StoredControl::decode(&page)?;
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns the size of the main fork; 0 if the relation does not exist.
+    pub fn count_blocks(&self, number: RelationNumber) -> u32 {
+        (self.relations.get(&number)).map_or(0, |info| info.fork_sizes[0].unwrap_or(0))
+    }
+
+    fn read_pages(
+        &self,
+        client: &mut StoreClient,
+        number: RelationNumber,
+        first_block: BlockNumber,
+        output: &mut [u8],
+    ) -> Result<()> {
+        let info = (self.relations.get(&number))
+            .ok_or_else(|| Error::UnknownFormat(format!("relation {number} in the store")))?;
+        let range = PageRange {
+            database: self.database,
+            relation: info.relation,
+            fork: Fork::MAIN,
+            first_block,
+            block_count: (output.len() / PAGE_SIZE) as u32,
+        };
+        client.read_pages(range, ReadPoint::ProvisionalAt(self.lsn), output)?;
+        Ok(())
+    }
+
+    /// Returns a position up to which the store has the WAL, and after which it has only zeros.
+    pub fn find_wal_end(&self, client: &mut StoreClient) -> Result<u64> {
+        let last_relation = (self.relations.keys().rev())
+            .find_map(|&number| Some((number, layout::get_wal_range(number)?.start)));
+        let Some((number, start)) = last_relation else {
+            return Ok(0);
+        };
+        // The blocks of the last batch may exist without their contents.
+        let end = start + u64::from(self.count_blocks(number)) * PAGE_SIZE as u64;
+        let mut wal_end =
+            start.max(end.saturating_sub(((MAX_WAL_BATCH_PAGES + 1) * PAGE_SIZE) as u64));
+        self.read_wal(client, wal_end..end, |position, bytes| {
+            if let Some(index) = bytes.iter().rposition(|&byte| byte != 0) {
+                wal_end = position + index as u64 + 1;
+            }
+            Ok(())
+        })?;
+        Ok(wal_end)
+    }
+
+    /// Passes the WAL pages that overlap `positions` to `consume`, in order and with their position.
+    pub fn read_wal(
+        &self,
+        client: &mut StoreClient,
+        positions: Range<u64>,
+        mut consume: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut position = layout::align_down(positions.start, PAGE_SIZE as u64);
+        let mut buffer = Vec::new();
+        while position < positions.end {
+            let end = (positions.end.next_multiple_of(PAGE_SIZE as u64))
+                .min((position + 1).next_multiple_of(WAL_RELATION_BYTES))
+                .min(position + READ_BYTES);
+            buffer.resize((end - position) as usize, 0);
+            let (number, block) = layout::locate_wal(position);
+            self.read_pages(client, number, block, &mut buffer)?;
+            consume(position, &buffer)?;
+            position = end;
+        }
+        Ok(())
+    }
+
+    /// Returns the compressed bytes of `archive`.
+    pub(crate) fn open_archive<'a>(
+        &'a self,
+        client: &'a mut StoreClient,
+        archive: Archive,
+    ) -> impl Read + 'a {
+        let reader = RelationReader {
+            snapshot: self,
+            client,
+            number: archive.number,
+            next_block: 0,
+        };
+        io::BufReader::with_capacity(READ_BYTES as usize, reader).take(archive.compressed_bytes)
+    }
+}
+
+/// Reads a relation sequentially, into buffers of at least one page.
+struct RelationReader<'a> {
+    snapshot: &'a Snapshot,
+    client: &'a mut StoreClient,
+    number: RelationNumber,
+    next_block: u32,
+}
+
+impl Read for RelationReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let remaining_count = self.snapshot.count_blocks(self.number) - self.next_block;
+        let block_count = (buffer.len() / PAGE_SIZE).min(remaining_count as usize);
+        let output = &mut buffer[..block_count * PAGE_SIZE];
+        (self.snapshot)
+            .read_pages(
+                self.client,
+                self.number,
+                BlockNumber(self.next_block),
+                output,
+            )
+            .map_err(io::Error::other)?;
+        self.next_block += block_count as u32;
+        Ok(output.len())
+    }
+}
+
+/// A writer epoch in which a start or a restore begins its run.
+pub struct Attachment {
+    epoch: Epoch,
+    /// The state after all records of the previous writer.
+    pub snapshot: Snapshot,
+}
+
+impl Attachment {
+    /// Fences the previous writer. Without `force`, fails if that is another one with a live lease.
+    pub fn attach(
+        client: &mut StoreClient,
+        database: DatabaseId,
+        writer: WriterId,
+        force: bool,
+    ) -> Result<Self> {
+        let (epoch, last_lsn) = client.attach_writer(database, writer, force)?;
+        let snapshot = Snapshot::read(client, database, last_lsn)?;
+        Ok(Self { epoch, snapshot })
+    }
+
+    /// Creates the provisional relations `new_numbers`, and writes `control`. Returns the appender,
+    /// whose records the caller must wait for.
+    pub fn submit_control(
+        &self,
+        client: &StoreClient,
+        new_numbers: impl IntoIterator<Item = RelationNumber>,
+        control: &Control,
+    ) -> ControlWrite {
+        let mut records = Vec::new();
+        let mut create_relation = |number| {
+            let generation = Generation::new(self.epoch, records.len() as u32 + 1);
+            let relation = RelationId { number, generation };
+            let visibility = Visibility::Provisional;
+            records.push(Record::CreateRelation {
+                relation,
+                visibility,
+            });
+            relation
+        };
+        let relation = (self.snapshot.relations.get(&CONTROL_RELATION))
+            .map_or_else(|| create_relation(CONTROL_RELATION), |info| info.relation);
+        for number in new_numbers {
+            create_relation(number);
+        }
+        records.push(Record::WritePages {
+            relation,
+            fork: Fork::MAIN,
+            first_block: BlockNumber(0),
+            images: vec![PageImage::new(control.encode().to_vec().into())],
+        });
+        let mut appender = LogAppender::new(
+            client,
+            self.snapshot.database,
+            self.epoch,
+            self.snapshot.lsn,
+        );
+        let lsn = appender.submit_records(records);
+        ControlWrite { appender, lsn }
+    }
+}
+
+/// The records of [`Attachment::submit_control`].
+pub struct ControlWrite {
+    appender: LogAppender,
+    lsn: Lsn,
+}
+
+impl ControlWrite {
+    /// Fails with [`ClientError::Timeout`] after `timeout`, and can then be called again.
+    pub fn wait_until_durable(&mut self, timeout: Duration) -> Result<Lsn> {
+        self.appender.append_records(Vec::new(), timeout)?;
+        Ok(self.lsn)
+    }
+}

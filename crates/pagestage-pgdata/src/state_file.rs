@@ -1,0 +1,153 @@
+//! The extension's files in a data directory.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use pagestage_proto::Lsn;
+
+use crate::{Error, PathContext, Result, RunId};
+
+/// Relative to the data directory, which is every server process's working directory.
+pub const DIRECTORY: &str = "pagestage";
+
+/// Starts the contents of every file, which continue with decimal numbers.
+const VERSION_PREFIX: &str = "v1 ";
+
+const RUN_FILE_NAME: &str = "run";
+
+/// Ties a data directory to one state of its store database.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct RunState {
+    pub run_id: RunId,
+    /// Differs from `run_id` while a start changes the control page, which then has either.
+    pub next_run_id: RunId,
+    /// The last checkpoint depends on the store's log up to this LSN.
+    pub checkpoint_lsn: Lsn,
+    /// The store had the WAL up to this position at the last checkpoint.
+    pub checkpoint_wal_end: u64,
+    /// Whether the directory is from a restore, and no server has accepted it yet.
+    pub is_restored: bool,
+}
+
+impl RunState {
+    /// Returns the default if `data_directory` has no such file.
+    pub fn read(data_directory: &Path) -> Result<Self> {
+        let [
+            run_id,
+            next_run_id,
+            checkpoint_lsn,
+            checkpoint_wal_end,
+            is_restored,
+        ] = read_numbers(&get_path(data_directory, RUN_FILE_NAME))?;
+        Ok(Self {
+            run_id: RunId(run_id),
+            next_run_id: RunId(next_run_id),
+            checkpoint_lsn: Lsn(checkpoint_lsn),
+            checkpoint_wal_end,
+            is_restored: is_restored != 0,
+        })
+    }
+
+    pub fn write(&self, data_directory: &Path) -> Result<()> {
+        let numbers = [
+            self.run_id.0,
+            self.next_run_id.0,
+            self.checkpoint_lsn.0,
+            self.checkpoint_wal_end,
+            self.is_restored.into(),
+        ];
+        write_numbers(&get_path(data_directory, RUN_FILE_NAME), &numbers)
+    }
+}
+
+pub fn get_path(data_directory: &Path, name: &str) -> PathBuf {
+    data_directory.join(DIRECTORY).join(name)
+}
+
+/// Returns the number in the file `name` of the working directory's server, or 0 without the file.
+pub fn read_number(name: &str) -> Result<u64> {
+    read_numbers(&get_path(Path::new(""), name)).map(|[number]| number)
+}
+
+/// The inverse of [`read_number`].
+pub fn write_number(name: &str, number: u64) -> Result<()> {
+    write_numbers(&get_path(Path::new(""), name), &[number])
+}
+
+fn read_numbers<const N: usize>(path: &Path) -> Result<[u64; N]> {
+    let Some(bytes) = read_file(path)? else {
+        return Ok([0; N]);
+    };
+    let parse_text = || {
+        let fields = str::from_utf8(&bytes)
+            .ok()?
+            .strip_prefix(VERSION_PREFIX)?
+            .split_whitespace();
+        let numbers: Option<Vec<_>> = fields.map(|field| field.parse().ok()).collect();
+        numbers?.try_into().ok()
+    };
+    parse_text().ok_or_else(|| Error::UnknownFormat(format!("file {path:?}")))
+}
+
+fn write_numbers(path: &Path, numbers: &[u64]) -> Result<()> {
+    let fields: Vec<_> = numbers.iter().map(u64::to_string).collect();
+    replace_file(
+        path,
+        format!("{VERSION_PREFIX}{}\n", fields.join(" ")).as_bytes(),
+    )
+}
+
+/// Returns the contents of `path`, or `None` if it does not exist.
+pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_path("read", path),
+    }
+}
+
+/// Replaces the file `path` atomically and durably.
+pub fn replace_file(path: &Path, contents: &[u8]) -> Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let write_and_rename = || {
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(contents)?;
+        // Without this sync, power loss could leave an empty file under the final name.
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write_and_rename().with_path("write", path)?;
+    sync_directory(path.with_file_name("."))
+}
+
+/// Removes the file `path`, if it exists.
+pub fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path("remove", path),
+    }
+}
+
+/// Makes the creation, renaming and removal of the entries of `path` survive power loss.
+pub fn sync_directory(path: impl AsRef<Path>) -> Result<()> {
+    File::open(&path)
+        .and_then(|directory| directory.sync_all())
+        .with_path("fsync", path)
+}
+
+/// Returns the names in the directory `path`; none if it does not exist.
+pub fn list_directory(path: impl AsRef<Path>) -> Result<Vec<String>> {
+    let entries = match fs::read_dir(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result.with_path("list", &path)?,
+    };
+    entries
+        .map(|entry| {
+            Ok(entry
+                .with_path("list", &path)?
+                .file_name()
+                .to_string_lossy()
+                .into_owned())
+        })
+        .collect()
+}

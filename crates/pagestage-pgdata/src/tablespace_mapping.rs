@@ -1,0 +1,110 @@
+//! New locations for the tablespaces of a restored server.
+//!
+//! The restore applies them to the base copy. It also leaves them in the data directory, because
+//! the WAL creates the tablespaces that are newer than that copy.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, PathContext, Result, state_file};
+
+const FILE_NAME: &str = "tablespace-mapping";
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablespaceMapping(Vec<(PathBuf, PathBuf)>);
+
+impl TablespaceMapping {
+    /// Parses arguments of the form `OLD=NEW`. As in `pg_basebackup`, `\=` is an `=` in a path.
+    pub fn parse(arguments: &[String]) -> Result<Self> {
+        let parse_argument = |argument: &String| {
+            // A command-line argument cannot contain NUL.
+            let escaped = argument.replace("\\=", "\0");
+            let paths: Vec<_> = (escaped.split('='))
+                .map(|path| PathBuf::from(path.replace('\0', "=")))
+                .collect();
+            match <[PathBuf; 2]>::try_from(paths) {
+                Ok([old, new]) if old.is_absolute() && new.is_absolute() => Ok((old, new)),
+                _ => Err(Error::InvalidMapping(argument.clone())),
+            }
+        };
+        arguments
+            .iter()
+            .map(parse_argument)
+            .collect::<Result<_>>()
+            .map(Self)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn map_location<'a>(&'a self, location: &'a Path) -> &'a Path {
+        let entry = self.0.iter().find(|(old, _)| old == location);
+        entry.map_or(location, |(_, new)| new)
+    }
+
+    /// Fails if the new directory of `location` holds the files of another server.
+    pub fn check_unused(&self, location: &Path) -> Result<()> {
+        let location = self.map_location(location);
+        let names = state_file::list_directory(location)?;
+        if names.iter().any(|name| name.starts_with("PG_")) {
+            return Err(Error::TablespaceInUse(location.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// Creates the new directory of `location`, and `link` to it.
+    pub fn create_link(&self, location: &Path, link: &Path) -> Result<()> {
+        let location = self.map_location(location);
+        create_private_directory(location)?;
+        std::os::unix::fs::symlink(location, link).with_path("create", link)
+    }
+
+    /// Returns the empty mapping if `data_directory` has none.
+    pub fn read(data_directory: &Path) -> Result<Self> {
+        let path = state_file::get_path(data_directory, FILE_NAME);
+        match state_file::read_file(&path)?.map(|bytes| postcard::from_bytes(&bytes)) {
+            None => Ok(Self::default()),
+            Some(Ok((FORMAT_VERSION, mapping))) => Ok(mapping),
+            Some(_) => Err(Error::UnknownFormat(format!("file {path:?}"))),
+        }
+    }
+
+    pub fn write(&self, data_directory: &Path) -> Result<()> {
+        let bytes = pagestage_proto::encode(&(FORMAT_VERSION, self));
+        state_file::replace_file(&state_file::get_path(data_directory, FILE_NAME), &bytes)
+    }
+
+    pub fn remove(data_directory: &Path) -> Result<()> {
+        state_file::remove_file(&state_file::get_path(data_directory, FILE_NAME))
+    }
+}
+
+/// Creates `path` and its parents, and gives `path` the mode that the server requires.
+pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
+    (DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .and_then(|()| std::fs::set_permissions(path, PermissionsExt::from_mode(0o700)))
+        .with_path("create", path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_need_two_absolute_paths() {
+        let mapping = TablespaceMapping::parse(&[r"/a\=b/=/c".into()]).unwrap();
+        assert_eq!(mapping.map_location(Path::new("/a=b")), Path::new("/c"));
+        assert_eq!(mapping.map_location(Path::new("/a")), Path::new("/a"));
+        for argument in ["", "/a", "/a=", "a=/b", "/a=/b=/c"] {
+            assert!(
+                TablespaceMapping::parse(&[argument.into()]).is_err(),
+                "{argument}"
+            );
+        }
+    }
+}
