@@ -64,12 +64,12 @@ impl TablespaceMapping {
         std::os::unix::fs::symlink(location, link).with_path("create", link)
     }
 
-    /// Returns the empty mapping if `data_directory` has none.
-    pub fn read(data_directory: &Path) -> Result<Self> {
+    /// Returns `None` unless `data_directory` is from a restore, and has not completed a start.
+    pub fn read(data_directory: &Path) -> Result<Option<Self>> {
         let path = state_file::get_path(data_directory, FILE_NAME);
         match state_file::read_file(&path)?.map(|bytes| postcard::from_bytes(&bytes)) {
-            None => Ok(Self::default()),
-            Some(Ok((FORMAT_VERSION, mapping))) => Ok(mapping),
+            None => Ok(None),
+            Some(Ok((FORMAT_VERSION, mapping))) => Ok(Some(mapping)),
             Some(_) => Err(Error::UnknownFormat(format!("file {path:?}"))),
         }
     }

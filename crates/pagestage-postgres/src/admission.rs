@@ -12,11 +12,14 @@ use pgrx::prelude::*;
 
 use crate::error::OrRaise;
 use crate::interrupt::WaitEvent;
-use crate::{node, relation, wal_position};
+use crate::{node, relation};
 
-/// Log space beyond `pagestage.log_capacity`. An admitted write takes two pages, so 256 processes
-/// can be between admission and append. Any others wait in the append.
-pub const HEADROOM_PAGE_COUNT: usize = 512;
+/// An admitted write takes two pages, so 256 processes can be between admission and append. Any
+/// others wait in the append.
+pub const WRITE_HEADROOM_PAGE_COUNT: usize = 512;
+
+/// Log space beyond `pagestage.log_capacity`: for admitted writes, and for the WAL that precedes them.
+pub const HEADROOM_PAGE_COUNT: usize = WRITE_HEADROOM_PAGE_COUNT + 1536;
 
 thread_local! {
     /// Whether the server has already obtained admission for this process's next page write.
@@ -50,7 +53,7 @@ pub fn wait_for_headroom(manager: &StorageManager) -> pagestage::Result<()> {
 /// Precedes a logged change that may depend on the WAL.
 pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
     wait_for_headroom(manager)?;
-    wal_position::record_flush_position(manager)
+    wait_for_wal(manager)
 }
 
 /// Precedes a logged drop. On a full store it uses the headroom, because the refused pages leave the
@@ -59,7 +62,7 @@ pub fn prepare_drop(manager: &StorageManager) -> pagestage::Result<()> {
     if !manager.is_store_full() {
         wait_for_headroom(manager)?;
     }
-    wal_position::record_flush_position(manager)
+    wait_for_wal(manager)
 }
 
 /// Precedes a logged page write. The page must not change afterwards, because a hint bit depends
@@ -68,5 +71,10 @@ pub fn prepare_write(manager: &StorageManager) -> pagestage::Result<()> {
     if !IS_WRITE_ADMITTED.take() {
         wait_for_headroom(manager)?;
     }
-    wal_position::record_flush_position(manager)
+    wait_for_wal(manager)
+}
+
+/// Orders the caller's next record after the WAL on which it may depend (W1).
+pub fn wait_for_wal(manager: &StorageManager) -> pagestage::Result<()> {
+    node::get_node().header.wal.wait_until_shipped(manager)
 }

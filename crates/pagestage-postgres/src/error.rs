@@ -1,10 +1,9 @@
 //! Errors of the extension, and their conversion to server errors.
 
-use std::io;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pagestage::ErrorKind;
+pub use pagestage_pgdata::PathContext;
 use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::prelude::*;
@@ -15,26 +14,21 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error(transparent)]
     Manager(#[from] pagestage::Error),
-    #[error("could not {operation} {path:?}: {cause}")]
-    Io {
-        operation: &'static str,
-        path: PathBuf,
-        cause: io::Error,
-    },
+    #[error(transparent)]
+    DataDirectory(#[from] pagestage_pgdata::Error),
     #[error("the library must be loaded via shared_preload_libraries")]
     NotPreloaded,
     #[error("the store did not accept a write within {0:?}")]
     StoreTimeout(Duration),
     #[error("invalid value for {name}: {detail}")]
     InvalidSetting { name: &'static str, detail: String },
-    #[error("{0} is damaged or has an unknown format version")]
-    UnknownFormat(String),
     #[error(
         "file {0:?} requests a standby, archive recovery or a backup restore; none is supported, \
-         because WAL and base backups do not contain all pages of the store"
+         because WAL and base backups do not contain all pages of the store; use `pagestage \
+         postgres restore`"
     )]
     UnsupportedRecovery(&'static str),
-    #[error("the store is not accessible in single-user mode")]
+    #[error("the store, which crash recovery also needs, is not accessible in single-user mode")]
     SingleUserMode,
     #[error("the service process could not start; its error is earlier in the server log")]
     ServiceFailed,
@@ -47,17 +41,15 @@ pub enum Error {
     #[error("store database {0} holds another server's relations; change pagestage.database")]
     ForeignDatabase(DatabaseId),
     #[error(
-        "the data directory (sequence number {local_sequence}) and store database {database} \
-         (sequence number {store_sequence}) are from different points in time"
+        "the data directory and store database {0} are from different points in time: another copy \
+         of the server has run since, or the store has lost data; `pagestage postgres restore` \
+         creates a data directory from the store"
     )]
-    SequenceMismatch {
-        database: DatabaseId,
-        local_sequence: u64,
-        store_sequence: u64,
-    },
+    RunMismatch(DatabaseId),
     #[error(
         "the WAL ends at {}, but store database {database} depends on the WAL up to {}; the data \
-         directory is an outdated copy, or has lost WAL",
+         directory is an outdated copy, or has lost WAL; `pagestage postgres restore` creates a \
+         current one",
         format_wal_position(*wal_end),
         format_wal_position(*store_position)
     )]
@@ -89,9 +81,11 @@ impl Error {
     fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
             Self::Manager(error) => get_manager_sql_state(error),
-            Self::Io { .. } | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
+            Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_)) => {
+                ERRCODE_DATA_CORRUPTED
+            }
+            Self::DataDirectory(_) | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
             Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
-            Self::UnknownFormat(_) => ERRCODE_DATA_CORRUPTED,
             Self::RelationNotFound(_) => ERRCODE_UNDEFINED_FILE,
             Self::UnsupportedRecovery(_) | Self::SingleUserMode | Self::SecondTablespace(_) => {
                 ERRCODE_FEATURE_NOT_SUPPORTED
@@ -101,7 +95,7 @@ impl Error {
             | Self::ForeignDatabase(_)
             | Self::WalTooShort { .. }
             | Self::MissingChecksums
-            | Self::SequenceMismatch { .. } => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+            | Self::RunMismatch(_) => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         }
     }
 }
@@ -168,20 +162,5 @@ impl<T, E: Into<Error>> OrRaise<T> for Result<T, E> {
                 detail
             );
         }
-    }
-}
-
-/// Adds the operation and the path to an I/O error.
-pub trait PathContext<T> {
-    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T>;
-}
-
-impl<T> PathContext<T> for io::Result<T> {
-    fn with_path(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T> {
-        self.map_err(|cause| Error::Io {
-            operation,
-            path: path.as_ref().to_owned(),
-            cause,
-        })
     }
 }

@@ -4,16 +4,15 @@
 //! recreates the file, so the directory needs an fsync only at checkpoints.
 
 use std::fmt;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use pagestage_pgdata::state_file;
 use pagestage_proto::RelationNumber;
 use pgrx::pg_sys::TransactionId;
 
 use crate::error::{Error, PathContext, Result};
-use crate::state_file;
 
 pub const DIRECTORY: &str = "pagestage/intents";
 
@@ -21,6 +20,8 @@ pub const DIRECTORY: &str = "pagestage/intents";
 pub enum IntentKind {
     /// Expose the relation after a commit, and drop it after an abort.
     Create,
+    /// Like [`Self::Create`], in the new database of a CREATE DATABASE.
+    Copy,
     /// Expose the relation after a commit. After an abort it is an invalid index and stays hidden.
     Build,
     /// Drop the relation after a commit.
@@ -28,11 +29,16 @@ pub enum IntentKind {
 }
 
 impl IntentKind {
-    const ALL: [Self; 3] = [Self::Create, Self::Build, Self::Drop];
+    const ALL: [Self; 4] = [Self::Create, Self::Copy, Self::Build, Self::Drop];
+
+    pub fn is_creation(self) -> bool {
+        matches!(self, Self::Create | Self::Copy)
+    }
 
     fn get_name(self) -> &'static str {
         match self {
             Self::Create => "create",
+            Self::Copy => "copy",
             Self::Build => "build",
             Self::Drop => "drop",
         }
@@ -55,16 +61,12 @@ impl Intent {
     }
 
     pub fn create_file(&self) -> Result<()> {
-        File::create(self.get_path())
-            .map(drop)
-            .with_path("create", self.get_path())
+        File::create(self.get_path()).with_path("create", self.get_path())?;
+        Ok(())
     }
 
     pub fn remove_file(&self) -> Result<()> {
-        match fs::remove_file(self.get_path()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_path("remove", self.get_path()),
-        }
+        Ok(state_file::remove_file(&self.get_path())?)
     }
 }
 
@@ -105,7 +107,8 @@ impl FromStr for Intent {
                 top_xid: top_xid.parse::<u32>().ok()?.into(),
             })
         };
-        parse_fields()
-            .ok_or_else(|| Error::UnknownFormat(format!("intent {text:?} in {DIRECTORY}")))
+        parse_fields().ok_or_else(|| {
+            pagestage_pgdata::Error::UnknownFormat(format!("intent {text:?} in {DIRECTORY}")).into()
+        })
     }
 }

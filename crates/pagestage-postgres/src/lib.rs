@@ -8,8 +8,9 @@
 //! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
 //! | `build`, `build_table`, `participant` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
-//! | `lifecycle`, `unlogged` | startup and checkpoints |
-//! | `pairing`, `wal_position`, `wal_end` | refusal of a data directory that does not match the store |
+//! | `wal_shipper`, `wal_files`, `commit_wait`, `base_copy` | the copy of the WAL and the local files in the store |
+//! | `startup`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
+//! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
 //!
@@ -19,31 +20,35 @@
 //! for the call. The service's other threads never call into the server.
 
 mod admission;
+mod base_copy;
 mod build;
 mod build_table;
+mod commit_wait;
 mod error;
 mod ffi;
 mod intent;
 mod interrupt;
 mod lifecycle;
 mod node;
-mod pairing;
 mod participant;
 mod readahead;
+mod redo;
 mod relation;
 mod resolve;
 mod service;
 mod settings;
 mod shared_memory;
 mod smgr;
-mod state_file;
+mod startup;
 mod tablespace;
 mod transaction;
 mod unlogged;
+mod upgrade;
 mod views;
 mod wal;
-mod wal_end;
-mod wal_position;
+mod wal_files;
+mod wal_scan;
+mod wal_shipper;
 
 use pgrx::prelude::*;
 
@@ -63,6 +68,11 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     finish_startup: Some(lifecycle::finish_startup),
     admit_write: Some(admission::admit_write),
     begin_chunk: Some(readahead::begin_chunk),
+    begin_startup: Some(startup::begin_startup),
+    intercept_redo: Some(redo::intercept_redo),
+    wal_written: Some(wal_shipper::record_wal_write),
+    wait_for_wal: Some(commit_wait::wait_for_wal),
+    file_copy_logged: Some(base_copy::record_file_copy),
 };
 
 /// Entry point of the library.
@@ -73,6 +83,7 @@ pub extern "C-unwind" fn _PG_init() {
         Error::NotPreloaded.raise();
     }
     settings::define_settings();
+    settings::raise_wal_level();
     shared_memory::install_hooks();
     build::install_hooks();
     tablespace::install_hook();

@@ -1,14 +1,16 @@
-//! Server startup and checkpoints.
+//! Checks of the data directory, the end of startup, and checkpoints.
 
 use std::fs;
 use std::path::Path;
 
+use pagestage_pgdata::TablespaceMapping;
+use pagestage_pgdata::state_file::{self, RunState};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{intent, pairing, state_file, tablespace, unlogged, wal, wal_position};
+use crate::{admission, intent, tablespace, unlogged, wal};
 
 /// Refuses every kind of recovery but crash recovery, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
@@ -21,7 +23,7 @@ pub fn prepare_data_directory() -> Result<()> {
     fs::create_dir_all(intent::DIRECTORY).with_path("create", intent::DIRECTORY)?;
     // Power loss must not remove a directory whose files have been synced.
     state_file::sync_directory(state_file::DIRECTORY)?;
-    state_file::sync_directory(".")
+    Ok(state_file::sync_directory(".")?)
 }
 
 /// Refuses data checksums that an unpatched `pg_checksums` has set only in the local files. It runs
@@ -36,7 +38,7 @@ pub fn check_data_checksums() -> Result<()> {
     } else if were_disabled && tablespace::get_link_path().exists() {
         Err(Error::MissingChecksums)
     } else {
-        state_file::write_number(FILE_NAME, are_disabled.into())
+        Ok(state_file::write_number(FILE_NAME, are_disabled.into())?)
     }
 }
 
@@ -50,12 +52,15 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 }
 
 fn recover_relations() -> Result<()> {
-    advance_sequence()?;
+    node::get_manager()?;
     resolve::resolve_intents(Phase::Startup)?;
     unlogged::restore_relations()?;
     node::get_node().set_flag(Flag::StartupComplete);
     wal::log_marker();
-    Ok(())
+    // No commit may be acknowledged before the store can restore it (P6).
+    node::wait_for_flag(Flag::BaseCopyStored)?;
+    TablespaceMapping::remove(Path::new(""))?;
+    Ok(state_file::sync_directory(state_file::DIRECTORY)?)
 }
 
 /// Runs in the checkpointer, after it has written the buffers and before it logs the checkpoint.
@@ -68,21 +73,21 @@ fn sync_store(flags: u32) -> Result<()> {
     let node = node::get_node();
     let is_shutdown = flags & pg_sys::CHECKPOINT_IS_SHUTDOWN != 0;
     pagestage_fault::hit("postgres.checkpoint.buffers_written");
-    // Redo will start after the WAL records of these writes. Before the service is ready, no
-    // process can have written.
-    if node.has_flag(Flag::ServiceReady) {
-        node::get_manager()?.flush_log()?;
+    // In single-user mode, no process can have written. The next start stores a new base copy.
+    if node.has_flag(Flag::DirectoryAccepted) {
+        record_checkpoint()?;
     }
-    // Until this flag is set, the startup process owns the intents and the sequence number.
+    // Until this flag is set, the startup process owns the intents.
     if node.has_flag(Flag::StartupComplete) {
         resolve::resolve_intents(Phase::Running)?;
-        wal_position::drop_superseded_relations(&node::get_manager()?)?;
-        advance_sequence()?;
         if is_shutdown {
             unlogged::save_relations()?;
         } else {
             wal::log_marker();
         }
+    } else {
+        // Redo will not recreate the intents that it has created so far.
+        state_file::sync_directory(intent::DIRECTORY)?;
     }
     if is_shutdown {
         node.set_flag(Flag::ShutdownCheckpointComplete);
@@ -91,9 +96,25 @@ fn sync_store(flags: u32) -> Result<()> {
     Ok(())
 }
 
-fn advance_sequence() -> Result<()> {
-    // SAFETY: the control file is in shared memory.
-    pairing::advance_sequence(&node::get_manager()?, unsafe {
-        pg_sys::GetSystemIdentifier()
-    })
+/// Waits until the store has the checkpoint's pages and the WAL that the checkpoint lets the server
+/// remove, and records that in the data directory.
+fn record_checkpoint() -> Result<()> {
+    let manager = node::get_manager()?;
+    // SAFETY: the positions are valid while WAL can be inserted. Otherwise this is a restartpoint.
+    let wal_end = unsafe {
+        if pg_sys::XLogInsertAllowed() {
+            let position = pg_sys::GetXLogInsertRecPtr();
+            pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr());
+            position
+        } else {
+            node::get_node().header.wal.get_written_end()
+        }
+    };
+    admission::wait_for_wal(&manager)?;
+    let state = RunState {
+        checkpoint_lsn: manager.flush_log()?,
+        checkpoint_wal_end: wal_end,
+        ..RunState::read(Path::new(""))?
+    };
+    Ok(state.write(Path::new(""))?)
 }

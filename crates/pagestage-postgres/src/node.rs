@@ -1,7 +1,7 @@
 //! The compute node in the server's shared memory, and each process's attachment to it.
 
 use std::cell::{Cell, RefCell};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagestage::{NodeConfig, StorageManager};
@@ -10,9 +10,10 @@ use pgrx::prelude::*;
 
 use crate::build_table::BuildTable;
 use crate::error::{Error, Result};
+use crate::wal_shipper::WalProgress;
 
 /// How often the startup process checks for a shutdown request while the service starts.
-const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Events in the life of a node. Each happens at most once per shared memory segment.
 #[derive(Clone, Copy)]
@@ -23,6 +24,10 @@ pub enum Flag {
     /// Recovery has resolved the intents and restored the unlogged relations.
     StartupComplete = 4,
     ShutdownCheckpointComplete = 8,
+    /// The startup process has begun a run, so the service may attach.
+    DirectoryAccepted = 16,
+    /// The store has all that a restore needs.
+    BaseCopyStored = 32,
 }
 
 shared_struct! {
@@ -30,6 +35,13 @@ shared_struct! {
         flags: AtomicU32,
         /// OID of the tablespace in the store, or 0.
         tablespace: AtomicU32,
+        pub timeline: AtomicU32,
+        pub run_id: AtomicU64,
+        /// A base copy with an earlier redo position is invalid.
+        pub min_redo_position: AtomicU64,
+        /// The redo position of the base copy in the store.
+        pub base_redo_position: AtomicU64,
+        pub wal: WalProgress,
     }
 }
 
@@ -40,8 +52,6 @@ pub struct Node {
     /// The storage manager's memory.
     pub region: Region,
     pub config: &'static NodeConfig,
-    /// The end of the WAL when this shared memory was created.
-    pub initial_wal_end: u64,
 }
 
 impl Node {
@@ -89,7 +99,7 @@ pub fn get_manager() -> Result<StorageManager> {
 #[cold]
 fn attach_manager() -> Result<StorageManager> {
     let node = get_node();
-    wait_for_service(node)?;
+    wait_for_flag(Flag::ServiceReady)?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
     reserve_descriptors(node.config);
@@ -123,17 +133,18 @@ pub unsafe extern "C-unwind" fn detach_manager() {
     MANAGER.take();
 }
 
-/// Only the startup process can get here before the service is ready.
-fn wait_for_service(node: &Node) -> Result<()> {
+/// Waits for the service to set `flag`. Only startup, and a checkpoint of it, can have to wait.
+pub fn wait_for_flag(flag: Flag) -> Result<()> {
+    let node = get_node();
     // SAFETY: reads a process-local flag.
     if !unsafe { pg_sys::IsUnderPostmaster } {
         return Err(Error::SingleUserMode);
     }
-    while !node.has_flag(Flag::ServiceReady) {
+    while !node.has_flag(flag) {
         if node.has_flag(Flag::ServiceFailed) {
             return Err(Error::ServiceFailed);
         }
-        // SAFETY: may exit the process, which holds no state of the storage manager yet.
+        // SAFETY: may exit the process, which is in no call of the storage manager.
         unsafe { crate::ffi::HandleStartupProcInterrupts() };
         std::thread::sleep(SHUTDOWN_CHECK_INTERVAL);
     }

@@ -18,11 +18,6 @@ pub fn get_number(locator: RelFileLocator) -> RelationNumber {
     RelationNumber(u64::from(locator.dbOid.to_u32()) << 32 | u64::from(locator.relNumber.to_u32()))
 }
 
-/// Returns whether the relation is the extension's own. Those have database OID 0.
-pub fn is_internal(number: RelationNumber) -> bool {
-    number.0 >> 32 == 0
-}
-
 /// The inverse of [`get_number`].
 pub fn get_locator(number: RelationNumber) -> RelFileLocator {
     RelFileLocator {

@@ -1,14 +1,14 @@
 //! Carries out the intents of finished transactions, at startup and at every checkpoint.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 
+use pagestage_pgdata::state_file;
 use pagestage_proto::RelationNumber;
 use pgrx::prelude::*;
 
-use crate::error::{PathContext, Result};
+use crate::error::Result;
 use crate::intent::{self, Intent, IntentKind};
-use crate::{ffi, node, relation, smgr, state_file, transaction};
+use crate::{ffi, node, relation, smgr, transaction};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -44,8 +44,11 @@ pub fn resolve_intents(phase: Phase) -> Result<()> {
             (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
                 drop_relation(number, phase)?
             }
-            (IntentKind::Drop, Outcome::Committed) => drop_relation(number, phase)?,
-            (IntentKind::Create, _) | (IntentKind::Build, Outcome::Committed) => {
+            (IntentKind::Copy, Outcome::Aborted) | (IntentKind::Drop, Outcome::Committed) => {
+                drop_relation(number, phase)?
+            }
+            (IntentKind::Create | IntentKind::Copy, _)
+            | (IntentKind::Build, Outcome::Committed) => {
                 provisional.extend(transaction::lookup_provisional(&manager, number)?);
             }
             (IntentKind::Build | IntentKind::Drop, _) => {}
@@ -106,7 +109,7 @@ fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
     }
 }
 
-fn drop_relation(number: RelationNumber, phase: Phase) -> Result<()> {
+pub fn drop_relation(number: RelationNumber, phase: Phase) -> Result<()> {
     let handle = relation::open_handle(number);
     // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
     let (locator, is_unlogged) = unsafe {
@@ -129,10 +132,7 @@ fn drop_relation(number: RelationNumber, phase: Phase) -> Result<()> {
 fn is_mapped_catalog(number: RelationNumber) -> Result<bool> {
     let locator = relation::get_locator(number);
     let path = relation::get_database_directory(locator.dbOid).join("pg_filenode.map");
-    let bytes = match std::fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        result => result.with_path("read", &path)?,
-    };
+    let bytes = state_file::read_file(&path)?.unwrap_or_default();
     // After an 8-byte header come pairs of OID and file number; unused pairs are zero.
     let file_number = locator.relNumber.to_u32().to_ne_bytes();
     Ok(bytes

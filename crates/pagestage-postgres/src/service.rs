@@ -1,22 +1,23 @@
 //! The background worker that is the node's service process.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use pagestage::{ErrorKind, Service, StorageManager};
+use pagestage::{ErrorKind, Service};
+use pagestage_pgdata::archive::ServerPaths;
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
 
+use crate::base_copy::BaseCopier;
 use crate::error::Result;
 use crate::node::{self, Flag, Node};
-use crate::{admission, pairing, wal_position};
+use crate::wal_files::WalFiles;
+use crate::{settings, wal_shipper};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Without evictions, a copy of the data directory would match the store but lack later commits.
-const WAL_POSITION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes the postmaster reset the server as after a crash (F6).
 const RESET_EXIT_CODE: i32 = 2;
@@ -45,15 +46,16 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         .log_internal_errors(false)
         .init();
     let node = node::get_node();
-    // SAFETY: the control file is in shared memory, and the exit callback has no preconditions.
-    let system_id = unsafe {
+    // SAFETY: the exit callback has no preconditions, and the segment size is fixed.
+    let segment_bytes = unsafe {
         // After exit code 1 the postmaster would restart only this worker, on the old shared memory.
         pg_sys::before_shmem_exit(Some(reset_server_on_failure), 0.into());
-        pg_sys::GetSystemIdentifier()
+        pg_sys::wal_segment_size as u64
     };
+    let paths = settings::get_server_paths();
     // Signals are still blocked. The service's threads inherit that mask from this thread, so the
     // server's signal handlers run only on the main thread.
-    let starter = thread::spawn(move || start_service(node, system_id));
+    let starter = thread::spawn(move || start_service(node, paths, segment_bytes));
     // SAFETY: the handlers are the server's own, or empty.
     unsafe {
         // Checkpoints need the service until the end, so only the postmaster's SIGUSR2 stops it.
@@ -67,7 +69,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         }
     }
     match starter.join().expect("the service's start does not panic") {
-        Ok(service) => supervise_service(node, service),
+        Ok((service, shipper)) => supervise_service(node, service, shipper),
         Err(error) => {
             // A reset would repeat the failure, so the startup process stops the server instead.
             log!("pagestage: could not start the service: {error}");
@@ -92,7 +94,14 @@ pub extern "C-unwind" fn reset_server_on_failure(exit_code: i32, _argument: pg_s
 }
 
 /// Runs outside the main thread, so it must not call into the server.
-fn start_service(node: &Node, system_id: u64) -> Result<Service> {
+fn start_service(
+    node: &'static Node,
+    paths: ServerPaths,
+    segment_bytes: u64,
+) -> Result<(Service, JoinHandle<Result<()>>)> {
+    while !node.has_flag(Flag::DirectoryAccepted) {
+        thread::sleep(START_CHECK_INTERVAL);
+    }
     let service = loop {
         match Service::start(&node.region, node.config) {
             Err(error) if error.kind() == ErrorKind::Retryable => {
@@ -102,41 +111,31 @@ fn start_service(node: &Node, system_id: u64) -> Result<Service> {
             result => break result?,
         }
     };
-    let manager = StorageManager::attach(&node.region, node.config)?;
-    pairing::check_sequence(&manager, system_id)?;
-    // A copy that advanced the sequence number would lock out the current data directory.
-    wal_position::check_wal_end(&manager, node.initial_wal_end)?;
-    pairing::advance_sequence(&manager, system_id)?;
-    Ok(service)
+    let copier = BaseCopier::open(node, paths)?;
+    thread::spawn(move || copier.run());
+    let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
+    Ok((
+        service,
+        thread::spawn(move || wal_shipper::ship_wal(node, files)),
+    ))
 }
 
-fn supervise_service(node: &Node, service: Service) {
+fn supervise_service(node: &Node, service: Service, shipper: JoinHandle<Result<()>>) {
     node.set_flag(Flag::ServiceReady);
-    let mut record_time = Instant::now();
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
-        if record_time.elapsed() >= WAL_POSITION_INTERVAL {
-            record_time = Instant::now();
-            if let Err(error) = try_record_wal_position() {
-                log!("pagestage: could not record the WAL position: {error}");
-            }
-        }
         if let Err(error) = service.check_health() {
             FATAL!("pagestage: {error}");
+        }
+        if shipper.is_finished() {
+            let error = shipper.join().ok().and_then(Result::err);
+            let detail = error.map_or("it panicked".into(), |error| error.to_string());
+            FATAL!("pagestage: the WAL shipper has stopped: {detail}");
         }
     }
     if let Err(error) = service.shutdown() {
         // The shutdown checkpoint has already made every write durable.
         log!("pagestage: could not stop the service cleanly: {error}");
     }
-}
-
-/// Does not wait for an unavailable store.
-fn try_record_wal_position() -> Result<()> {
-    let manager = node::get_manager()?;
-    if manager.has_log_space(admission::HEADROOM_PAGE_COUNT)? {
-        wal_position::record_flush_position(&manager)?;
-    }
-    Ok(())
 }
 
 /// Waits up to `timeout`, and returns whether the service must stop. Exits if the postmaster died.

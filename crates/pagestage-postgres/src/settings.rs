@@ -1,17 +1,21 @@
 //! The `pagestage.*` configuration parameters.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage::{NodeConfig, PublishMode};
 use pagestage_client::ClientConfig;
+use pagestage_pgdata::archive::ServerPaths;
+use pagestage_pgdata::state_file;
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
 
 use crate::error::{Error, PathContext, Result};
-use crate::{admission, state_file};
+use crate::{admission, base_copy, node, tablespace};
 
 type TextSetting = GucSetting<Option<CString>>;
 type IntegerSetting = GucSetting<i32>;
@@ -124,6 +128,48 @@ fn define_integer_settings() {
         c"Microseconds that builds may add to queries' page reads before they are slowed.");
 }
 
+/// With `minimal`, the WAL lacks the contents of new local relations, which a restore needs (P6).
+pub fn raise_wal_level() {
+    // SAFETY: the postmaster has not yet used the setting, and the arguments are C strings.
+    unsafe {
+        if pg_sys::wal_level == pg_sys::WalLevel::WAL_LEVEL_MINIMAL as i32 {
+            log!("pagestage: raising wal_level from minimal to replica, which a restore needs");
+            pg_sys::SetConfigOption(
+                c"wal_level".as_ptr(),
+                c"replica".as_ptr(),
+                pg_sys::GucContext::PGC_POSTMASTER,
+                pg_sys::GucSource::PGC_S_OVERRIDE,
+            );
+        }
+    }
+}
+
+pub fn get_max_relations() -> u32 {
+    MAX_RELATIONS.get().unsigned_abs()
+}
+
+pub fn get_server_paths() -> ServerPaths {
+    // SAFETY: the server has set these variables to C strings, which are copied.
+    let [config_file, hba_file, ident_file, log_directory] = unsafe {
+        [
+            pg_sys::ConfigFileName,
+            pg_sys::HbaFileName,
+            pg_sys::IdentFileName,
+            pg_sys::Log_directory,
+        ]
+        .map(|text| Path::new(OsStr::from_bytes(CStr::from_ptr(text).to_bytes())).to_owned())
+    };
+    let mut emptied_directories = node::get_node().config.get_staging_directories();
+    emptied_directories.extend(std::path::absolute(log_directory));
+    ServerPaths {
+        config_file,
+        hba_file,
+        ident_file,
+        emptied_directories,
+        tablespace_version_name: tablespace::get_version_name(),
+    }
+}
+
 pub fn get_publish_mode() -> PublishMode {
     match PUBLISH_MODE.get() {
         PublishModeSetting::Streamed => PublishMode::Streamed,
@@ -142,7 +188,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         load_client_config()?,
     );
     config.limits.max_processes = max_processes;
-    config.limits.max_relations = get_integer(&MAX_RELATIONS);
+    config.limits.max_relations = get_max_relations() + base_copy::RESERVED_RELATION_COUNT;
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
     config.limits.max_builds = get_integer(&MAX_BUILDS);
     // SAFETY: reads a setting that is fixed at server start.

@@ -11,7 +11,7 @@ use pgrx::prelude::*;
 use crate::build_table::{BuildSlot, BuildTable};
 use crate::error::{OrRaise, Result};
 use crate::node::{self, Header, Node};
-use crate::{lifecycle, settings, tablespace, wal_end};
+use crate::{lifecycle, settings, tablespace};
 
 /// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
 struct MemoryLayout {
@@ -85,7 +85,6 @@ unsafe extern "C-unwind" fn initialize_memory() {
         builds: BuildTable::new(memory.view(layout.builds)),
         region: memory.view(layout.region),
         config: &layout.config,
-        initial_wal_end: wal_end::find_wal_end(),
     };
     pagestage::initialize_memory(&node.region, node.config).or_raise();
     node.set_tablespace(tablespace::read_oid().or_raise());

@@ -17,7 +17,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
 use crate::interrupt::{self, WaitEvent};
-use crate::{admission, ffi, node, participant, readahead, relation, transaction, wal_position};
+use crate::{admission, ffi, node, participant, readahead, relation, settings, transaction};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
 /// store. The next checkpoint completes them.
@@ -81,21 +81,31 @@ pub unsafe extern "C-unwind" fn create_storage(
     persistence: std::ffi::c_char,
 ) {
     let number = get_number(handle);
+    let manager = node::get_manager().or_raise();
+    let max_relations = settings::get_max_relations();
+    if manager.get_statistics().catalog_entries >= max_relations.into() {
+        Error::from(pagestage::Error::CatalogFull { max_relations }).raise();
+    }
     // SAFETY: the handle is valid. The server logs DROP DATABASE for a tablespace only if the
     // database has a directory in it.
-    unsafe {
+    let is_own_database = unsafe {
         let locator = (*handle).smgr_rlocator.locator;
         pg_sys::TablespaceCreateDbspace(locator.spcOid, locator.dbOid, false);
-    }
+        locator.dbOid == pg_sys::MyDatabaseId
+    };
     if persistence as u8 != pg_sys::RELPERSISTENCE_TEMP {
+        let kind = if is_own_database {
+            IntentKind::Create
+        } else {
+            IntentKind::Copy
+        };
         // The intent is durable first, so that a crash leaves no relation without one.
-        transaction::expose_at_commit(IntentKind::Create, number).or_raise();
+        transaction::expose_at_commit(kind, number).or_raise();
     }
     let kind = match persistence as u8 {
         pg_sys::RELPERSISTENCE_PERMANENT => RelationKind::Provisional,
         _ => RelationKind::LocalOnly,
     };
-    let manager = node::get_manager().or_raise();
     if kind == RelationKind::Provisional {
         admission::prepare_change(&manager).or_raise();
     }
@@ -108,12 +118,6 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
     if fork == INIT_FORKNUM {
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdcreate(handle, fork, is_redo) };
-    }
-    let manager = node::get_manager().or_raise();
-    let number = get_number(handle);
-    // Redo calls this for every block, also of relations that a later record drops.
-    if is_redo && manager.lookup_relation(number).or_raise().is_none() {
-        manager.create(number, RelationKind::Provisional).or_raise();
     }
     let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     if !manager.has_fork(relation, Fork(fork as u8)).or_raise() {
@@ -153,7 +157,9 @@ unsafe extern "C-unwind" fn unlink_fork(
         return;
     }
     if is_redo {
-        remove_storage(locator, true, None).or_raise();
+        // The store may have a later relation with this number, so only an intent drops one.
+        // SAFETY: has no preconditions, and tolerates missing files.
+        unsafe { ffi::mdunlink(locator, InvalidForkNumber, true) };
     } else {
         remove_storage(locator, false, Some(DROP_TIMEOUT))
             .or_warn("The next checkpoint drops the relation from the store.");
@@ -168,11 +174,11 @@ pub fn remove_storage(
 ) -> Result<()> {
     if locator.backend == pg_sys::INVALID_PROC_NUMBER {
         if !is_recovery {
-            // SAFETY: the position is the end of a record. An abort record is not flushed by
-            // itself, and without it redo would not expect the relation to be missing.
+            // SAFETY: the position is the end of a record. The drop must follow all WAL about the
+            // relation (W1), and an abort record is not flushed by itself.
             unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
             // `mdunlink` keeps this empty file until after the next checkpoint. It blocks reuse of
-            // the file number while redo could repeat the drop and so destroy a build without WAL.
+            // the file number while an intent could repeat the drop.
             let path = relation::get_database_directory(locator.locator.dbOid)
                 .join(locator.locator.relNumber.to_u32().to_string());
             if path.parent().is_some_and(std::path::Path::exists) {
@@ -395,7 +401,7 @@ unsafe extern "C-unwind" fn truncate_fork(
     // Redo can request a larger size, if the store already has a later truncation.
     if block_count < old_block_count {
         if descriptor.persistence == Persistence::Permanent {
-            wal_position::record_flush_position(&manager).or_raise();
+            admission::wait_for_wal(&manager).or_raise();
         }
         manager
             .truncate(relation, Fork(fork as u8), block_count)

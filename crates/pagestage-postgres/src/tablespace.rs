@@ -9,13 +9,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
+use pagestage_pgdata::archive::TABLESPACE_DIRECTORY;
+use pagestage_pgdata::{layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::{admission, ffi, intent, node, relation, settings, state_file};
+use crate::{admission, base_copy, ffi, intent, node, relation, settings, wal};
 
 const FILE_NAME: &str = "tablespace";
 
@@ -79,9 +81,16 @@ fn register_tablespace(tablespace: Oid) -> Result<()> {
     if previous != Oid::INVALID {
         // Redo must not meet records of the previous OID, which it would apply to local files.
         wait_for_checkpoint();
+        // SAFETY: reads shared memory.
+        base_copy::require_redo_position(unsafe { pg_sys::GetRedoRecPtr() });
     }
+    wal::log_tablespace(tablespace, || save_oid(tablespace))
+}
+
+/// Makes `tablespace` the one in the store.
+pub fn save_oid(tablespace: Oid) -> Result<()> {
     state_file::write_number(FILE_NAME, tablespace.to_u32().into())?;
-    node.set_tablespace(tablespace);
+    node::get_node().set_tablespace(tablespace);
     create_link(tablespace)
 }
 
@@ -90,25 +99,35 @@ pub fn get_link_path() -> &'static Path {
     Path::new(OsStr::from_bytes(pg_sys::SMGR_TABLESPACE_LINK.to_bytes()))
 }
 
-fn get_link_target(tablespace: Oid) -> PathBuf {
-    format!("pg_tblspc/{}", tablespace.to_u32()).into()
+/// Returns the path of any tablespace, which is usually a link to its location.
+pub fn get_directory(tablespace: Oid) -> PathBuf {
+    Path::new(TABLESPACE_DIRECTORY).join(tablespace.to_u32().to_string())
+}
+
+/// Returns the name of this server version's subdirectory of a tablespace.
+pub fn get_version_name() -> String {
+    format!(
+        "PG_{}_{}",
+        pg_sys::PG_MAJORVERSION_NUM,
+        pg_sys::CATALOG_VERSION_NO
+    )
 }
 
 /// Creates the link if it is missing, as in a data directory of version 0.1.0.
 pub fn restore_link(tablespace: Oid) -> Result<()> {
-    if get_link_target(tablespace).exists() && !get_link_path().exists() {
+    if get_directory(tablespace).exists() && !get_link_path().exists() {
         create_link(tablespace)?;
     }
     Ok(())
 }
 
 fn create_link(tablespace: Oid) -> Result<()> {
-    let (path, target) = (get_link_path(), get_link_target(tablespace));
+    let (path, target) = (get_link_path(), get_directory(tablespace));
     if path.is_symlink() {
         fs::remove_file(path).with_path("remove", path)?;
     }
     std::os::unix::fs::symlink(target, path).with_path("create", path)?;
-    state_file::sync_directory(".")
+    Ok(state_file::sync_directory(".")?)
 }
 
 fn wait_for_checkpoint() {
@@ -119,7 +138,7 @@ fn wait_for_checkpoint() {
 
 /// The invalid OID stands for all databases.
 fn is_in_database(number: RelationNumber, database: Oid) -> bool {
-    !relation::is_internal(number)
+    !layout::is_hidden(number)
         && (database == Oid::INVALID || relation::get_locator(number).dbOid == database)
 }
 
@@ -154,7 +173,7 @@ pub fn count_bytes(descriptor: &RelationDescriptor) -> i64 {
         * PAGE_SIZE as i64
 }
 
-/// Called by DROP DATABASE, by a failed CREATE DATABASE, and by the redo of both.
+/// Called by DROP DATABASE and by a failed CREATE DATABASE, but not by their redo.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
     drop_relations(database).or_raise();
@@ -162,6 +181,8 @@ pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
 
 fn drop_relations(database: Oid) -> Result<()> {
     let manager = node::get_manager()?;
+    // SAFETY: the position is the end of a record. The drops must follow all WAL about them (W1).
+    unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
     for descriptor in list_relations(database)? {
         admission::prepare_drop(&manager)?;
         manager.drop_relation(descriptor.relation)?;
@@ -173,8 +194,7 @@ fn drop_relations(database: Oid) -> Result<()> {
     let mut intents = intent::list_intents()?;
     intents.retain(|intent| is_in_database(intent.number, database));
     intents.iter().try_for_each(intent::Intent::remove_file)?;
-    // SAFETY: reads a process-local flag.
-    if !intents.is_empty() && !unsafe { pg_sys::InRecovery } {
+    if !intents.is_empty() {
         wait_for_checkpoint();
     }
     Ok(())

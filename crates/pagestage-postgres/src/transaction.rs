@@ -105,13 +105,17 @@ fn prepare_commit() -> Result<()> {
         // SAFETY: the transaction is still in progress.
         relations.retain(|&(_, xid)| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) });
     });
+    record_intents(IntentKind::Drop, &list_pending_drops())
+}
+
+/// Returns the relations that the current transaction drops if it commits.
+pub fn list_pending_drops() -> Vec<RelationNumber> {
     let mut locators = std::ptr::null_mut();
     // SAFETY: the server returns an array of that length in the transaction's memory.
-    let numbers = unsafe {
+    unsafe {
         let locator_count = pg_sys::smgrGetPendingDeletes(true, &mut locators);
         select_owned_relations(locators, locator_count)
-    };
-    record_intents(IntentKind::Drop, &numbers)
+    }
 }
 
 #[pg_guard]

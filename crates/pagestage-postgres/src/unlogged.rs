@@ -6,12 +6,13 @@
 //! replaced the files with copies of the init forks.
 
 use pagestage::{Persistence, RelationKind};
+use pagestage_pgdata::state_file;
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, Page, RelationId, RelationNumber};
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
 use pgrx::pg_sys::{Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::Result;
-use crate::{ffi, node, relation, state_file, tablespace};
+use crate::{ffi, node, relation, tablespace};
 
 /// `md` requires this alignment for direct I/O.
 #[repr(align(4096))]

@@ -1,5 +1,7 @@
 //! The SQL functions that `sql/pagestage--1.0.sql` declares.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use pagestage::Persistence;
 use pagestage_proto::{Visibility, WaitReason};
 use pgrx::PgRelation;
@@ -55,15 +57,25 @@ fn format_wait_reason(reason: WaitReason) -> String {
     }
 }
 
-/// Returns the integer fields of [`pagestage::Statistics`].
+/// Returns the integer fields of [`pagestage::Statistics`], and the state of the WAL in the store.
 #[pg_extern(sql = false)]
 fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value, i64))> {
     let statistics = node::get_manager().or_raise().get_statistics();
     let fields = toml::Table::try_from(statistics).expect("the counters are below 2^63");
+    let header = &node::get_node().header;
+    let (shipped_end, written_end) = (header.wal.get_shipped_end(), header.wal.get_written_end());
+    let wal_fields = [
+        ("unshipped_wal_bytes", written_end - shipped_end),
+        (
+            "restore_wal_bytes",
+            shipped_end.saturating_sub(header.base_redo_position.load(SeqCst)),
+        ),
+    ];
     TableIterator::new(
         fields
             .into_iter()
-            .filter_map(|(name, value)| Some((name, value.as_integer()?))),
+            .filter_map(|(name, value)| Some((name, value.as_integer()?)))
+            .chain(wal_fields.map(|(name, value)| (name.to_owned(), value as i64))),
     )
 }
 

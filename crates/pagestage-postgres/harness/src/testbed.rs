@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use pagestage_cluster::{ClusterOptions, LocalCluster};
@@ -9,7 +10,7 @@ use pagestage_fault::{Action, ArmedFault, Rule};
 use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
 
 use crate::run_directory::get_program;
-use crate::{RunDirectory, Server, Session, retry_until_ok};
+use crate::{RunDirectory, Server, Session, create_command, retry_until_ok, run_command};
 
 /// The store database that the server writes.
 pub const DATABASE: DatabaseId = DatabaseId(0);
@@ -83,6 +84,26 @@ impl Testbed {
              ALTER DATABASE postgres SET default_tablespace = pagestage",
             location.display()
         ))
+    }
+
+    /// Returns the command that restores the store's server as `server`.
+    pub fn create_restore_command(&self, server: &Server) -> Command {
+        let mut command = create_command("pagestage");
+        command.args(["postgres", "restore", "--database", &DATABASE.to_string()]);
+        command.arg("--cluster").arg(self.cluster.get_directory());
+        command.arg("--pgdata").arg(server.get_data_directory());
+        command
+    }
+
+    /// Kills the server, deletes all its files, and starts a server that is restored from the store.
+    pub fn destroy_and_restore(&mut self) -> Result<()> {
+        self.server.kill()?;
+        for link in fs::read_dir(self.server.get_data_directory().join("pg_tblspc"))? {
+            fs::remove_dir_all(link?.path().canonicalize()?)?;
+        }
+        fs::remove_dir_all(self.server.get_data_directory())?;
+        run_command(&mut self.create_restore_command(&self.server))?;
+        self.server.start()
     }
 
     pub fn connect(&self) -> Result<Session> {

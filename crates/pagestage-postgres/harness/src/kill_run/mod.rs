@@ -29,7 +29,7 @@ const CRASH_POINTS: &[&str] = &[
     "postgres.unlink.started",
     "postgres.checkpoint.buffers_written",
     "postgres.resolve.flushed",
-    "postgres.pairing.file_written",
+    "postgres.wal.read",
     "postgres.checkpoint.store_synced",
     "manager.write.file_written",
     "manager.finish.sealed",

@@ -126,7 +126,8 @@ fn local_only_relations_survive_only_a_clean_restart() -> Result<()> {
         session.query_column::<String>("SELECT DISTINCT state FROM pagestage_relations")?,
         ["local-only"]
     );
-    assert_eq!(session.get_statistic("logged_page_writes")?, write_count);
+    // Only the WAL of the catalog changes is logged. Each table alone has over 500 pages.
+    assert!(session.get_statistic("logged_page_writes")? - write_count < 200);
     for _ in 0..2 {
         testbed.server.stop()?;
         testbed.server.start()?;

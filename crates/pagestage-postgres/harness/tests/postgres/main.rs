@@ -5,17 +5,19 @@ mod commands;
 mod differential;
 mod load;
 mod operations;
+mod old_disks;
 mod outages;
 mod recovery;
 mod refusals;
 mod regression;
 mod rewrites;
+mod restores;
 mod transactions;
 
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
-use pagestage_postgres_harness::{Session, Testbed, retry_until_ok};
+use pagestage_postgres_harness::{Server, Session, Testbed, retry_until_ok, run_command};
 use postgres::error::SqlState;
 
 /// Rows of the table `items`. An index on `name` is larger than the tests' shared buffers.
@@ -37,6 +39,29 @@ fn start_with_items(settings: &str) -> Result<(Testbed, Session)> {
         format_insert("items", 1, ITEM_COUNT)
     ))?;
     Ok((testbed, session))
+}
+
+fn assert_fails_with<T>(result: Result<T>, expected: &str) {
+    let error = result.err();
+    let message = format!(
+        "{:#}",
+        error.unwrap_or_else(|| panic!("expected the error {expected:?}"))
+    );
+    assert!(
+        message.contains(expected),
+        "expected {expected:?} in: {message}"
+    );
+}
+
+/// Returns a stopped server with a copy of the testbed's data directory.
+fn copy_server(testbed: &Testbed, name: &str) -> Result<Server> {
+    let copy = Server::new(testbed.directory.get_path().join(name))?;
+    let directories = [
+        testbed.server.get_data_directory(),
+        copy.get_data_directory(),
+    ];
+    run_command(std::process::Command::new("cp").arg("-a").args(directories))?;
+    Ok(copy)
 }
 
 /// Waits until the SQL expression `condition` is true.

@@ -55,11 +55,14 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
 }
 
 #[test]
-fn cancel_ends_the_wait_of_a_commit_but_not_the_commit() -> Result<()> {
+fn cancel_ends_the_wait_of_a_local_commit_but_not_the_commit() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     testbed.cluster.kill_all_nodes()?;
-    let creation = BackgroundScript::start(&testbed, "CREATE TABLE created (id int)")?;
+    let creation = BackgroundScript::start(
+        &testbed,
+        "SET synchronous_commit = local; CREATE TABLE created (id int)",
+    )?;
     wait_until(
         &mut session,
         "EXISTS (SELECT FROM pg_class WHERE relname = 'created')",
@@ -74,6 +77,47 @@ fn cancel_ends_the_wait_of_a_commit_but_not_the_commit() -> Result<()> {
     );
     testbed.cluster.up()?;
     testbed.check_consistency()
+}
+
+#[test]
+fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    session.run_script("CREATE TABLE local (id int) TABLESPACE pg_default; BEGIN; INSERT INTO local VALUES (0); PREPARE TRANSACTION 'first'")?;
+    testbed.cluster.kill_all_nodes()?;
+    let start_waiting = |session: &mut Session, script: &str| -> Result<BackgroundScript> {
+        let script = BackgroundScript::start(&testbed, script)?;
+        wait_for_event(session, &format!("pid = {}", script.pid), "SyncRep")?;
+        Ok(script)
+    };
+    let cancelled = start_waiting(&mut session, "INSERT INTO local VALUES (1)")?;
+    let waiting = [
+        "INSERT INTO local VALUES (2)",
+        "COMMIT PREPARED 'first'",
+        "BEGIN; INSERT INTO local VALUES (3); PREPARE TRANSACTION 'second'",
+    ]
+    .map(|script| start_waiting(&mut session, script));
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", cancelled.pid))?;
+    assert!(cancelled.join().is_err());
+    assert!(
+        testbed
+            .server
+            .read_log()
+            .contains("ends without an acknowledgement")
+    );
+    for mode in ["local", "off"] {
+        session.run_script(&format!(
+            "SET synchronous_commit = {mode}; INSERT INTO local VALUES (4)"
+        ))?;
+    }
+    testbed.cluster.up()?;
+    waiting.into_iter().try_for_each(|script| script?.join())?;
+    assert_eq!(
+        session.query_column::<i32>("SELECT id FROM local ORDER BY id")?,
+        [0, 1, 2, 4, 4]
+    );
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
 }
 
 #[test]
@@ -99,7 +143,7 @@ fn checkpoint_does_not_complete_before_the_store_has_its_writes() -> Result<()> 
     let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
     session.run_statement("CHECKPOINT")?;
     testbed.cluster.kill_all_nodes()?;
-    session.run_script("DELETE FROM items WHERE id <= 1000; SET statement_timeout = '2s'")?;
+    session.run_script("SET synchronous_commit = local; DELETE FROM items WHERE id <= 1000; SET statement_timeout = '2s'")?;
     assert_eq!(
         *session.expect_error("CHECKPOINT")?.code(),
         SqlState::QUERY_CANCELED

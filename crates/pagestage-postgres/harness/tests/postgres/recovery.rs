@@ -68,7 +68,7 @@ fn recovery_waits_for_an_unavailable_store() -> Result<()> {
         testbed
             .server
             .read_log()
-            .find("automatic recovery in progress")
+            .find("database system was interrupted")
             .context("recovery has not started")
     })?;
     assert!(testbed.connect().is_err());

@@ -2,34 +2,9 @@
 
 use std::fs;
 
-use pagestage_postgres_harness::{DATABASE, Server, create_command, run_command};
-use pagestage_proto::ReadPoint;
+use pagestage_postgres_harness::create_command;
 
 use super::*;
-
-fn assert_fails_with<T>(result: Result<T>, expected: &str) {
-    let message = format!(
-        "{:#}",
-        result
-            .err()
-            .unwrap_or_else(|| panic!("expected the error {expected:?}"))
-    );
-    assert!(
-        message.contains(expected),
-        "expected {expected:?} in: {message}"
-    );
-}
-
-/// Returns a stopped server with a copy of the testbed's data directory.
-fn copy_server(testbed: &Testbed, name: &str) -> Result<Server> {
-    let copy = Server::new(testbed.directory.get_path().join(name))?;
-    let directories = [
-        testbed.server.get_data_directory(),
-        copy.get_data_directory(),
-    ];
-    run_command(std::process::Command::new("cp").arg("-a").args(directories))?;
-    Ok(copy)
-}
 
 #[test]
 fn file_level_copies_are_refused() -> Result<()> {
@@ -147,7 +122,7 @@ fn old_and_foreign_data_directories_are_refused() -> Result<()> {
 fn unknown_format_versions_are_refused_untouched() -> Result<()> {
     let (mut testbed, _) = start_with_items("")?;
     testbed.server.stop()?;
-    for name in ["tablespace", "sequence", "intents/v2.create.1.3.3"] {
+    for name in ["tablespace", "run", "intents/v2.create.1.3.3"] {
         let path = testbed
             .server
             .get_data_directory()
@@ -161,114 +136,6 @@ fn unknown_format_versions_are_refused_untouched() -> Result<()> {
         original.map_or_else(|_| fs::remove_file(&path), |bytes| fs::write(&path, bytes))?;
     }
     testbed.server.start()?;
-    testbed.check_consistency()
-}
-
-#[test]
-fn copy_from_after_the_last_checkpoint_is_refused_and_changes_nothing() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
-    session.run_script("CREATE TABLE dropped AS SELECT 1; CHECKPOINT")?;
-    // Each second script changes the store in a way that the copy's WAL does not describe.
-    let scenarios = [
-        ("eviction", "SELECT", "DELETE FROM items WHERE id % 3 = 0"),
-        (
-            "hint-bits",
-            "BEGIN; DELETE FROM items WHERE id % 3 = 1",
-            "COMMIT; SELECT count(*) FROM items",
-        ),
-        ("drop", "SELECT", "DROP TABLE dropped"),
-    ];
-    for (name, script_before_copy, script_after_copy) in scenarios {
-        let mut session = testbed.connect()?;
-        session.run_script(script_before_copy)?;
-        let mut copy = copy_server(&testbed, name)?;
-        session.run_script(script_after_copy)?;
-        // These wait until the store has the evicted pages and the drop.
-        let row_count = session.count_rows("items")?;
-        testbed.check_store_matches_catalog()?;
-        testbed.server.kill()?;
-        for _ in 0..2 {
-            fs::write(copy.get_directory().join("log"), "")?;
-            assert_fails_with(copy.start(), "is an outdated copy");
-        }
-        testbed.server.start()?;
-        assert_eq!(testbed.connect()?.count_rows("items")?, row_count, "{name}");
-    }
-    testbed.check_consistency()
-}
-
-#[test]
-fn copy_that_lacks_only_commits_does_not_replace_the_running_server() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
-    session.run_statement("CHECKPOINT")?;
-    let mut copy = copy_server(&testbed, "copy")?;
-    fs::remove_file(copy.get_data_directory().join("postmaster.pid"))?;
-    let mut client = testbed.cluster.create_client()?;
-    let mut get_store_lsn = || anyhow::Ok(client.list_relations(DATABASE, ReadPoint::Latest)?.0);
-    // No page is evicted, so only the WAL position reaches the store. The first one may be older
-    // than the copy.
-    for id in [1, 2] {
-        let previous_lsn = get_store_lsn()?;
-        session.run_statement(&format!("DELETE FROM items WHERE id = {id}"))?;
-        retry_until_ok(|| {
-            (get_store_lsn()? > previous_lsn)
-                .then_some(())
-                .context("no record")
-        })?;
-    }
-    assert_fails_with(copy.start(), "is an outdated copy");
-    // The copy has ended the writer's epoch.
-    testbed.server.wait_for_reset(1)?;
-    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT - 2);
-    testbed.check_consistency()
-}
-
-fn restart_before_second_position_relation(testbed: &mut Testbed) -> Result<()> {
-    testbed.server.stop()?;
-    // The last segment before 16 GiB, where the second position relation starts.
-    run_command(
-        create_command("pg_resetwal")
-            .arg("--next-wal-file=0000000100000003000000FF")
-            .arg(testbed.server.get_data_directory()),
-    )?;
-    testbed.server.start()
-}
-
-#[test]
-fn full_catalog_does_not_block_writes_and_drops() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("pagestage.max_relations = 3")?;
-    let error = session.expect_error("CREATE TABLE refused ()")?;
-    assert_eq!(*error.code(), SqlState::CONFIGURATION_LIMIT_EXCEEDED);
-    restart_before_second_position_relation(&mut testbed)?;
-    testbed
-        .connect()?
-        .run_script("SELECT pg_switch_wal(); DELETE FROM items; DROP TABLE items")?;
-    testbed.check_consistency()
-}
-
-#[test]
-fn wal_position_is_checked_across_position_relations() -> Result<()> {
-    let (mut testbed, _) = start_with_items("checkpoint_timeout = 1d")?;
-    restart_before_second_position_relation(&mut testbed)?;
-    let mut copy = copy_server(&testbed, "copy")?;
-    let mut session = testbed.connect()?;
-    // The scans write hint bits while the flush position is the end of a switched segment.
-    session.run_script(
-        "BEGIN; DELETE FROM items; ROLLBACK; SELECT pg_switch_wal();
-         SELECT count(*) FROM items; SELECT count(*) FROM items",
-    )?;
-    testbed.server.kill()?;
-    assert_fails_with(copy.start(), "depends on the WAL up to 4/");
-    testbed.server.start()?;
-    testbed.connect()?.run_statement("CHECKPOINT")?;
-    let mut later_copy = copy_server(&testbed, "later-copy")?;
-    testbed
-        .connect()?
-        .run_statement("CREATE TABLE created ()")?;
-    testbed.server.kill()?;
-    assert_fails_with(later_copy.start(), "depends on the WAL up to 4/");
-    testbed.server.start()?;
-    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
     testbed.check_consistency()
 }
 

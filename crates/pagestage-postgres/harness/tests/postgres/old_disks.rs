@@ -1,0 +1,172 @@
+//! A data directory that is behind the store catches up, or is refused without an effect (W5).
+
+use std::fs;
+
+use pagestage_fault::Action;
+use pagestage_postgres_harness::{DATABASE, TIMEOUT, create_command};
+
+use super::*;
+
+#[test]
+fn copy_of_the_last_run_catches_up_and_the_original_is_refused() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    session.run_script(
+        "CREATE TABLE dropped AS SELECT 1; CHECKPOINT; BEGIN; DELETE FROM items WHERE id % 3 = 1",
+    )?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    // The store receives hint bits, evicted pages, a drop and a build that the copy's WAL lacks.
+    session.run_script(
+        "COMMIT; SELECT count(*) FROM items; DELETE FROM items WHERE id % 3 = 0; DROP TABLE dropped;
+         CREATE INDEX items_name ON items (name); CREATE TABLE local TABLESPACE pg_default AS TABLE items",
+    )?;
+    testbed.server.kill()?;
+    std::mem::swap(&mut testbed.server, &mut copy);
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    assert_eq!(
+        session.compare_scans("items_name", "items WHERE name > ''")? as i64,
+        ITEM_COUNT / 3
+    );
+    assert_eq!(session.count_rows("local")?, ITEM_COUNT / 3);
+
+    assert_fails_with(copy.start(), "from different points in time");
+    session.run_statement("DELETE FROM items WHERE id = 2")?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    testbed.check_consistency()
+}
+
+#[test]
+fn copy_that_lacks_commits_does_not_disturb_the_running_server() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session.run_statement("CHECKPOINT")?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    fs::remove_file(copy.get_data_directory().join("postmaster.pid"))?;
+    session.run_statement("DELETE FROM items WHERE id = 1")?;
+    assert_fails_with(copy.start(), "already has a writer with a live lease");
+    session.run_statement("DELETE FROM items WHERE id = 2")?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    testbed.check_consistency()
+}
+
+#[test]
+fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_statement("CHECKPOINT")?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    restores::renew_base_copy(&mut session)?;
+    testbed.server.kill()?;
+    let mut client = testbed.cluster.create_client()?;
+    let control_path = copy.get_data_directory().join("global/pg_control");
+    let control_file = fs::read(&control_path)?;
+    assert_fails_with(copy.start(), "is an outdated copy");
+    assert_eq!(fs::read(&control_path)?, control_file);
+    // The first start has taken two epochs, and the refused one none.
+    client.send_heartbeat(DATABASE, pagestage_proto::Epoch(2), Vec::new())?;
+    testbed.server.start()?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn lost_wal_directory_is_fetched_again() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_script("CHECKPOINT; DELETE FROM items WHERE id > 1000")?;
+    testbed.server.kill()?;
+    let directory = testbed.server.get_data_directory().join("pg_wal");
+    fs::remove_dir_all(&directory)?;
+    fs::create_dir(&directory)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, 1000);
+    testbed.check_consistency()
+}
+
+#[test]
+fn local_commits_of_an_outage_survive_a_kill_in_each_step_of_the_start() -> Result<()> {
+    let mut testbed = Testbed::start("synchronous_commit = local\nshared_buffers = 64MB")?;
+    let points = [
+        "postgres.startup.attached",
+        "postgres.startup.file_written",
+        "postgres.startup.control_written",
+        "postgres.wal.read",
+        "postgres.checkpoint.buffers_written",
+    ];
+    for (index, point) in points.into_iter().enumerate() {
+        let mut session = testbed.connect()?;
+        testbed.cluster.kill_all_nodes()?;
+        // Neither the relation's creation nor its WAL reaches the store.
+        let script =
+            format!("BEGIN; CREATE TABLE table{index} AS SELECT 1; PREPARE TRANSACTION 'local'");
+        session.run_script(&script)?;
+        testbed.server.kill()?;
+        testbed.cluster.up()?;
+        let pause = testbed.arm_point(point, Action::Pause)?;
+        testbed.server.spawn_postmaster()?;
+        pause.wait_for_hit(TIMEOUT)?;
+        testbed.server.kill()?;
+        drop(pause);
+        testbed.server.start()?;
+        testbed
+            .connect()?
+            .run_script("SET synchronous_commit = on; COMMIT PREPARED 'local'")?;
+    }
+    testbed.destroy_and_restore()?;
+    for index in 0..points.len() {
+        assert_eq!(testbed.connect()?.count_rows(&format!("table{index}"))?, 1);
+    }
+    testbed.check_consistency()
+}
+
+#[test]
+fn full_catalog_stops_neither_the_wal_nor_drops() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("pagestage.max_relations = 5")?;
+    let error = session.expect_error("CREATE TABLE refused ()")?;
+    assert_eq!(*error.code(), SqlState::CONFIGURATION_LIMIT_EXCEEDED);
+    restores::renew_base_copy(&mut session)?;
+    session.run_statement("DELETE FROM items WHERE id > 10")?;
+    testbed.destroy_and_restore()?;
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("items")?, 10);
+    session.run_statement("DROP TABLE items")?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn changes_without_the_extension_lead_to_a_new_base_copy() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    testbed.server.stop()?;
+    let directory = testbed.server.get_data_directory();
+    let mut reset = create_command("pg_resetwal");
+    run_command(
+        reset
+            .args([
+                "--wal-segsize=128",
+                "--next-wal-file=00000001000000030000001F",
+            ])
+            .arg(&directory),
+    )?;
+    testbed.server.append_settings("min_wal_size = 256MB")?;
+    testbed.server.start()?;
+    testbed
+        .connect()?
+        .run_script("SELECT pg_switch_wal(); DELETE FROM items WHERE id > 10")?;
+    testbed.destroy_and_restore()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, 10);
+
+    testbed.server.stop()?;
+    let script = testbed.server.get_directory().join("script");
+    fs::write(
+        &script,
+        "CREATE TABLE offline TABLESPACE pg_default AS SELECT 1",
+    )?;
+    let mut single_user = create_command("postgres");
+    run_command(
+        single_user
+            .args(["--single", "-D"])
+            .arg(&directory)
+            .arg("postgres")
+            .stdin(fs::File::open(script)?),
+    )?;
+    testbed.server.start()?;
+    testbed.destroy_and_restore()?;
+    assert_eq!(testbed.connect()?.count_rows("offline")?, 1);
+    testbed.check_consistency()
+}

@@ -1,0 +1,328 @@
+//! Accepts a data directory, completes its WAL from the store, and begins a new run (W5).
+//!
+//! The startup process does this before the server reads the WAL or changes its control file.
+
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use pagestage_client::{ClientError, StoreClient};
+use pagestage_pgdata::layout::{self, CONTROL_RELATION};
+use pagestage_pgdata::state_file::{self, RunState};
+use pagestage_pgdata::{Attachment, Control, RunId, Snapshot, StoredControl, TablespaceMapping};
+use pagestage_proto::{RelationNumber, StoreError};
+use pgrx::pg_sys::{ControlFileData, DBState};
+use pgrx::prelude::*;
+
+use crate::error::{Error, OrRaise, PathContext, Result};
+use crate::node::{self, Flag};
+use crate::wal_files::{self, WalFiles};
+use crate::wal_scan::{self, WalSummary};
+use crate::{ffi, redo, tablespace, upgrade};
+
+/// How long a data directory that is behind waits for the lease of its previous run to expire.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(25);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_startup(control_file: *const ControlFileData) {
+    // SAFETY: the control file is in shared memory, and no other process changes it yet.
+    let (control_file, is_single_user) = unsafe { (&*control_file, !pg_sys::IsUnderPostmaster) };
+    if !is_single_user {
+        DataDirectory::open(control_file)
+            .and_then(DataDirectory::begin_run)
+            .or_raise();
+        node::get_node().set_flag(Flag::DirectoryAccepted);
+    } else if control_file.state != DBState::DB_SHUTDOWNED {
+        // The store may have WAL that the directory has lost.
+        Error::SingleUserMode.raise();
+    }
+}
+
+struct DataDirectory<'a> {
+    control_file: &'a ControlFileData,
+    state: RunState,
+    wal: WalSummary,
+    client: StoreClient,
+}
+
+/// Repeats `operation` through a store outage.
+fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
+    loop {
+        match operation() {
+            Err(Error::DataDirectory(pagestage_pgdata::Error::Client(
+                error @ ClientError::Timeout { .. },
+            ))) => {
+                log!("pagestage: waiting for the page store: {error}")
+            }
+            result => return result,
+        }
+        handle_interrupts();
+    }
+}
+
+fn handle_interrupts() {
+    // SAFETY: may exit the process, which holds no shared state.
+    unsafe { ffi::HandleStartupProcInterrupts() };
+}
+
+fn open_wal_files(control_file: &ControlFileData) -> WalFiles {
+    WalFiles::new(
+        control_file.checkPointCopy.ThisTimeLineID,
+        control_file.xlog_seg_size.into(),
+    )
+}
+
+fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
+    wal_scan::scan_wal(
+        open_wal_files(control_file),
+        control_file.checkPointCopy.redo,
+    )
+}
+
+impl<'a> DataDirectory<'a> {
+    fn open(control_file: &'a ControlFileData) -> Result<Self> {
+        let mut client =
+            StoreClient::new(&node::get_node().config.store).map_err(pagestage::Error::from)?;
+        client.set_interrupt_check(|| {
+            handle_interrupts();
+            false
+        });
+        Ok(Self {
+            control_file,
+            state: RunState::read(Path::new(""))?,
+            wal: scan_wal(control_file)?,
+            client,
+        })
+    }
+
+    fn begin_run(mut self) -> Result<()> {
+        let config = node::get_node().config;
+        // A refusal here has taken no epoch, and has changed nothing.
+        let store_wal_end = retry_on_timeout(|| {
+            let snapshot = Snapshot::read_latest(&mut self.client, config.database)?;
+            self.check_snapshot(&snapshot)
+        })?;
+        let attachment = self.attach_writer(store_wal_end > self.wal.end)?;
+        pagestage_fault::hit("postgres.startup.attached");
+        // Only now is the store's state final.
+        let snapshot = &attachment.snapshot;
+        let store_wal_end = retry_on_timeout(|| self.check_snapshot(snapshot))?;
+        if store_wal_end > self.wal.end {
+            self.fetch_wal(snapshot, store_wal_end)?;
+        }
+        if self.state.is_restored {
+            self.check_tablespaces()?;
+        }
+
+        let (control, shipped_end) = self.plan_run(snapshot, store_wal_end);
+        self.state.next_run_id = control.run_id;
+        if let StoredControl::Current(previous) = snapshot.control {
+            self.state.run_id = previous.run_id;
+        }
+        // The file is written first, so a crash leaves it with the identity that the store has.
+        self.state.write(Path::new(""))?;
+        pagestage_fault::hit("postgres.startup.file_written");
+        let lost_numbers = self.list_lost_relations(snapshot, store_wal_end);
+        let mut write = attachment.submit_control(&self.client, lost_numbers, &control);
+        self.state.checkpoint_lsn =
+            retry_on_timeout(|| Ok(write.wait_until_durable(Duration::from_secs(2))?))?;
+        pagestage_fault::hit("postgres.startup.control_written");
+        (self.state.run_id, self.state.is_restored) = (control.run_id, false);
+        self.state.write(Path::new(""))?;
+        upgrade::remove_sequence_file()?;
+
+        let header = &node::get_node().header;
+        header.run_id.store(control.run_id.0, SeqCst);
+        header
+            .timeline
+            .store(self.control_file.checkPointCopy.ThisTimeLineID, SeqCst);
+        header.wal.initialize(shipped_end, self.wal.end);
+        redo::prepare_redo(self.wal.relations)
+    }
+
+    /// Fails unless the directory can continue from `snapshot`. Returns the end of the store's WAL.
+    fn check_snapshot(&mut self, snapshot: &Snapshot) -> Result<u64> {
+        let (database, state) = (snapshot.database, &self.state);
+        let (system_id, is_same_run) = match snapshot.control {
+            StoredControl::Missing => {
+                let is_empty =
+                    (snapshot.relations.keys()).all(|&number| number == CONTROL_RELATION);
+                (
+                    is_empty.then_some(self.control_file.system_identifier),
+                    upgrade::matches_sequence(state, 0)?,
+                )
+            }
+            StoredControl::Legacy(control) => (
+                Some(control.system_id),
+                upgrade::matches_sequence(state, control.sequence)?,
+            ),
+            StoredControl::Current(control) => (
+                Some(control.system_id),
+                [state.run_id, state.next_run_id].contains(&control.run_id),
+            ),
+        };
+        if system_id != Some(self.control_file.system_identifier) {
+            return Err(Error::ForeignDatabase(database));
+        }
+        if !is_same_run || snapshot.lsn < state.checkpoint_lsn {
+            return Err(Error::RunMismatch(database));
+        }
+        let store_wal_end = snapshot.find_wal_end(&mut self.client)?;
+        let (required_end, can_fetch) = match snapshot.control {
+            StoredControl::Current(control) => (
+                store_wal_end,
+                // The server replays nothing after a clean shutdown.
+                self.wal.end >= control.wal_start
+                    && self.control_file.state != DBState::DB_SHUTDOWNED,
+            ),
+            _ => (upgrade::get_wal_position(snapshot), false),
+        };
+        if self.wal.end < required_end && !can_fetch {
+            return Err(self.describe_short_wal(required_end));
+        }
+        Ok(store_wal_end)
+    }
+
+    fn describe_short_wal(&self, store_position: u64) -> Error {
+        Error::WalTooShort {
+            database: node::get_node().config.database,
+            wal_end: self.wal.end,
+            store_position,
+        }
+    }
+
+    /// A directory that is behind may be a copy of a server that still runs. It attaches as another
+    /// writer, which the store refuses until that server's lease has expired.
+    fn attach_writer(&mut self, is_behind: bool) -> Result<Attachment> {
+        let config = node::get_node().config;
+        let is_new_writer = is_behind && !self.state.is_restored;
+        let writer_id = if is_new_writer {
+            pagestage::generate_writer_id()
+        } else {
+            pagestage::load_writer_id(&config.data_directory)?
+        };
+        let mut deadline = None;
+        let attachment = loop {
+            match retry_on_timeout(|| {
+                Ok(Attachment::attach(
+                    &mut self.client,
+                    config.database,
+                    writer_id,
+                    false,
+                )?)
+            }) {
+                Err(Error::DataDirectory(pagestage_pgdata::Error::Client(ClientError::Store(
+                    StoreError::WriterActive { .. },
+                )))) if Instant::now()
+                    < *deadline.get_or_insert_with(|| Instant::now() + LEASE_TIMEOUT) => {}
+                result => break result?,
+            }
+            handle_interrupts();
+            std::thread::sleep(RETRY_DELAY);
+            // A restore may have replaced this server meanwhile, and must not lose its epoch.
+            retry_on_timeout(|| {
+                let snapshot = Snapshot::read_latest(&mut self.client, config.database)?;
+                self.check_snapshot(&snapshot)
+            })?;
+        };
+        if is_new_writer {
+            pagestage::save_writer_id(&config.data_directory, writer_id)?;
+        }
+        Ok(attachment)
+    }
+
+    fn get_segment_start(&self, position: u64) -> u64 {
+        layout::align_down(position, self.control_file.xlog_seg_size.into())
+    }
+
+    fn fetch_wal(&mut self, snapshot: &Snapshot, store_wal_end: u64) -> Result<()> {
+        // The server also reads the first page of a segment, which may be missing.
+        let mut start = self.get_segment_start(self.wal.end);
+        log!(
+            "pagestage: fetching {} of WAL from the store",
+            bytesize::ByteSize(store_wal_end - start)
+        );
+        let files = open_wal_files(self.control_file);
+        retry_on_timeout(|| {
+            Ok(
+                snapshot.read_wal(&mut self.client, start..store_wal_end, |position, bytes| {
+                    start = position;
+                    files
+                        .write_at(position, bytes)
+                        .with_path("write a segment in", wal_files::DIRECTORY)
+                })?,
+            )
+        })?;
+        pagestage_fault::hit("postgres.startup.wal_fetched");
+        self.wal = scan_wal(self.control_file)?;
+        if self.wal.end < store_wal_end {
+            return Err(self.describe_short_wal(store_wal_end));
+        }
+        Ok(())
+    }
+
+    /// Fails if redo would create a tablespace in a directory that another server uses.
+    fn check_tablespaces(&self) -> Result<()> {
+        let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
+        let links = Path::new(pagestage_pgdata::archive::TABLESPACE_DIRECTORY);
+        let own_locations: Vec<_> = (state_file::list_directory(links)?.iter())
+            .filter_map(|name| links.join(name).read_link().ok())
+            .collect();
+        for (tablespace, location) in &self.wal.tablespaces {
+            let is_own = own_locations
+                .iter()
+                .any(|own| own == mapping.map_location(location));
+            if !is_own && !tablespace::get_directory(*tablespace).is_symlink() {
+                mapping.check_unused(location)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the control page of the new run, and the position from which it ships the WAL.
+    fn plan_run(&self, snapshot: &Snapshot, store_wal_end: u64) -> (Control, u64) {
+        let (run_id, redo_position) = (RunId::generate(), self.control_file.checkPointCopy.redo);
+        let has_checksums = self.control_file.data_checksum_version != 0;
+        match snapshot.control {
+            // Otherwise `pg_resetwal`, `pg_checksums` or a server without the extension has made
+            // changes that the store's WAL lacks.
+            StoredControl::Current(control)
+                if redo_position <= self.state.checkpoint_wal_end
+                    && (control.base_copy)
+                        .is_some_and(|copy| copy.has_checksums == has_checksums) =>
+            {
+                (
+                    Control { run_id, ..control },
+                    store_wal_end.max(redo_position),
+                )
+            }
+            _ => {
+                let wal_start = self.get_segment_start(redo_position);
+                let control = Control {
+                    system_id: self.control_file.system_identifier,
+                    run_id,
+                    wal_start,
+                    base_copy: None,
+                    configuration: None,
+                };
+                (control, wal_start)
+            }
+        }
+    }
+
+    /// Returns the relations whose creation did not reach the store before a crash.
+    ///
+    /// A creation precedes in the log all WAL that changes the relation, and a drop follows that WAL
+    /// (W1). So the store has dropped a missing relation exactly if it has the last such change.
+    fn list_lost_relations(&self, snapshot: &Snapshot, store_wal_end: u64) -> Vec<RelationNumber> {
+        (self.wal.relations.iter())
+            .filter(|(number, history)| {
+                history.change_position > history.creation_position
+                    && history.change_position >= store_wal_end
+                    && !snapshot.relations.contains_key(number)
+            })
+            .map(|(&number, _)| number)
+            .collect()
+    }
+}

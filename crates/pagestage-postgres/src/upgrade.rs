@@ -1,0 +1,38 @@
+//! Checks a data directory against a store with a control page of format version 1.
+//!
+//! Such a store has no WAL. Both sides have a sequence number, and the sizes of the hidden relations
+//! from 1 encode the WAL position on which the store depends. The first base copy drops those.
+
+use std::path::Path;
+
+use pagestage_pgdata::state_file::{self, RunState};
+use pagestage_pgdata::{RunId, Snapshot, layout};
+
+use crate::error::Result;
+
+const SEQUENCE_FILE_NAME: &str = "sequence";
+const BYTES_PER_BLOCK: u64 = 8;
+const BYTES_PER_RELATION: u64 = BYTES_PER_BLOCK << 31;
+
+/// The file was written first, so a crash can have left it one ahead of the store.
+pub fn matches_sequence(state: &RunState, store_sequence: u64) -> Result<bool> {
+    let local_sequence = state_file::read_number(SEQUENCE_FILE_NAME)?;
+    Ok(state.run_id == RunId::default()
+        && (store_sequence..=store_sequence + 1).contains(&local_sequence))
+}
+
+pub fn get_wal_position(snapshot: &Snapshot) -> u64 {
+    let last_number =
+        (snapshot.relations.keys()).rfind(|&&number| number.0 > 0 && layout::is_hidden(number));
+    last_number.map_or(0, |&number| {
+        (number.0 - 1) * BYTES_PER_RELATION
+            + u64::from(snapshot.count_blocks(number)) * BYTES_PER_BLOCK
+    })
+}
+
+pub fn remove_sequence_file() -> Result<()> {
+    Ok(state_file::remove_file(&state_file::get_path(
+        Path::new(""),
+        SEQUENCE_FILE_NAME,
+    ))?)
+}

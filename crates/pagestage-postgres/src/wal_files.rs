@@ -1,0 +1,68 @@
+//! Reads and writes the segment files in `pg_wal`. It does not call into the server.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+pub const DIRECTORY: &str = "pg_wal";
+
+pub struct WalFiles {
+    timeline: u32,
+    segment_bytes: u64,
+    open_segment: Option<(u64, File)>,
+}
+
+impl WalFiles {
+    pub fn new(timeline: u32, segment_bytes: u64) -> Self {
+        Self {
+            timeline,
+            segment_bytes,
+            open_segment: None,
+        }
+    }
+
+    /// Returns the end of the segment that contains `position`.
+    pub fn get_segment_end(&self, position: u64) -> u64 {
+        (position + 1).next_multiple_of(self.segment_bytes)
+    }
+
+    fn get_path(&self, position: u64) -> String {
+        format!(
+            "{DIRECTORY}/{:08X}{:08X}{:08X}",
+            self.timeline,
+            position >> 32,
+            u64::from(position as u32) / self.segment_bytes
+        )
+    }
+
+    /// Fills `buffer`, which must not cross the end of a segment.
+    pub fn read_at(&mut self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let number = position / self.segment_bytes;
+        let (_, file) = match &self.open_segment {
+            Some(segment) if segment.0 == number => segment,
+            _ => {
+                let file = File::open(self.get_path(position))?;
+                self.open_segment.insert((number, file))
+            }
+        };
+        file.read_exact_at(buffer, position % self.segment_bytes)
+    }
+
+    /// Creates the segments that are missing. Crash recovery syncs them before it reads them.
+    pub fn write_at(&self, mut position: u64, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let length = bytes
+                .len()
+                .min((self.get_segment_end(position) - position) as usize);
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.get_path(position))?;
+            file.set_len(self.segment_bytes)?;
+            file.write_all_at(&bytes[..length], position % self.segment_bytes)?;
+            (position, bytes) = (position + length as u64, &bytes[length..]);
+        }
+        Ok(())
+    }
+}

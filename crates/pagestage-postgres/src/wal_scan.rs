@@ -1,0 +1,129 @@
+//! Reads the local WAL before redo, which would already write to the store.
+
+use std::collections::HashMap;
+use std::ffi::c_char;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use pagestage_proto::RelationNumber;
+use pgrx::pg_sys::{Oid, XLOG_BLCKSZ, XLogReaderState};
+use pgrx::prelude::*;
+
+use crate::error::{OrRaise, PathContext, Result};
+use crate::wal::Record;
+use crate::wal_files::{self, WalFiles};
+use crate::{node, relation};
+
+/// Start positions of the last records about a relation number in the store; 0 for none.
+#[derive(Default, Clone, Copy)]
+pub struct RelationHistory {
+    /// The intent that creates it. Earlier records are about another relation.
+    pub creation_position: u64,
+    /// A truncation to zero blocks.
+    pub truncation_position: u64,
+    /// Any record that creates or changes a fork in the store.
+    pub change_position: u64,
+}
+
+#[derive(Default)]
+pub struct WalSummary {
+    /// The position at which the server will continue the WAL.
+    pub end: u64,
+    pub relations: HashMap<RelationNumber, RelationHistory>,
+    /// The tablespaces that redo creates, with their locations.
+    pub tablespaces: Vec<(Oid, PathBuf)>,
+}
+
+/// Reads the WAL from `redo_position` to its end.
+pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
+    let mut summary = WalSummary {
+        end: redo_position,
+        ..WalSummary::default()
+    };
+    let mut store_tablespace = node::get_node().get_tablespace();
+    let mut routine = pg_sys::XLogReaderRoutine {
+        page_read: Some(read_page),
+        ..Default::default()
+    };
+    // SAFETY: `files` outlives the reader, and a record is decoded before the next is read.
+    unsafe {
+        let reader = pg_sys::XLogReaderAllocate(
+            pg_sys::wal_segment_size,
+            std::ptr::null(),
+            &mut routine,
+            (&raw mut files).cast(),
+        );
+        assert!(!reader.is_null(), "out of memory for a WAL reader");
+        pg_sys::XLogBeginRead(reader, redo_position);
+        while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null() {
+            summary.end = (*reader).EndRecPtr;
+            summary.add_record(
+                Record::decode(reader)?,
+                (*reader).ReadRecPtr,
+                &mut store_tablespace,
+            );
+        }
+        // A write can end at a page boundary inside a record.
+        summary.end = summary.end.max((*reader).missingContrecPtr);
+        pg_sys::XLogReaderFree(reader);
+    }
+    Ok(summary)
+}
+
+impl WalSummary {
+    fn add_record(&mut self, record: Record, position: u64, store_tablespace: &mut Oid) {
+        match record {
+            Record::Intents(intents) => {
+                for intent in intents.iter().filter(|intent| intent.kind.is_creation()) {
+                    self.relations
+                        .entry(intent.number)
+                        .or_default()
+                        .creation_position = position;
+                }
+            }
+            Record::StoreTablespace(tablespace) => *store_tablespace = tablespace,
+            Record::CreateTablespace(tablespace, location) => {
+                self.tablespaces.push((tablespace, location))
+            }
+            Record::Change { locator, kind } if locator.spcOid == *store_tablespace => {
+                let history = self
+                    .relations
+                    .entry(relation::get_number(locator))
+                    .or_default();
+                history.change_position = position;
+                if kind == crate::wal::ChangeKind::TruncateToZero {
+                    history.truncation_position = position;
+                }
+            }
+            Record::Change { .. } | Record::Other => {}
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn read_page(
+    reader: *mut XLogReaderState,
+    page_position: u64,
+    _required_bytes: i32,
+    _record_position: u64,
+    page: *mut c_char,
+) -> i32 {
+    // SAFETY: `private_data` is from `scan_wal`, and `page` is one WAL page long.
+    let result = unsafe {
+        (*(*reader).private_data.cast::<WalFiles>()).read_at(
+            page_position,
+            std::slice::from_raw_parts_mut(page.cast(), XLOG_BLCKSZ as usize),
+        )
+    };
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+            pg_sys::XLogPageReadResult::XLREAD_FAIL
+        }
+        result => {
+            result
+                .with_path("read a segment in", wal_files::DIRECTORY)
+                .or_raise();
+            XLOG_BLCKSZ as i32
+        }
+    }
+}
