@@ -4,14 +4,14 @@ mod builds;
 mod commands;
 mod differential;
 mod load;
-mod operations;
 mod old_disks;
+mod operations;
 mod outages;
 mod recovery;
 mod refusals;
 mod regression;
-mod rewrites;
 mod restores;
+mod rewrites;
 mod transactions;
 
 use std::thread::{self, JoinHandle};
