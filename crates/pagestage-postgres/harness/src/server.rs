@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::signal::{self, Signal};
 use nix::unistd::Pid;
 use pagestage_fault::FaultController;
+use pagestage_proto::DatabaseId;
 
 use crate::{Session, create_command, retry_until_ok, run_command};
 
@@ -151,11 +152,7 @@ impl Server {
 
     /// Sends SIGKILL to every process of the server, and waits until they have exited.
     pub fn kill(&mut self) -> Result<()> {
-        // A stopped postmaster neither starts nor reaps processes, so the list stays exact.
-        let postmaster_pid = self.get_pid()?;
-        send_signal(postmaster_pid, Signal::SIGSTOP)?;
-        wait_for_state(postmaster_pid, 'T')?;
-        self.list_children()?
+        self.pause_postmaster()?
             .into_iter()
             .try_for_each(|pid| send_signal(pid, Signal::SIGKILL))?;
         self.kill_postmaster()
@@ -163,10 +160,7 @@ impl Server {
 
     /// Sends SIGKILL to the postmaster alone, and waits until its children have exited too.
     pub fn kill_postmaster(&mut self) -> Result<()> {
-        let postmaster_pid = self.get_pid()?;
-        send_signal(postmaster_pid, Signal::SIGSTOP)?;
-        wait_for_state(postmaster_pid, 'T')?;
-        let children = self.list_children()?;
+        let children = self.pause_postmaster()?;
         let mut postmaster = self.postmaster.take().context("the server is stopped")?;
         postmaster.kill()?;
         postmaster.wait()?;
@@ -174,6 +168,55 @@ impl Server {
             .into_iter()
             .try_for_each(|pid| wait_for_state(pid, 'Z'))?;
         self.wait_for_memory_release()
+    }
+
+    /// Returns its children. A paused postmaster neither starts nor reaps any, so the list is exact.
+    fn pause_postmaster(&self) -> Result<Vec<u32>> {
+        let postmaster_pid = self.get_pid()?;
+        send_signal(postmaster_pid, Signal::SIGSTOP)?;
+        wait_for_state(postmaster_pid, 'T')?;
+        self.list_children()
+    }
+
+    /// Sends SIGSTOP to every process of the server, and waits until no thread runs.
+    pub fn pause(&self) -> Result<()> {
+        for pid in self.pause_postmaster()? {
+            send_signal(pid, Signal::SIGSTOP)?;
+            for entry in fs::read_dir(format!("/proc/{pid}/task"))? {
+                let thread_id = entry?.file_name().to_string_lossy().parse()?;
+                retry_until_ok(|| {
+                    let status = read_process_status(thread_id);
+                    let is_running = status.is_some_and(|status| !"TZ".contains(status.state));
+                    ensure!(!is_running, "thread {thread_id} does not stop");
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reverts [`Self::pause`].
+    pub fn resume(&self) -> Result<()> {
+        (self.list_children()?.into_iter())
+            .chain([self.get_pid()?])
+            .try_for_each(|pid| send_signal(pid, Signal::SIGCONT))
+    }
+
+    /// Deletes the data directory and the tablespaces of a stopped server.
+    pub fn delete_files(&self) -> Result<()> {
+        for link in fs::read_dir(self.get_data_directory().join("pg_tblspc"))? {
+            fs::remove_dir_all(link?.path().canonicalize()?)?;
+        }
+        Ok(fs::remove_dir_all(self.get_data_directory())?)
+    }
+
+    /// Returns the command that creates this server's data directory from a store database.
+    pub fn create_restore_command(&self, cluster: &Path, database: DatabaseId) -> Command {
+        let mut command = create_command("pagestage");
+        command.args(["postgres", "restore", "--database", &database.to_string()]);
+        command.arg("--cluster").arg(cluster);
+        command.arg("--pgdata").arg(self.get_data_directory());
+        command
     }
 
     /// The server refuses to start while its old shared memory is attached. A reader of `/proc` can

@@ -10,7 +10,7 @@ use pagestage_fault::{Action, ArmedFault, Rule};
 use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
 
 use crate::run_directory::get_program;
-use crate::{RunDirectory, Server, Session, create_command, retry_until_ok, run_command};
+use crate::{RunDirectory, Server, Session, retry_until_ok, run_command};
 
 /// The store database that the server writes.
 pub const DATABASE: DatabaseId = DatabaseId(0);
@@ -88,22 +88,20 @@ impl Testbed {
 
     /// Returns the command that restores the store's server as `server`.
     pub fn create_restore_command(&self, server: &Server) -> Command {
-        let mut command = create_command("pagestage");
-        command.args(["postgres", "restore", "--database", &DATABASE.to_string()]);
-        command.arg("--cluster").arg(self.cluster.get_directory());
-        command.arg("--pgdata").arg(server.get_data_directory());
-        command
+        server.create_restore_command(self.cluster.get_directory(), DATABASE)
     }
 
     /// Kills the server, deletes all its files, and starts a server that is restored from the store.
     pub fn destroy_and_restore(&mut self) -> Result<()> {
         self.server.kill()?;
-        for link in fs::read_dir(self.server.get_data_directory().join("pg_tblspc"))? {
-            fs::remove_dir_all(link?.path().canonicalize()?)?;
-        }
-        fs::remove_dir_all(self.server.get_data_directory())?;
-        run_command(&mut self.create_restore_command(&self.server))?;
+        self.replace_files()?;
         self.server.start()
+    }
+
+    /// Deletes all files of the stopped server, and restores them from the store.
+    pub fn replace_files(&self) -> Result<()> {
+        self.server.delete_files()?;
+        run_command(&mut self.create_restore_command(&self.server)).map(drop)
     }
 
     pub fn connect(&self) -> Result<Session> {

@@ -74,6 +74,8 @@ impl Store {
         let directory = RunDirectory::create()?;
         let options = ClusterOptions {
             compute_node_count: 0,
+            // An old disk waits for the lease of its previous run.
+            store_overrides: "replication.writer_lease = '1s'".parse()?,
             ..ClusterOptions::new(get_program("pagestage"))
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;

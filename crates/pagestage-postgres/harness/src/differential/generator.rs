@@ -49,6 +49,8 @@ pub struct Generator<'a, 'b> {
     last_table: String,
     last_number: u32,
     last_id: u32,
+    /// Whether the subject's disk was copied since its last start.
+    has_disk_copy: bool,
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
@@ -71,6 +73,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             last_table: String::new(),
             last_number: 0,
             last_id: 0,
+            has_disk_copy: false,
         }
     }
 
@@ -88,6 +91,11 @@ impl<'a, 'b> Generator<'a, 'b> {
                 4..8 => self.switch_session()?,
                 8..24 => self.control_transaction()?,
                 24..26 => self.finish_prepared(1)?,
+                26 => self.runner.run_step(Step::RenewBaseCopy).map(drop)?,
+                27 => {
+                    self.runner.run_step(Step::CopyDisk)?;
+                    self.has_disk_copy = true;
+                }
                 _ => self.run_random_template()?,
             }
         }
@@ -117,9 +125,15 @@ impl<'a, 'b> Generator<'a, 'b> {
             let setting = &SETTINGS[self.rng.random_range(0..SETTINGS.len())];
             self.configure_setting(setting)?;
         }
-        let recovery = match self.rng.random_range(0..8) {
-            0 => Recovery::Restart,
-            1 => Recovery::DoubleCrash,
+        let recovery = match self.rng.random_range(0..16) {
+            _ if std::mem::take(&mut self.has_disk_copy) => Recovery::OldDisk,
+            0 | 1 => Recovery::Restart,
+            2 => Recovery::DoubleCrash,
+            3..6 => Recovery::Restore,
+            6 => Recovery::MovedRestore,
+            7 => Recovery::RestoreAndCrash,
+            8 => Recovery::DoubleRestore,
+            9 => Recovery::OldDisk,
             _ => Recovery::Crash,
         };
         self.transactions.clear();

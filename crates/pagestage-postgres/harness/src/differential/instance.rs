@@ -40,12 +40,7 @@ impl Instance {
             server: Server::new(directory)?,
             sessions: BTreeMap::new(),
         };
-        let data_directory = instance.server.get_data_directory();
-        run_command(
-            Command::new("cp")
-                .arg("-a")
-                .args([template, &data_directory]),
-        )?;
+        copy_directory(template, &instance.server.get_data_directory())?;
         instance.create_tablespace_directories()?;
         Ok(instance)
     }
@@ -55,6 +50,77 @@ impl Instance {
             fs::create_dir_all(self.tablespace_parent.join(name))?;
         }
         Ok(())
+    }
+
+    fn delete_files(&self) -> Result<()> {
+        fs::remove_dir_all(self.server.get_data_directory())?;
+        Ok(fs::remove_dir_all(&self.tablespace_parent)?)
+    }
+
+    /// Replaces all files of the stopped server by running the restore `command`.
+    pub fn restore_files(&mut self, mut command: Command, moves_tablespaces: bool) -> Result<()> {
+        self.delete_files()?;
+        if moves_tablespaces {
+            let previous_parent = self.tablespace_parent.clone();
+            self.tablespace_parent.as_mut_os_string().push("_");
+            for name in TABLESPACES {
+                command.arg(format!(
+                    "--tablespace-mapping={}={}",
+                    previous_parent.join(name).display(),
+                    self.tablespace_parent.join(name).display()
+                ));
+            }
+            // Its links are to the previous locations.
+            self.delete_disk_copy()?;
+        }
+        run_command(&mut command)?;
+        self.create_tablespace_directories()
+    }
+
+    /// Returns each directory of the server with the path of its copy.
+    fn list_copied_directories(&self) -> [(PathBuf, PathBuf); 2] {
+        let copy = self.server.get_directory().join("disk-copy");
+        [
+            (self.server.get_data_directory(), copy.join("data")),
+            (self.tablespace_parent.clone(), copy.join("tablespaces")),
+        ]
+    }
+
+    pub fn has_disk_copy(&self) -> bool {
+        self.server.get_directory().join("disk-copy").exists()
+    }
+
+    fn delete_disk_copy(&self) -> Result<()> {
+        if self.has_disk_copy() {
+            fs::remove_dir_all(self.server.get_directory().join("disk-copy"))?;
+        }
+        Ok(())
+    }
+
+    /// Copies the files of the running server as a snapshot of its disk would.
+    pub fn copy_disk(&self) -> Result<()> {
+        self.delete_disk_copy()?;
+        fs::create_dir(self.server.get_directory().join("disk-copy"))?;
+        self.server.pause()?;
+        let result = (self.list_copied_directories().iter())
+            .try_for_each(|(directory, copy)| copy_directory(directory, copy));
+        self.server.resume().and(result)
+    }
+
+    /// Replaces the files of the stopped server with those of [`Self::copy_disk`].
+    pub fn revert_disk(&self) -> Result<()> {
+        self.delete_files()?;
+        (self.list_copied_directories().iter())
+            .try_for_each(|(directory, copy)| copy_directory(copy, directory))?;
+        Ok(fs::remove_file(
+            self.server.get_data_directory().join("postmaster.pid"),
+        )?)
+    }
+
+    /// Returns the log since the last start of the postmaster.
+    pub fn read_last_log(&self) -> String {
+        let log = self.server.read_log();
+        (log.rsplit("starting PostgreSQL").next().unwrap_or_default()).to_owned()
     }
 
     /// Starts the server again if [`Self::check_failed_start`] permits that.
@@ -70,8 +136,7 @@ impl Instance {
     /// unlogged relation, a crash loses the abort record. Redo creates the init fork again, and the
     /// reset fails on the empty main fork. The next start removes that file.
     pub fn check_failed_start(&self) -> Result<()> {
-        let log = self.server.read_log();
-        let last_start = log.rsplit("starting PostgreSQL").next().unwrap_or_default();
+        let last_start = self.read_last_log();
         let find_path = || {
             let (_, suffix) = last_start.split_once("startup FATAL:  could not create file \"")?;
             let (path, _) = suffix.split_once("\": File exists")?;
@@ -137,6 +202,10 @@ impl Instance {
             outcome.ok_or(error)
         })
     }
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    run_command(Command::new("cp").arg("-a").args([source, destination])).map(drop)
 }
 
 impl Drop for Instance {

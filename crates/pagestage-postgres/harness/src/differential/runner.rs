@@ -1,6 +1,7 @@
 //! Runs each step on the subject, which has the extension, and on the reference, which does not.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pagestage_fault::{Action, Rule};
@@ -20,6 +21,11 @@ const SUBJECT_SETTINGS: &str = "
     pagestage.segment_size = 256kB
     pagestage.staging_min_free_space = 0
     pagestage.staging_quota = 1GB";
+
+/// The service checks this often whether a base copy is due.
+const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+const OLD_DISK_REFUSALS: [&str; 2] = ["from different points in time", "is an outdated copy"];
 
 /// How often each kind of step and each error code occurred.
 pub type Counters = BTreeMap<String, u64>;
@@ -95,6 +101,11 @@ impl<'a> Runner<'a> {
             }
             Step::Disconnect => self.close_sessions()?,
             Step::Verify => self.verify_servers()?,
+            Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
+            Step::RenewBaseCopy => {
+                self.increment_counter(step.to_string());
+                begin_base_copy(&self.get_servers()?.subject)?;
+            }
             Step::Recover(recovery) => {
                 self.increment_counter(step.to_string());
                 self.recover_servers(*recovery)?;
@@ -112,6 +123,7 @@ impl<'a> Runner<'a> {
         if self.servers.is_none() {
             let servers = self.create_servers()?;
             let servers = self.servers.insert(servers);
+            servers.subject.server.enable_faults()?;
             servers.subject.server.spawn_postmaster()?;
             servers.reference.server.spawn_postmaster()?;
             servers.wait_until_ready()?;
@@ -141,12 +153,16 @@ impl<'a> Runner<'a> {
             // SIGKILL loses no write.
             reference: create_instance("reference", "fsync = off")?,
         };
-        for step in &self.steps {
-            if let Step::Configure(setting) = step {
-                servers.append_setting(setting)?;
-            }
-        }
+        (self.list_settings().iter()).try_for_each(|setting| servers.append_setting(setting))?;
         Ok(servers)
+    }
+
+    fn list_settings(&self) -> Vec<String> {
+        let get_setting = |step: &Step| match step {
+            Step::Configure(setting) => Some(setting.clone()),
+            _ => None,
+        };
+        self.steps.iter().filter_map(get_setting).collect()
     }
 
     fn compare_statement(&mut self, session: &SessionName, sql: &str) -> Result<Outcome> {
@@ -186,11 +202,60 @@ impl<'a> Runner<'a> {
             }
         }
         servers.reference.server.spawn_postmaster()?;
-        if recovery == Recovery::DoubleCrash {
-            crash_after_redo(&mut servers.subject)?;
+        match recovery {
+            Recovery::Restart | Recovery::Crash => {}
+            Recovery::DoubleCrash => crash_after_redo(&mut servers.subject)?,
+            Recovery::Restore => self.restore_subject(false)?,
+            Recovery::MovedRestore => self.restore_subject(true)?,
+            Recovery::RestoreAndCrash | Recovery::DoubleRestore => {
+                self.restore_subject(false)?;
+                crash_after_redo(&mut self.get_servers()?.subject)?;
+                if recovery == Recovery::DoubleRestore {
+                    self.restore_subject(false)?;
+                }
+            }
+            Recovery::OldDisk => {
+                if self.start_old_disk()? {
+                    self.increment_counter("old disks that caught up".into());
+                    return self.get_servers()?.wait_until_ready();
+                }
+                self.restore_subject(false)?;
+            }
         }
+        let servers = self.get_servers()?;
         servers.subject.server.spawn_postmaster()?;
         servers.wait_until_ready()
+    }
+
+    fn restore_subject(&mut self, moves_tablespaces: bool) -> Result<()> {
+        let (store, store_database) = (self.store, self.store_database);
+        // The store receives a changed configuration file only after a delay.
+        let settings = self.list_settings().join("\n");
+        let subject = &mut self.get_servers()?.subject;
+        let command =
+            (subject.server).create_restore_command(store.cluster.get_directory(), store_database);
+        subject.restore_files(command, moves_tablespaces)?;
+        subject.server.append_settings(&settings)
+    }
+
+    /// Returns `false` if there is no copy of the disk, or if the subject refuses it (W5).
+    fn start_old_disk(&mut self) -> Result<bool> {
+        let settings = self.list_settings().join("\n");
+        let subject = &mut self.get_servers()?.subject;
+        if !subject.has_disk_copy() {
+            return Ok(false);
+        }
+        subject.revert_disk()?;
+        subject.server.append_settings(&settings)?;
+        if subject.server.start().is_err() {
+            let log = subject.read_last_log();
+            if OLD_DISK_REFUSALS.iter().any(|text| log.contains(text)) {
+                return Ok(false);
+            }
+            subject.check_failed_start()?;
+            subject.server.start()?;
+        }
+        Ok(true)
     }
 
     fn verify_servers(&mut self) -> Result<()> {
@@ -235,9 +300,12 @@ impl Servers {
     }
 
     fn wait_until_ready(&mut self) -> Result<()> {
-        self.reference
-            .wait_until_ready()
-            .context("on the reference")?;
+        (self.reference.wait_until_ready()).with_context(|| {
+            format!(
+                "on the reference, {}\n",
+                self.reference.server.read_log_tail()
+            )
+        })?;
         self.subject.wait_until_ready()
     }
 }
@@ -246,6 +314,20 @@ impl Servers {
 fn is_documented_refusal(error: &StatementError) -> bool {
     error.code == SqlState::FEATURE_NOT_SUPPORTED
         && (error.message).ends_with("from or to a tablespace of a storage manager extension")
+}
+
+/// Writes WAL and takes checkpoints until a base copy is due, and returns when it has begun.
+fn begin_base_copy(subject: &Instance) -> Result<()> {
+    let pause = (subject.server.enable_faults()?)
+        .arm_point("postgres.base_copy.started", Rule::once(Action::Pause))?;
+    let mut session = subject.server.connect()?;
+    retry_until_ok(|| {
+        session.run_script(
+            "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()
+             FROM generate_series(1, 32); CHECKPOINT",
+        )?;
+        Ok(pause.wait_for_hit(BASE_COPY_CHECK_INTERVAL).map(drop)?)
+    })
 }
 
 fn crash_after_redo(subject: &mut Instance) -> Result<()> {

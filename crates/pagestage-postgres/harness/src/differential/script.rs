@@ -30,6 +30,17 @@ pub enum Recovery {
     Crash,
     /// A crash, and a second one at the end of redo, which is therefore repeated.
     DoubleCrash,
+    /// A crash in which the subject loses all its files, and a restore from the store.
+    Restore,
+    /// A restore with new locations for all tablespaces.
+    MovedRestore,
+    /// A restore, and a crash at the end of its redo.
+    RestoreAndCrash,
+    /// A restore, and a second one at the end of its redo.
+    DoubleRestore,
+    /// A crash after which the subject has the files of the last [`Step::CopyDisk`]. If it refuses
+    /// them, it is restored.
+    OldDisk,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,6 +55,10 @@ pub enum Step {
     Disconnect,
     /// Closes all sessions, and runs all checks.
     Verify,
+    /// Copies the subject's files while its processes are paused.
+    CopyDisk,
+    /// Makes the subject begin a new base copy, which the next steps overlap.
+    RenewBaseCopy,
     Recover(Recovery),
 }
 
@@ -51,9 +66,19 @@ const COMMANDS: &[(&str, Step)] = &[
     ("\\checksums", Step::EnableChecksums),
     ("\\disconnect", Step::Disconnect),
     ("\\verify", Step::Verify),
+    ("\\copy-disk", Step::CopyDisk),
+    ("\\renew-base-copy", Step::RenewBaseCopy),
     ("\\restart", Step::Recover(Recovery::Restart)),
     ("\\crash", Step::Recover(Recovery::Crash)),
     ("\\double-crash", Step::Recover(Recovery::DoubleCrash)),
+    ("\\restore", Step::Recover(Recovery::Restore)),
+    ("\\moved-restore", Step::Recover(Recovery::MovedRestore)),
+    (
+        "\\restore-and-crash",
+        Step::Recover(Recovery::RestoreAndCrash),
+    ),
+    ("\\double-restore", Step::Recover(Recovery::DoubleRestore)),
+    ("\\old-disk", Step::Recover(Recovery::OldDisk)),
 ];
 
 impl fmt::Display for Step {

@@ -61,11 +61,18 @@ enum Fault {
     ServerAndStore,
     /// Kills the server, and again while it recovers.
     ServerDuringRecovery,
+    /// The server loses all its files, and is restored from the store.
+    ServerDisk,
+    /// The same while a process is at a crash point.
+    ServerDiskAt(&'static str),
+    /// The same while the store is killed too.
+    ServerDiskAndStore,
 }
 
 impl Fault {
     fn choose(rng: &mut StdRng) -> Self {
-        match rng.random_range(0..16) {
+        let point = CRASH_POINTS[rng.random_range(0..CRASH_POINTS.len())];
+        match rng.random_range(0..22) {
             0 => Self::Postmaster,
             1 => Self::Service,
             2 => Self::Server,
@@ -73,7 +80,10 @@ impl Fault {
             5 => Self::Store,
             6 => Self::ServerAndStore,
             7 => Self::ServerDuringRecovery,
-            _ => Self::CrashPoint(CRASH_POINTS[rng.random_range(0..CRASH_POINTS.len())]),
+            8 => Self::ServerDisk,
+            9..13 => Self::ServerDiskAt(point),
+            13 => Self::ServerDiskAndStore,
+            _ => Self::CrashPoint(point),
         }
     }
 
@@ -201,6 +211,20 @@ fn inject_fault(testbed: &mut Testbed, fault: Fault, reset_count: usize) -> Resu
             testbed.server.spawn_postmaster()?;
             pause.wait_for_hit(TIMEOUT)?;
             testbed.server.kill()?;
+        }
+        Fault::ServerDisk => return testbed.destroy_and_restore(),
+        Fault::ServerDiskAt(name) => {
+            let pause = testbed.arm_point(name, Action::Pause)?;
+            pause.wait_for_hit(TIMEOUT)?;
+            testbed.server.kill()?;
+            drop(pause);
+            testbed.replace_files()?;
+        }
+        Fault::ServerDiskAndStore => {
+            testbed.cluster.kill_all_nodes()?;
+            testbed.server.kill()?;
+            testbed.cluster.up()?;
+            testbed.replace_files()?;
         }
     }
     // The server may start before the store does.
