@@ -1,6 +1,7 @@
 //! SQL commands that create, rewrite, move, measure and drop storage.
 
-use pagestage_postgres_harness::{create_command, run_command};
+use pagestage_postgres_harness::{DATABASE, create_command, run_command};
+use pagestage_proto::ReadPoint;
 
 use super::*;
 
@@ -128,6 +129,13 @@ fn local_only_relations_survive_only_a_clean_restart() -> Result<()> {
     );
     // Only the WAL of the catalog changes is logged. Each table alone has over 500 pages.
     assert!(session.get_statistic("logged_page_writes")? - write_count < 200);
+    let mut client = testbed.cluster.create_client()?;
+    let at = ReadPoint::ProvisionalAt(client.get_latest_lsn(DATABASE)?);
+    let (_, relations) = client.list_relations(DATABASE, at)?;
+    assert!(
+        (relations.iter()).all(|info| info.relation.number.0 >> 32 == 0),
+        "the store has more than the extension's own relations: {relations:?}"
+    );
     for _ in 0..2 {
         testbed.server.stop()?;
         testbed.server.start()?;

@@ -13,6 +13,7 @@ mod regression;
 mod restores;
 mod rewrites;
 mod transactions;
+mod wal_order;
 
 use std::thread::{self, JoinHandle};
 

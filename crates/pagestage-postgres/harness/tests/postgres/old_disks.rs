@@ -36,6 +36,25 @@ fn copy_of_the_last_run_catches_up_and_the_original_is_refused() -> Result<()> {
 }
 
 #[test]
+fn copy_catches_up_across_switched_segments_and_wal_relations() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    session.run_script("CHECKPOINT; SELECT pg_switch_wal()")?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    // A WAL relation has four segments. The last scans write hint bits after a switch.
+    for id in 1..=5 {
+        session.run_script(&format!(
+            "DELETE FROM items WHERE id % 10 = {id}; SELECT pg_switch_wal()"
+        ))?;
+    }
+    session.run_script("SELECT count(*) FROM items; SELECT count(*) FROM items")?;
+    testbed.server.kill()?;
+    std::mem::swap(&mut testbed.server, &mut copy);
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT / 2);
+    testbed.check_consistency()
+}
+
+#[test]
 fn copy_that_lacks_commits_does_not_disturb_the_running_server() -> Result<()> {
     let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
     session.run_statement("CHECKPOINT")?;
@@ -58,7 +77,10 @@ fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<
     let mut client = testbed.cluster.create_client()?;
     let control_path = copy.get_data_directory().join("global/pg_control");
     let control_file = fs::read(&control_path)?;
-    assert_fails_with(copy.start(), "is an outdated copy");
+    for _ in 0..2 {
+        fs::write(copy.get_directory().join("log"), "")?;
+        assert_fails_with(copy.start(), "is an outdated copy");
+    }
     assert_eq!(fs::read(&control_path)?, control_file);
     // The first start has taken two epochs, and the refused one none.
     client.send_heartbeat(DATABASE, pagestage_proto::Epoch(2), Vec::new())?;

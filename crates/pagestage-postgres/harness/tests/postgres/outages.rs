@@ -80,6 +80,23 @@ fn cancel_ends_the_wait_of_a_local_commit_but_not_the_commit() -> Result<()> {
 }
 
 #[test]
+fn cancelled_commit_that_created_a_relation_is_not_acknowledged_but_completes() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    testbed.cluster.kill_all_nodes()?;
+    let creation = BackgroundScript::start(&testbed, "CREATE TABLE created (id int)")?;
+    wait_for_event(&mut session, &format!("pid = {}", creation.pid), "SyncRep")?;
+    let is_visible = "EXISTS (SELECT FROM pg_class WHERE relname = 'created')";
+    assert!(!session.query_value::<bool>(&format!("SELECT {is_visible}"))?);
+    session.run_statement(&format!("SELECT pg_cancel_backend({})", creation.pid))?;
+    assert!(creation.join().is_err());
+    wait_until(&mut session, is_visible)?;
+    testbed.cluster.up()?;
+    session.run_statement("CHECKPOINT")?;
+    testbed.check_consistency()
+}
+
+#[test]
 fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;

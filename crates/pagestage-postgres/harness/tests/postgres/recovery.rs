@@ -63,16 +63,21 @@ fn recovery_waits_for_an_unavailable_store() -> Result<()> {
     testbed.server.kill()?;
     let pause = testbed.arm_point("manager.read.state_read", Action::Pause)?;
     testbed.cluster.kill_all_nodes()?;
+    // The wait must outlast the timeout of a request.
+    let path = testbed.cluster.get_directory().join("client.toml");
+    let client_config = std::fs::read_to_string(&path)?;
+    std::fs::write(&path, format!("timeout = '1s'\n{client_config}"))?;
     testbed.server.spawn_postmaster()?;
     retry_until_ok(|| {
         testbed
             .server
             .read_log()
-            .find("database system was interrupted")
-            .context("recovery has not started")
+            .find("pagestage: waiting for the page store")
+            .context("recovery does not wait")
     })?;
     assert!(testbed.connect().is_err());
     assert_eq!(pause.count_hits(), 0);
+    std::fs::write(&path, client_config)?;
     // A second outage begins at the first read.
     testbed.cluster.up()?;
     pause.wait_for_hit(TIMEOUT)?;
