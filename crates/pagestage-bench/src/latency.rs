@@ -1,4 +1,4 @@
-//! Latency samples, their attribution to the intervals of a run, and the foreground bound.
+//! Latency samples, and their attribution to the intervals of a run.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
@@ -9,17 +9,6 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Timestamp;
-
-/// An interval's p99 may be this multiple of the control's...
-const MAX_P99_RATIO: f64 = 1.5;
-/// ...or exceed the control's by this much, whichever is more.
-const P99_ALLOWANCE_MS: f64 = 0.5;
-/// An interval that is this much faster than the control shows that the control was disturbed.
-const MAX_CONTROL_P99_RATIO: f64 = 2.0;
-/// No request may exceed the control's maximum by more than this.
-const MAX_ALLOWANCE_MS: f64 = 100.0;
-/// With fewer samples the p99 equals the maximum, so only the bound on the maximum applies.
-const MIN_P99_SAMPLE_COUNT: u64 = 100;
 
 /// The work that a request turned out to need.
 #[derive(
@@ -94,25 +83,47 @@ impl Sample {
     }
 }
 
-/// What the builds are doing. Where intervals overlap, the later variant applies.
+/// What the builds are doing.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum IntervalKind {
+    /// No builds: the reference of a pair.
     Control,
+    /// No builds either. Its ratio to the control is the noise of the measurement.
+    Null,
     Write,
     Publish,
+    /// From the end of a build until the cycle's deferred work has ended.
     PostCommit,
 }
 
-/// A time range of a run. It applies to all nodes, because they share the store.
+impl IntervalKind {
+    pub fn has_builds(self) -> bool {
+        !matches!(self, Self::Control | Self::Null)
+    }
+
+    /// Where intervals overlap, the one with the highest precedence applies.
+    fn get_precedence(self) -> u8 {
+        match self {
+            Self::Control | Self::Null | Self::PostCommit => 0,
+            Self::Write => 1,
+            Self::Publish => 2,
+        }
+    }
+}
+
+/// A time range of a run.
 #[derive(Debug, Clone)]
 pub struct Interval {
     pub kind: IntervalKind,
     pub cycle: u32,
     pub span: Range<Timestamp>,
+    /// The node whose build this is. A builder's node has only the intervals of its own builds,
+    /// and a bystander those of all builds.
+    pub builder_node: Option<u32>,
 }
 
 /// A latency distribution.
@@ -126,8 +137,27 @@ pub struct Percentiles {
 }
 
 /// A histogram of microseconds with three significant digits.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u32)>", into = "Vec<(u64, u32)>")]
 pub struct LatencyHistogram(Histogram<u32>);
+
+impl From<Vec<(u64, u32)>> for LatencyHistogram {
+    fn from(buckets: Vec<(u64, u32)>) -> Self {
+        let mut histogram = Self::default();
+        for (latency_us, count) in buckets {
+            (histogram.0.record_n(latency_us, count)).expect("the histogram resizes");
+        }
+        histogram
+    }
+}
+
+impl From<LatencyHistogram> for Vec<(u64, u32)> {
+    fn from(histogram: LatencyHistogram) -> Self {
+        (histogram.0.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect()
+    }
+}
 
 impl Default for LatencyHistogram {
     fn default() -> Self {
@@ -140,6 +170,10 @@ impl LatencyHistogram {
         self.0
             .record(latency_us.into())
             .expect("the histogram resizes to any u32");
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes");
     }
 
     pub fn compute_percentiles(&self) -> Percentiles {
@@ -170,95 +204,34 @@ pub struct LatencyRow {
     pub key: LatencyKey,
     #[serde(flatten)]
     pub percentiles: Percentiles,
-    /// The p99 divided by that of the node's control interval, where the bound on p99 applies.
-    pub p99_ratio: Option<f64>,
-    /// `None` where the bound does not apply. False if the control has too few samples or was disturbed.
-    pub within_bound: Option<bool>,
-    /// Why `within_bound` is false.
-    pub bound_failure: Option<String>,
-}
-
-impl LatencyRow {
-    fn compare_with_control(&mut self, control: Percentiles) {
-        if control.count < MIN_P99_SAMPLE_COUNT {
-            self.within_bound = Some(false);
-            self.bound_failure = Some(format!("the control has only {} samples", control.count));
-            return;
-        }
-        let Percentiles {
-            count,
-            p99_ms,
-            max_ms,
-            ..
-        } = self.percentiles;
-        let has_p99 = count >= MIN_P99_SAMPLE_COUNT;
-        let p99_limit_ms = (control.p99_ms * MAX_P99_RATIO).max(control.p99_ms + P99_ALLOWANCE_MS);
-        let is_control_disturbed =
-            control.p99_ms > MAX_CONTROL_P99_RATIO * p99_ms + P99_ALLOWANCE_MS;
-        self.p99_ratio = has_p99.then(|| p99_ms / control.p99_ms);
-        self.bound_failure = if has_p99 && p99_ms > p99_limit_ms {
-            Some(format!(
-                "the p99 is {p99_ms:.2} ms, and the limit {p99_limit_ms:.2} ms"
-            ))
-        } else if has_p99 && is_control_disturbed {
-            Some(format!(
-                "the control was disturbed, with a p99 of {:.2} ms against {p99_ms:.2} ms",
-                control.p99_ms
-            ))
-        } else {
-            let limit_ms = control.max_ms + MAX_ALLOWANCE_MS;
-            (max_ms > limit_ms)
-                .then(|| format!("the maximum is {max_ms:.0} ms, and the limit {limit_ms:.0} ms"))
-        };
-        self.within_bound = Some(self.bound_failure.is_none());
-    }
-}
-
-/// Describes the row outside the bound that has the highest p99 ratio, if there is one.
-pub fn describe_bound_failure(rows: &[LatencyRow]) -> Option<String> {
-    let get_ratio = |row: &LatencyRow| row.p99_ratio.unwrap_or(0.0);
-    let row = (rows.iter().filter(|row| row.bound_failure.is_some()))
-        .max_by(|first, second| get_ratio(first).total_cmp(&get_ratio(second)))?;
-    let LatencyKey {
-        class,
-        interval,
-        cycle,
-        node,
-    } = row.key;
-    Some(format!(
-        "{class} on node {node} is outside the foreground bound in the {interval} interval of cycle {cycle}: {}",
-        row.bound_failure.as_ref()?
-    ))
-}
-
-/// Returns, for each kind of interval, the median p99 ratio over the cycles of the worst node and class.
-pub fn compute_median_ratios(rows: &[LatencyRow]) -> BTreeMap<IntervalKind, f64> {
-    let mut series = BTreeMap::<_, Vec<f64>>::new();
-    for row in rows {
-        let key = LatencyKey {
-            cycle: 0,
-            ..row.key
-        };
-        series.entry(key).or_default().extend(row.p99_ratio);
-    }
-    let mut worst_medians = BTreeMap::new();
-    for (key, mut ratios) in series {
-        ratios.sort_unstable_by(f64::total_cmp);
-        if let Some(&median) = ratios.get(ratios.len() / 2) {
-            let worst_median = worst_medians.entry(key.interval).or_insert(median);
-            *worst_median = median.max(*worst_median);
-        }
-    }
-    worst_medians
 }
 
 /// The highest latency in milliseconds, by class and compute node.
 pub type MaxLatencies = BTreeMap<RequestClass, BTreeMap<u32, f64>>;
 
+/// The kind and cycle of the interval that applies to one node from each time until the next key.
+type Transitions = BTreeMap<Timestamp, Option<(IntervalKind, u32)>>;
+
+fn compute_transitions(all_intervals: &[Interval], node: u32) -> Transitions {
+    let is_builder = (all_intervals.iter()).any(|interval| interval.builder_node == Some(node));
+    let intervals = all_intervals.iter().filter(|interval| {
+        !is_builder || interval.builder_node.is_none_or(|builder| builder == node)
+    });
+    let find_interval = |time| {
+        (intervals.clone())
+            .filter(|interval| interval.span.contains(&time))
+            .max_by_key(|interval| interval.kind.get_precedence())
+            .map(|interval| (interval.kind, interval.cycle))
+    };
+    (intervals.clone())
+        .flat_map(|interval| [interval.span.start, interval.span.end])
+        .map(|time| (time, find_interval(time)))
+        .collect()
+}
+
 /// Aggregates samples by interval, and those of the bounded classes also by time slot.
 pub struct LatencyAggregator {
-    /// The interval that applies from each time until the next key.
-    transitions: BTreeMap<Timestamp, Option<(IntervalKind, u32)>>,
+    transitions: BTreeMap<u32, Transitions>,
     origin: Timestamp,
     slot_duration: Duration,
     by_interval: BTreeMap<LatencyKey, LatencyHistogram>,
@@ -268,20 +241,16 @@ pub struct LatencyAggregator {
 
 impl LatencyAggregator {
     /// Slot 0 starts at `origin`; earlier samples are ignored.
-    pub fn new(intervals: &[Interval], origin: Timestamp, slot_duration: Duration) -> Self {
-        let find_interval = |time| {
-            let containing = intervals
-                .iter()
-                .filter(|interval| interval.span.contains(&time));
-            containing
-                .map(|interval| (interval.kind, interval.cycle))
-                .max()
-        };
-        let boundaries = intervals
-            .iter()
-            .flat_map(|interval| [interval.span.start, interval.span.end]);
+    pub fn new(
+        intervals: &[Interval],
+        nodes: impl IntoIterator<Item = u32>,
+        origin: Timestamp,
+        slot_duration: Duration,
+    ) -> Self {
         Self {
-            transitions: boundaries.map(|time| (time, find_interval(time))).collect(),
+            transitions: (nodes.into_iter())
+                .map(|node| (node, compute_transitions(intervals, node)))
+                .collect(),
             origin,
             slot_duration,
             by_interval: BTreeMap::new(),
@@ -324,7 +293,8 @@ impl LatencyAggregator {
                 .or_default()
                 .record(latency_us);
         }
-        if let Some((_, &Some((interval, cycle)))) = self.transitions.range(..=arrival).next_back()
+        if let Some((_, &Some((interval, cycle)))) =
+            self.transitions[&node].range(..=arrival).next_back()
         {
             let key = LatencyKey {
                 class,
@@ -346,125 +316,33 @@ impl LatencyAggregator {
         )
     }
 
-    /// Returns the key of the last control interval up to the cycle of `key`.
-    fn find_control_key(&self, key: LatencyKey) -> LatencyKey {
-        let interval = IntervalKind::Control;
-        let cycle = (self.transitions.values().flatten())
-            .rfind(|(kind, cycle)| *kind == interval && *cycle <= key.cycle)
-            .map_or(0, |(_, cycle)| *cycle);
-        LatencyKey {
-            interval,
-            cycle,
-            ..key
-        }
+    /// Returns one row per key that has samples.
+    pub fn compute_rows(&self) -> Vec<LatencyRow> {
+        (self.by_interval.iter())
+            .map(|(&key, histogram)| LatencyRow {
+                key,
+                percentiles: histogram.compute_percentiles(),
+            })
+            .collect()
     }
 
-    /// Returns one row per key that has samples, checked against the foreground bound.
-    pub fn compute_rows(&self) -> Vec<LatencyRow> {
-        let get_percentiles = |key| {
-            self.by_interval
-                .get(&key)
-                .map(LatencyHistogram::compute_percentiles)
-                .unwrap_or_default()
-        };
-        let compute_row = |&key: &LatencyKey| {
-            let mut row = LatencyRow {
-                key,
-                percentiles: get_percentiles(key),
-                p99_ratio: None,
-                within_bound: None,
-                bound_failure: None,
+    /// Returns what the foreground bound needs: the distributions of the bounded classes, and only
+    /// the maximum of the others.
+    pub fn list_histograms(&self) -> Vec<(LatencyKey, LatencyHistogram)> {
+        let reduce_histogram =
+            |(&key, histogram): (&LatencyKey, &LatencyHistogram)| match RequestClass::BOUNDED
+                .contains(&key.class)
+            {
+                true => (key, histogram.clone()),
+                false => (key, vec![(histogram.0.max(), 1)].into()),
             };
-            if key.interval != IntervalKind::Control && RequestClass::BOUNDED.contains(&key.class) {
-                row.compare_with_control(get_percentiles(self.find_control_key(key)));
-            }
-            row
-        };
-        self.by_interval.keys().map(compute_row).collect()
+        self.by_interval.iter().map(reduce_histogram).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const CONTROL_TIME: u64 = 15;
-    const PUBLISH_TIME: u64 = 35;
-
-    /// Aggregates (node, arrival, sample count, latency in microseconds) groups of remote reads.
-    fn compute_rows(groups: &[(u32, u64, usize, u32)]) -> Vec<LatencyRow> {
-        let intervals = [
-            (IntervalKind::Control, 10, 20),
-            (IntervalKind::Publish, 30, 40),
-            (IntervalKind::Write, 20, 50),
-        ]
-        .map(|(kind, start, end)| Interval {
-            kind,
-            cycle: 0,
-            span: Timestamp(start)..Timestamp(end),
-        });
-        let mut aggregator =
-            LatencyAggregator::new(&intervals, Timestamp(0), Duration::from_secs(1));
-        for &(node, arrival, count, latency_us) in groups {
-            let sample = Sample {
-                class: RequestClass::RemoteRead,
-                arrival: Timestamp(arrival),
-                latency_us,
-            };
-            (0..count).for_each(|_| aggregator.add_sample(node, sample));
-        }
-        aggregator.compute_rows()
-    }
-
-    fn is_within_bound(groups: &[(u32, u64, usize, u32)]) -> bool {
-        compute_rows(groups)
-            .iter()
-            .all(|row| row.within_bound != Some(false))
-    }
-
-    #[test]
-    fn control_that_is_much_slower_than_an_interval_fails_the_bound() {
-        let is_accepted = |control_us| {
-            is_within_bound(&[
-                (0, CONTROL_TIME, 100, control_us),
-                (0, PUBLISH_TIME, 100, 5000),
-            ])
-        };
-        assert!(is_accepted(10_000));
-        assert!(!is_accepted(11_000));
-    }
-
-    #[test]
-    fn each_cycle_is_compared_with_the_last_control_before_it() {
-        use IntervalKind::{Control, Publish};
-        let steps = [
-            (Control, 0, 100),
-            (Publish, 0, 200),
-            (Control, 1, 400),
-            (Publish, 1, 400),
-            (Publish, 2, 1600),
-            (Control, 3, 50),
-        ];
-        let intervals = Vec::from_iter((0..).zip(steps).map(|(time, (kind, cycle, _))| Interval {
-            kind,
-            cycle,
-            span: Timestamp(time)..Timestamp(time + 1),
-        }));
-        let mut aggregator =
-            LatencyAggregator::new(&intervals, Timestamp(0), Duration::from_secs(1));
-        for (time, (_, _, latency_us)) in (0..).zip(steps) {
-            let sample = Sample {
-                class: RequestClass::DurableWrite,
-                arrival: Timestamp(time),
-                latency_us,
-            };
-            (0..100).for_each(|_| aggregator.add_sample(0, sample));
-        }
-        let rows = aggregator.compute_rows();
-        let ratios = Vec::from_iter(rows.iter().filter_map(|row| row.p99_ratio));
-        assert_eq!(ratios, [2.0, 1.0, 4.0]);
-        assert_eq!(compute_median_ratios(&rows), [(Publish, 2.0)].into());
-    }
 
     #[test]
     fn sample_round_trips() {
@@ -481,55 +359,44 @@ mod tests {
     }
 
     #[test]
-    fn publish_takes_precedence_over_an_overlapping_write_interval() {
-        let rows = compute_rows(&[5, 15, 25, 35, 45, 55].map(|arrival| (0, arrival, 1, 100)));
-        let counts: Vec<_> = rows
-            .iter()
-            .map(|row| (row.key.interval, row.percentiles.count))
-            .collect();
-        assert_eq!(
-            counts,
-            [
-                (IntervalKind::Control, 1),
-                (IntervalKind::Write, 2),
-                (IntervalKind::Publish, 1)
-            ]
-        );
+    fn histogram_round_trips() {
+        let mut histogram = LatencyHistogram::default();
+        (0..1000).for_each(|index| histogram.record(index * index));
+        let text = serde_json::to_string(&histogram).unwrap();
+        let copy: LatencyHistogram = serde_json::from_str(&text).unwrap();
+        assert_eq!(copy.compute_percentiles(), histogram.compute_percentiles());
     }
 
     #[test]
-    fn p99_limit_is_the_larger_of_the_ratio_and_the_allowance() {
-        for (control_us, publish_us, expected) in [
-            (200, 690, true),
-            (200, 710, false),
-            (4000, 5900, true),
-            (4000, 6100, false),
-        ] {
-            let groups = [
-                (0, CONTROL_TIME, 100, control_us),
-                (0, PUBLISH_TIME, 100, publish_us),
-            ];
-            assert_eq!(is_within_bound(&groups), expected, "{groups:?}");
-        }
-    }
-
-    #[test]
-    fn one_stalled_request_exceeds_the_bound() {
-        for (stall_us, expected) in [(99_000, true), (102_000, false)] {
-            let groups = [
-                (0, CONTROL_TIME, 100, 1000),
-                (0, PUBLISH_TIME, 1000, 1000),
-                (0, PUBLISH_TIME, 1, stall_us),
-            ];
-            assert_eq!(is_within_bound(&groups), expected, "{stall_us}");
-        }
-    }
-
-    #[test]
-    fn each_node_needs_its_own_control_samples() {
-        assert!(!is_within_bound(&[
-            (0, CONTROL_TIME, 100, 100),
-            (1, PUBLISH_TIME, 100, 100)
-        ]));
+    fn builder_follows_its_own_builds_and_bystander_follows_all() {
+        use IntervalKind::{Control, PostCommit, Publish, Write};
+        let intervals = [
+            (Control, None, 0..1),
+            (Write, Some(0), 2..3),
+            (Publish, Some(0), 3..4),
+            (PostCommit, Some(0), 4..7),
+            (Write, Some(1), 2..5),
+            (Publish, Some(1), 5..6),
+            (PostCommit, Some(1), 6..7),
+        ]
+        .map(|(kind, builder_node, span)| Interval {
+            kind,
+            cycle: 0,
+            span: Timestamp(span.start)..Timestamp(span.end),
+            builder_node,
+        });
+        let list_kinds = |node| {
+            let transitions = compute_transitions(&intervals, node);
+            Vec::from_iter((0..8).filter_map(|time| {
+                let (_, interval) = transitions.range(..=Timestamp(time)).next_back()?;
+                interval.map(|(kind, _)| kind)
+            }))
+        };
+        let expected = [
+            [Control, Write, Publish, PostCommit, PostCommit, PostCommit],
+            [Control, Write, Write, Write, Publish, PostCommit],
+            [Control, Write, Publish, Write, Publish, PostCommit],
+        ];
+        assert_eq!([0, 1, 2].map(list_kinds), expected);
     }
 }

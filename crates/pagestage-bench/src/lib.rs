@@ -7,9 +7,11 @@
 // `eprintln!` panics if the write fails.
 #![warn(clippy::print_stderr)]
 
+mod bound;
 mod clock;
 mod command;
 pub mod content;
+mod cores;
 mod latency;
 mod micro;
 mod model;

@@ -103,11 +103,7 @@ impl Plan {
 
         let mut indexes = Vec::new();
         for (node, NodePlan { database, .. }) in nodes.iter().enumerate() {
-            let is_on_node = |spec: &&BuildSpec| {
-                spec.nodes
-                    .as_ref()
-                    .is_none_or(|nodes| nodes.contains(&database.0))
-            };
+            let is_on_node = |spec: &&BuildSpec| spec.is_on_node(database.0);
             for spec in workload.builds.iter().filter(is_on_node) {
                 for _ in 0..spec.count {
                     indexes.push(IndexPlan {
@@ -143,7 +139,7 @@ impl Plan {
             .map_or(0, |table| table.page_offset + table.page_count as usize)
     }
 
-    /// Returns all relation numbers of the run: those of tables, then indexes, then churn.
+    /// Returns all relation numbers of the run: those of tables, messages, indexes and churn.
     pub fn get_number_range(&self) -> Range<RelationNumber> {
         self.get_table_number(0)..RelationNumber(self.get_churn_number(0).0 + CHURN_NUMBER_COUNT)
     }
@@ -152,9 +148,14 @@ impl Plan {
         RelationNumber(self.workload.relations.first_number + table as u64)
     }
 
+    /// Returns the number of the relation that holds this machine's messages to the others.
+    pub fn get_exchange_number(&self) -> RelationNumber {
+        self.get_table_number(self.tables.len())
+    }
+
     fn get_index_number(&self, index_id: usize, cycle: u32) -> RelationNumber {
         let cycle_count = self.workload.run.cycles as usize;
-        self.get_table_number(self.tables.len() + index_id * cycle_count + cycle as usize)
+        self.get_table_number(self.tables.len() + 1 + index_id * cycle_count + cycle as usize)
     }
 
     /// Returns the number of the `sequence`-th short-lived relation.

@@ -60,6 +60,26 @@ pub struct Roofline {
     pub limiting_resource: Resource,
 }
 
+impl Roofline {
+    /// Returns the limit of several machines that publish to one store. The probed rates are those
+    /// of the first machine.
+    pub fn combine(machines: impl Iterator<Item = Self>) -> Option<Self> {
+        let machines = Vec::from_iter(machines);
+        let mut combined = machines.first()?.clone();
+        let mean_ratio = machines
+            .iter()
+            .map(|machine| machine.compression_ratio)
+            .sum::<f64>()
+            / machines.len() as f64;
+        let store_rate = combined.store_disk_rate * mean_ratio / COPY_COUNT;
+        combined.publish_rate = machines.iter().map(|machine| machine.publish_rate).sum();
+        if store_rate < combined.publish_rate {
+            (combined.publish_rate, combined.limiting_resource) = (store_rate, Resource::StoreDisk);
+        }
+        Some(combined)
+    }
+}
+
 /// Probes the machine and the disk of `directory`, for indexes of the given contents and sizes.
 pub fn probe_roofline(
     spec: &RooflineSpec,

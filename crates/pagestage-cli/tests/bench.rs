@@ -233,6 +233,46 @@ fn run_on_a_running_cluster_preserves_existing_relations() {
 }
 
 #[test]
+fn peers_report_one_run_with_a_builder_and_a_bystander() {
+    let cluster = LocalCluster::create_temporary(ClusterOptions {
+        compute_node_count: 2,
+        ..ClusterOptions::new(EXECUTABLE)
+    })
+    .unwrap();
+    cluster.up().unwrap();
+    let directory = TempDir::new().unwrap();
+    let overrides = [
+        "run.cycles=1",
+        "run.finish_together=true",
+        "builds.*.nodes=[1]",
+    ];
+    let runs = [0, 1].map(|index| {
+        create_smoke_command(&directory, &overrides)
+            .args(["--peers=0,1", "--run-id=test", "--cluster"])
+            .arg(cluster.get_directory())
+            .arg("--node-dir")
+            .arg(cluster.get_node_directory(Node::Compute(index)))
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    });
+    let [bystander, builder] = std::thread::scope(|scope| {
+        runs.map(|run| scope.spawn(|| run.wait_with_output().unwrap()))
+            .map(|thread| parse_report(&thread.join().unwrap(), true))
+    });
+    assert_eq!(count_builds_with(&bystander, "commit_lsn"), 2);
+    for field in ["bound", "verified_page_count"] {
+        assert_eq!(bystander[field], builder[field], "{field}");
+    }
+    assert_eq!(bystander["bound"]["verdict"], "inconclusive");
+    let figures = bystander["bound"]["figures"].as_array().unwrap();
+    for group in ["builders", "bystanders"] {
+        assert!(figures.iter().any(|figure| figure["group"] == group));
+    }
+}
+
+#[test]
 fn builds_commit_despite_each_kind_of_fault() {
     let directory = TempDir::new().unwrap();
     for (kind, trigger) in [

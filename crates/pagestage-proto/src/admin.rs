@@ -66,6 +66,7 @@ pub struct NodeStatus {
     pub disk_available_bytes: u64,
     pub raft_log_bytes: u64,
     pub page_image_bytes: u64,
+    /// Includes removed extents whose space is not free yet.
     pub extent_bytes: u64,
     /// Extents of the databases that the node leads with too few good copies. `None` until it has
     /// counted them since the last restart of a member and its last change of leadership.

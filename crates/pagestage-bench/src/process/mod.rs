@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::child::ChildProcess;
 use self::child::{receive_from_parent, send_to_parent};
+use crate::cores::{CoreGroup, restrict_thread};
 use crate::model::Model;
 use crate::plan::{NodePlan, Plan};
 use crate::workload::Workload;
@@ -102,6 +103,16 @@ fn run_role(address: &ModelAddress, role: Role) -> Result<()> {
         .open(&address.memory_path)?;
     let model = Model::open(Plan::new(workload, address.nodes.clone()), &memory)?;
     drop(memory);
+    // A worker inherits the cores of its builder.
+    let node = match role {
+        Role::Query { node, .. } | Role::Churn { node } => Some(node),
+        Role::Builder { index_id, .. } => Some(model.plan.indexes[index_id].node),
+        Role::Worker { .. } => None,
+    };
+    if let Some(node) = node {
+        let group = CoreGroup::Compute(model.plan.nodes[node].database.0);
+        restrict_thread(&model.plan.workload, group)?;
+    }
     match role {
         Role::Query {
             node,

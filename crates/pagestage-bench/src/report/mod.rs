@@ -18,7 +18,8 @@ pub use growth::{MIN_GROWTH_CYCLES, find_growth};
 pub use html::PlotFile;
 pub use text::create_table;
 
-use crate::latency::{IntervalKind, LatencyRow, MaxLatencies, Percentiles};
+use crate::bound::{BoundSummary, Verdict};
+use crate::latency::{LatencyRow, MaxLatencies, Percentiles};
 use crate::model::Promise;
 use crate::resources::ProcessUsage;
 use crate::roofline::Roofline;
@@ -39,13 +40,16 @@ pub struct Report {
     /// In logged mode that is the whole build.
     pub publish_rate: f64,
     pub roofline_fraction: f64,
-    /// `None` without foreground load.
-    pub within_foreground_bound: Option<bool>,
-    pub worst_p99_ratio: Option<f64>,
-    /// The median over the cycles, for the worst node and class.
+    /// Jain's index of the builds' publish rates.
     #[serde(default)]
-    pub median_p99_ratios: BTreeMap<IntervalKind, f64>,
-    /// The share of this machine's CPU time that its host took, in the interval where it was highest.
+    pub fairness: Option<f64>,
+    /// `None` without foreground load, and if the verdict is inconclusive.
+    pub within_foreground_bound: Option<bool>,
+    /// The highest median ratio to which the bound applies.
+    pub worst_p99_ratio: Option<f64>,
+    #[serde(default)]
+    pub bound: Option<BoundSummary>,
+    /// The share of a compute machine's CPU time that its host took, in the worst interval.
     #[serde(default)]
     pub max_steal_fraction: f64,
     pub fence_hold: Percentiles,
@@ -207,6 +211,7 @@ pub struct RunSummary {
     pub mean_publish_seconds: Option<f64>,
     pub mean_total_seconds: Option<f64>,
     pub worst_p99_ratio: Option<f64>,
+    pub verdict: Option<Verdict>,
     pub max_fence_hold_ms: f64,
 }
 
@@ -238,6 +243,7 @@ impl RunSummary {
             mean_publish_seconds: compute_mean(|build| build.publish_seconds),
             mean_total_seconds: compute_mean(|build| build.total_seconds),
             worst_p99_ratio: report.worst_p99_ratio,
+            verdict: report.bound.as_ref().map(|bound| bound.verdict),
             max_fence_hold_ms: report.fence_hold.max_ms,
         }
     }

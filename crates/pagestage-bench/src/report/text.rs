@@ -5,7 +5,8 @@ use std::fmt::{self, Display, Formatter};
 use comfy_table::{CellAlignment, Table, presets};
 
 use super::{Comparison, Report};
-use crate::latency::{LatencyRow, RequestClass};
+use crate::bound::{BoundSummary, SlowestRequest};
+use crate::latency::RequestClass;
 
 /// Returns a Markdown table whose columns are right-aligned, except the first.
 pub fn create_table<const N: usize>(
@@ -69,49 +70,6 @@ impl Report {
         create_table(header, rows)
     }
 
-    /// Has one row per bounded class and kind of interval.
-    fn create_latency_table(&self) -> Table {
-        let header = [
-            "request (worst node and cycle)",
-            "interval",
-            "count",
-            "p50 ms",
-            "p99 ms",
-            "max ms",
-            "p99 ratio",
-            "bound",
-        ];
-        let groups = self.latencies.chunk_by(|left, right| {
-            (left.key.class, left.key.interval) == (right.key.class, right.key.interval)
-        });
-        let rows = groups
-            .filter(|rows| RequestClass::BOUNDED.contains(&rows[0].key.class))
-            .map(|rows| {
-                let format_maximum = |get_value: fn(&LatencyRow) -> Option<f64>| {
-                    format_number(rows.iter().filter_map(get_value).max_by(f64::total_cmp), 2)
-                };
-                let verdict = match rows.iter().filter_map(|row| row.within_bound).min() {
-                    Some(true) => "within",
-                    Some(false) => "OUTSIDE",
-                    None => "-",
-                };
-                [
-                    rows[0].key.class.to_string(),
-                    rows[0].key.interval.to_string(),
-                    rows.iter()
-                        .map(|row| row.percentiles.count)
-                        .sum::<u64>()
-                        .to_string(),
-                    format_maximum(|row| Some(row.percentiles.p50_ms)),
-                    format_maximum(|row| Some(row.percentiles.p99_ms)),
-                    format_maximum(|row| Some(row.percentiles.max_ms)),
-                    format_maximum(|row| row.p99_ratio),
-                    verdict.to_owned(),
-                ]
-            });
-        create_table(header, rows)
-    }
-
     fn create_fault_table(&self) -> Table {
         use RequestClass::*;
         let header = ["fault", "max read ms", "max latest read ms", "max write ms"];
@@ -163,6 +121,48 @@ impl Report {
     }
 }
 
+impl Display for BoundSummary {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let header = [
+            "nodes",
+            "request",
+            "interval",
+            "pairs",
+            "control p99 ms",
+            "p99 ratio",
+            "90% interval",
+            "worst node",
+        ];
+        let rows = self.figures.iter().map(|figure| {
+            [
+                figure.group.to_string(),
+                figure.class.to_string(),
+                figure.interval.to_string(),
+                figure.ratios.len().to_string(),
+                format_number(figure.median_control_p99_ms, 2),
+                format_number(figure.median_ratio, 2),
+                (figure.ratio_interval)
+                    .map_or("-".to_owned(), |[low, high]| format!("{low:.2}-{high:.2}")),
+                (figure.worst_node).map_or("-".to_owned(), |worst| {
+                    format!("{:.2} on {}", worst.ratio, worst.node)
+                }),
+            ]
+        });
+        writeln!(formatter, "{}\n", create_table(header, rows))?;
+        let format_request = |request: Option<SlowestRequest>| {
+            format_number(request.map(|request| request.latency_ms), 0)
+        };
+        writeln!(
+            formatter,
+            "Slowest:      {} ms with builds, {} ms without",
+            format_request(self.slowest_with_builds),
+            format_request(self.slowest_without_builds)
+        )?;
+        write!(formatter, "Bound:        {}", self.verdict)?;
+        (self.reasons.iter()).try_for_each(|reason| write!(formatter, "\n  {reason}"))
+    }
+}
+
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
@@ -173,24 +173,14 @@ impl Display for Report {
             self.create_build_table()
         )?;
         writeln!(formatter, "{}\n", self.create_cycle_table())?;
-        if !self.latencies.is_empty() {
-            writeln!(formatter, "{}\n", self.create_latency_table())?;
+        if let Some(bound) = &self.bound {
+            writeln!(formatter, "{bound}")?;
             writeln!(
                 formatter,
-                "Load:         {:.0} requests/s; worst p99 ratio {}; CPU steal time up to {:.1}%",
+                "Load:         {:.0} requests/s; CPU steal time up to {:.1}%",
                 self.load.requests_per_second,
-                format_number(self.worst_p99_ratio, 2),
                 self.max_steal_fraction * 100.0
             )?;
-            if self.cycles.len() > 1 {
-                let ratios = (self.median_p99_ratios.iter())
-                    .map(|(interval, ratio)| format!("{interval} {ratio:.2}"));
-                writeln!(
-                    formatter,
-                    "Median ratio: {}",
-                    Vec::from_iter(ratios).join(", ")
-                )?;
-            }
         }
         if !self.faults.is_empty() {
             writeln!(formatter, "\n{}\n", self.create_fault_table())?;
@@ -241,6 +231,7 @@ impl Display for Comparison {
             "mean publish s",
             "mean total s",
             "worst p99 ratio",
+            "bound",
             "max fence ms",
             "passed",
         ];
@@ -253,6 +244,8 @@ impl Display for Comparison {
                 format_number(run.mean_publish_seconds, 4),
                 format_number(run.mean_total_seconds, 4),
                 format_number(run.worst_p99_ratio, 2),
+                run.verdict
+                    .map_or("-".to_owned(), |verdict| verdict.to_string()),
                 format_number(run.max_fence_hold_ms, 3),
                 run.passed.to_string(),
             ]

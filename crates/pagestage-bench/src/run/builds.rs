@@ -11,7 +11,6 @@ use super::Run;
 use super::fault::FaultInjector;
 use super::verify::{check_abort, check_commit};
 use crate::clock::{Timestamp, sleep_until};
-use crate::latency::{Interval, IntervalKind};
 use crate::parallel::{join_thread, map_in_threads};
 use crate::plan::IndexPlan;
 use crate::process::builder::{Attempt, BuilderEvent};
@@ -27,26 +26,6 @@ pub struct ObservedAttempt {
     pub ended: Timestamp,
 }
 
-impl ObservedAttempt {
-    pub fn list_intervals(&self) -> [Interval; 2] {
-        let Attempt {
-            started,
-            written,
-            publish_started,
-            ..
-        } = self.attempt;
-        [
-            (IntervalKind::Write, started..written),
-            (IntervalKind::Publish, publish_started..self.ended),
-        ]
-        .map(|(kind, span)| Interval {
-            kind,
-            cycle: self.cycle,
-            span,
-        })
-    }
-}
-
 impl Run<'_> {
     /// Runs the builds and faults of `cycle` concurrently, until all have ended.
     pub(super) fn run_builds(
@@ -57,13 +36,22 @@ impl Run<'_> {
         let have_builds_ended = AtomicBool::new(false);
         let injector = FaultInjector::new(self, cycle, &have_builds_ended);
         let start = Timestamp::now();
-        let unwritten_builds = vec![WaitGroup::new(); plan.indexes.len()];
+        let groups = [WaitGroup::new(), WaitGroup::new()];
+        let builder_groups = vec![groups.clone(); plan.indexes.len()];
         thread::scope(|scope| {
+            let barrier = scope.spawn(|| {
+                let [unwritten_builds, _release] = groups;
+                if plan.workload.run.finish_together {
+                    unwritten_builds.wait();
+                    self.peers.synchronize()?;
+                }
+                anyhow::Ok(())
+            });
             let faults = scope.spawn(|| injector.inject_faults());
             let attempts = map_in_threads(
-                plan.indexes.iter().zip(unwritten_builds),
-                |(index, unwritten_builds)| {
-                    self.drive_builder(index, cycle, start, unwritten_builds)
+                plan.indexes.iter().zip(builder_groups),
+                |(index, groups)| {
+                    self.drive_builder(index, cycle, start, groups)
                         .with_context(|| {
                             format!(
                                 "build `{}` on node {} failed in cycle {cycle}",
@@ -73,6 +61,7 @@ impl Run<'_> {
                 },
             );
             have_builds_ended.store(true, SeqCst);
+            join_thread(barrier)?;
             Ok((
                 attempts?.into_iter().flatten().collect(),
                 join_thread(faults)?,
@@ -85,10 +74,10 @@ impl Run<'_> {
         index: &IndexPlan,
         cycle: u32,
         cycle_start: Timestamp,
-        unwritten_builds: WaitGroup,
+        groups: [WaitGroup; 2],
     ) -> Result<Vec<ObservedAttempt>> {
         let schedule = &self.model.plan.workload.run;
-        let mut unwritten_builds = schedule.finish_together.then_some(unwritten_builds);
+        let mut groups = schedule.finish_together.then_some(groups);
         // Another node would already be connected, so the connection is not part of the publish time.
         let mut client = self.target.connect()?;
         client.get_latest_lsn(self.model.plan.nodes[index.node].database)?;
@@ -106,8 +95,9 @@ impl Run<'_> {
         while let Some(event) = builder.receive()? {
             match event {
                 BuilderEvent::Written => {
-                    if let Some(unwritten_builds) = unwritten_builds.take() {
-                        unwritten_builds.wait();
+                    if let Some([unwritten_builds, release]) = groups.take() {
+                        drop(unwritten_builds);
+                        release.wait();
                     }
                     sleep_until(cycle_start + schedule.finish_at);
                 }

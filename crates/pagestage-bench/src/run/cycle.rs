@@ -1,62 +1,137 @@
-//! One cycle: builds, the post-commit interval, resource accounting and verification.
+//! One cycle: a build interval and build-free intervals, in random order.
 
 use std::ops::Range;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use pagestage_cluster::print_message;
 use pagestage_proto::PAGE_SIZE;
+use rand::seq::SliceRandom;
 
 use super::Run;
 use super::builds::ObservedAttempt;
 use super::load::ForegroundLoad;
+use super::reclamation::ReclamationWatcher;
 use super::summary::Observations;
 use super::tables::DELETION_TIMEOUT;
 use super::verify::{Expectation, verify_relations};
 use crate::clock::{Timestamp, sleep_until};
 use crate::latency::{Interval, IntervalKind};
 use crate::model::{IndexStage, Promise};
+use crate::parallel::join_thread;
+use crate::random::create_rng;
 use crate::report::{BuildSummary, CycleSummary, ResourceUsage, TransferredBytes};
 use crate::resources::{read_device_written_bytes, read_network_sent_bytes, read_process_usage};
 
-/// Time without a backlog that precedes a cycle that has no control interval.
-const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
+/// Time without a backlog of requests that follows a build interval, unless `run.warm_up` is shorter.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(2);
+/// Reclamation has ended after this time without progress, unless `run.post_commit` is shorter.
+const MAX_QUIET_TIME: Duration = Duration::from_secs(2);
+/// A build-free interval is disturbed if the store frees more than this share of a cycle's indexes.
+const MAX_FREED_FRACTION: f64 = 0.05;
 
 impl Run<'_> {
     pub(super) fn run_cycle(
+        &self,
+        cycle: u32,
+        load: &mut ForegroundLoad<'_>,
+        observations: &mut Observations,
+    ) -> Result<()> {
+        let workload = &self.model.plan.workload;
+        // `None` is the build interval.
+        let mut order = vec![None];
+        if load.has_queries() && !workload.run.control.is_zero() {
+            order.push(Some(IntervalKind::Control));
+        }
+        if workload.measures_bound() {
+            order.push(Some(IntervalKind::Null));
+        }
+        order.shuffle(&mut create_rng([workload.run.seed, cycle.into()]));
+        for (position, kind) in order.iter().enumerate() {
+            load.check_processes()?;
+            let is_last = cycle + 1 == workload.run.cycles && position + 1 == order.len();
+            match *kind {
+                Some(kind) => self.run_build_free_interval(kind, cycle, observations)?,
+                None => {
+                    self.run_build_interval(cycle, load, observations)?;
+                    if !is_last {
+                        load.wait_for_steady_state(workload.run.warm_up.min(MAX_DRAIN_TIME));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn watch_reclamation(&self) -> Result<Option<ReclamationWatcher>> {
+        (self.model.plan.workload.measures_bound() && self.peers.is_first())
+            .then(|| ReclamationWatcher::start(self.target))
+            .transpose()
+    }
+
+    fn run_build_free_interval(
+        &self,
+        kind: IntervalKind,
+        cycle: u32,
+        observations: &mut Observations,
+    ) -> Result<()> {
+        let start = self.peers.synchronize()?;
+        let watcher = self.watch_reclamation()?;
+        let span = start..start + self.model.plan.workload.run.control;
+        sleep_until(span.end);
+        let freed_bytes = watcher.map_or(0, |mut watcher| watcher.measure_freed_bytes());
+        if (observations.cycles.last()).is_some_and(|last| {
+            last.index_bytes > 0
+                && freed_bytes as f64 > MAX_FREED_FRACTION * last.index_bytes as f64
+        }) {
+            observations.disturbances.push(format!(
+                "the store freed {freed_bytes} bytes in the {kind} interval of cycle {cycle}; run.post_commit must exceed the store's database.retention"
+            ));
+        }
+        observations.intervals.push(Interval {
+            kind,
+            cycle,
+            span,
+            builder_node: None,
+        });
+        Ok(())
+    }
+
+    /// Runs the builds until their deferred work has ended, and then verifies them.
+    fn run_build_interval(
         &self,
         cycle: u32,
         load: &ForegroundLoad<'_>,
         observations: &mut Observations,
     ) -> Result<()> {
         let schedule = &self.model.plan.workload.run;
+        self.peers.synchronize()?;
         let (_, initial_bytes) = self.measure_usage(load);
         let (attempts, faults) = self.run_builds(cycle)?;
         let builds: Vec<_> = attempts
             .iter()
             .map(|attempt| self.summarize_attempt(attempt))
             .collect();
+        let builds = self.peers.exchange(builds)?.concat();
         let committed_builds = builds.iter().filter(|build| build.is_committed());
         let index_bytes: u64 = committed_builds.map(BuildSummary::get_index_bytes).sum();
-        let publish_seconds = self.measure_publish_time(&attempts).as_secs_f64();
+        let publish_seconds = self.measure_publish_time(&builds).as_secs_f64();
         print_message!(
             "cycle {cycle}: published {:.0} MB in {publish_seconds:.3} s",
             index_bytes as f64 / 1e6
         );
 
-        let last_end = attempts.iter().map(|observed| observed.ended).max();
+        let last_end = builds
+            .iter()
+            .map(|build| self.get_publish_span(build).end)
+            .max();
         let last_end = last_end.unwrap_or_else(Timestamp::now);
-        let span = last_end..last_end + schedule.post_commit;
-        sleep_until(span.end);
-        self.check_staged_files_deleted(&attempts)?;
+        let end = self.wait_for_deferred_work(&attempts, last_end + schedule.post_commit)?;
         let (resources, final_bytes) = self.measure_usage(load);
         // The last cycle's indexes are verified after the load has stopped.
         if cycle + 1 < schedule.cycles {
             observations.verified_page_count += self.verify_commits(&attempts)?;
-            load.wait_for_steady_state(match schedule.control_each_cycle {
-                true => schedule.warm_up,
-                false => schedule.warm_up.min(MAX_DRAIN_TIME),
-            });
         }
 
         let bytes = final_bytes.subtract(&initial_bytes);
@@ -73,28 +148,77 @@ impl Run<'_> {
             bytes,
             resources,
         });
-        let intervals = &mut observations.intervals;
-        intervals.extend(attempts.iter().flat_map(ObservedAttempt::list_intervals));
-        intervals.push(Interval {
+        for build in &builds {
+            let (start, publish_span) = (build.start_seconds, self.get_publish_span(build));
+            let spans = [
+                (
+                    IntervalKind::Write,
+                    self.get_timestamp(start)..self.get_timestamp(start + build.write_seconds),
+                ),
+                (IntervalKind::PostCommit, publish_span.end..end),
+                (IntervalKind::Publish, publish_span),
+            ];
+            observations
+                .intervals
+                .extend(spans.map(|(kind, span)| Interval {
+                    kind,
+                    cycle,
+                    span,
+                    builder_node: Some(build.node),
+                }));
+        }
+        observations.intervals.push(Interval {
             kind: IntervalKind::PostCommit,
             cycle,
-            span,
+            span: last_end..end,
+            builder_node: None,
         });
         observations.builds.extend(builds);
         observations.faults.extend(faults);
         Ok(())
     }
 
-    /// Returns the time during which any committed attempt was sending its pages to the store.
-    fn measure_publish_time(&self, attempts: &[ObservedAttempt]) -> Duration {
-        let spans = filter_commits(attempts).map(|observed| {
-            // A logged build sends pages from its first eviction on.
-            if self.model.plan.is_logged() {
-                observed.attempt.started..observed.ended
-            } else {
-                observed.attempt.publish_started..observed.ended
-            }
-        });
+    /// Returns when all machines have deleted their staged files and the store has stopped freeing
+    /// extents, or `earliest_end` if that is later.
+    fn wait_for_deferred_work(
+        &self,
+        attempts: &[ObservedAttempt],
+        earliest_end: Timestamp,
+    ) -> Result<Timestamp> {
+        let quiet_time = MAX_QUIET_TIME.min(self.model.plan.workload.run.post_commit);
+        let watcher = self.watch_reclamation()?;
+        let end = thread::scope(|scope| {
+            let reclamation = scope.spawn(|| {
+                watcher.map_or(earliest_end, |mut watcher| {
+                    watcher.wait_until_idle(earliest_end, quiet_time)
+                })
+            });
+            sleep_until(earliest_end);
+            self.check_staged_files_deleted(attempts)?;
+            anyhow::Ok(Timestamp::now().max(join_thread(reclamation)))
+        })?;
+        let end_seconds = self.peers.exchange(self.get_run_seconds(end))?;
+        Ok(self.get_timestamp(end_seconds.into_iter().fold(0.0, f64::max)))
+    }
+
+    fn get_publish_span(&self, build: &BuildSummary) -> Range<Timestamp> {
+        let start = build.publish_start_seconds;
+        self.get_timestamp(start)..self.get_timestamp(start + build.publish_seconds)
+    }
+
+    /// Returns the time during which any committed build was publishing.
+    fn measure_publish_time(&self, builds: &[BuildSummary]) -> Duration {
+        let spans = builds
+            .iter()
+            .filter(|build| build.is_committed())
+            .map(|build| {
+                let span = self.get_publish_span(build);
+                // A logged build sends pages from its first eviction on.
+                match self.model.plan.is_logged() {
+                    true => self.get_timestamp(build.start_seconds)..span.end,
+                    false => span,
+                }
+            });
         measure_union(spans.collect())
     }
 

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use pagestage_cluster::print_message;
 use rustix::fs::{MemfdFlags, Mode};
 
+use super::peers::Peers;
 use crate::clock::{Timestamp, sleep_until};
 use crate::latency::{LatencyAggregator, Sample};
 use crate::model::{LoadState, Model};
@@ -84,13 +85,13 @@ impl<'a> ForegroundLoad<'a> {
     }
 
     /// Starts the open-loop load, after measuring the capacity if the workload sets no rate.
-    pub fn start_requests(&mut self) -> Result<LoadSummary> {
+    pub fn start_requests(&mut self, peers: &Peers) -> Result<LoadSummary> {
         let settings = &self.model.plan.workload.foreground;
         let (rate, capacity) = match settings.rate {
             _ if !self.has_queries() => (0.0, None),
             Some(rate) => (rate, None),
             None => {
-                let capacity = self.measure_capacity(settings.calibration)?;
+                let capacity = self.measure_capacity(peers, settings.calibration)?;
                 (capacity * settings.load_fraction, Some(capacity))
             }
         };
@@ -132,9 +133,9 @@ impl<'a> ForegroundLoad<'a> {
     ///
     /// The closed-loop rate is only an upper bound: it has no bursts, no skew between nodes, and
     /// no requests that accumulate during a stall.
-    fn measure_capacity(&mut self, step_duration: Duration) -> Result<f64> {
+    fn measure_capacity(&mut self, peers: &Peers, step_duration: Duration) -> Result<f64> {
         self.model.set_load_state(LoadState::ClosedLoop);
-        let (closed_loop_rate, _) = self.measure_step(step_duration)?;
+        let (closed_loop_rate, _) = self.measure_step(peers, step_duration)?;
         ensure!(
             closed_loop_rate > 0.0,
             "no request completed in foreground.calibration ({step_duration:?})"
@@ -144,7 +145,7 @@ impl<'a> ForegroundLoad<'a> {
         for _ in 0..BISECTION_STEP_COUNT {
             let rate = f64::midpoint(bounds.start, bounds.end);
             self.set_rate(rate);
-            let (completed_rate, has_backlog) = self.measure_step(step_duration)?;
+            let (completed_rate, has_backlog) = self.measure_step(peers, step_duration)?;
             if has_backlog || completed_rate < 0.9 * rate {
                 bounds.end = rate;
             } else {
@@ -154,9 +155,9 @@ impl<'a> ForegroundLoad<'a> {
         Ok(f64::midpoint(bounds.start, bounds.end))
     }
 
-    /// Returns the completed requests per second after the first quarter of `duration`, and whether
+    /// Returns the mean machine's completed requests per second after the first quarter of `duration`, and whether
     /// more than 1% of any node's were late.
-    fn measure_step(&mut self, duration: Duration) -> Result<(f64, bool)> {
+    fn measure_step(&mut self, peers: &Peers, duration: Duration) -> Result<(f64, bool)> {
         let node_states = &self.model.node_states;
         let take_counts = || {
             Vec::from_iter(node_states.iter().map(|state| {
@@ -166,6 +167,7 @@ impl<'a> ForegroundLoad<'a> {
                 )
             }))
         };
+        peers.synchronize()?;
         thread::sleep(duration / 4);
         take_counts();
         let start = Instant::now();
@@ -174,11 +176,11 @@ impl<'a> ForegroundLoad<'a> {
         let completed_count: u64 = counts.iter().map(|(completed, _)| completed).sum();
         let rate = completed_count as f64 / start.elapsed().as_secs_f64();
         self.check_processes()?;
+        let has_backlog = (counts.iter()).any(|(completed, late)| late * 100 > *completed);
+        let steps = peers.exchange((rate, has_backlog))?;
         Ok((
-            rate,
-            counts
-                .iter()
-                .any(|(completed, late)| late * 100 > *completed),
+            steps.iter().map(|(rate, _)| rate).sum::<f64>() / steps.len() as f64,
+            steps.iter().any(|(_, has_backlog)| *has_backlog),
         ))
     }
 

@@ -1,10 +1,12 @@
-//! The coordinator of a run: setup, warm-up, control interval, build cycles, verification.
+//! The coordinator of a run: setup, warm-up, cycles, verification.
 
 mod builds;
 mod cycle;
 mod fault;
 mod load;
 mod monitor;
+mod peers;
+mod reclamation;
 mod summary;
 mod tables;
 mod target;
@@ -15,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use humantime_serde::re::humantime;
@@ -26,10 +28,11 @@ pub use target::{Target, TargetArguments};
 
 use self::load::ForegroundLoad;
 use self::monitor::Monitor;
+use self::peers::{PeerArguments, Peers};
 use self::summary::Observations;
 use self::verify::{Expectation, verify_relations};
-use crate::clock::{Timestamp, sleep_until};
-use crate::latency::{Interval, IntervalKind};
+use crate::clock::Timestamp;
+use crate::cores::{CoreGroup, run_on_cores};
 use crate::model::{IndexStage, Model, Promise};
 use crate::parallel::{join_thread, map_in_threads};
 use crate::plan::Plan;
@@ -40,8 +43,10 @@ use crate::roofline::{Roofline, probe_roofline};
 use crate::workload::Workload;
 
 /// Aligns runs on several machines.
-#[derive(Debug, Clone, Copy, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub struct ScheduleArguments {
+    #[command(flatten)]
+    peers: PeerArguments,
     /// Start the load at this UTC time, such as 2027-01-08T02:00:00Z
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
     start_at: Option<SystemTime>,
@@ -140,7 +145,8 @@ fn coordinate_run(
     let monitor = Monitor::attach(&target.nodes)?;
     let staging_directories = monitor.list_staging_directories();
     let initial_files = list_staged_files(&staging_directories);
-    let result = Run::prepare(target, &model, address, monitor).and_then(|run| {
+    let result = Peers::connect(target, &model.plan, &schedule.peers).and_then(|peers| {
+        let run = Run::prepare(target, &model, &peers, address, monitor)?;
         let mut report = run.measure_workload(schedule.start_at)?;
         if let Some(verify_at) = schedule.verify_at {
             // The verification reads at full speed, which would disturb other machines' intervals.
@@ -150,7 +156,9 @@ fn coordinate_run(
                     .unwrap_or_default(),
             );
         }
-        report.verified_page_count += verify_final_state(target, &model)?;
+        let page_count = report.verified_page_count + verify_final_state(target, &model)?;
+        report.verified_page_count = peers.exchange(page_count)?.iter().sum();
+        peers.leave()?;
         Ok(report)
     });
     // Also after an error, so that a running cluster does not keep the run's relations.
@@ -226,10 +234,11 @@ fn verify_final_state(target: &Target, model: &Model) -> Result<u64> {
 pub struct Run<'a> {
     target: &'a Target,
     model: &'a Model,
+    peers: &'a Peers,
     address: ModelAddress,
     monitor: Monitor,
     roofline: Roofline,
-    /// Time 0 of the report: the end of the warm-up, or its scheduled end with `--start-at`.
+    /// Time 0 of the report: the end of the warm-up on all machines.
     origin: Timestamp,
 }
 
@@ -238,6 +247,7 @@ impl<'a> Run<'a> {
     fn prepare(
         target: &'a Target,
         model: &'a Model,
+        peers: &'a Peers,
         address: ModelAddress,
         monitor: Monitor,
     ) -> Result<Self> {
@@ -248,12 +258,14 @@ impl<'a> Run<'a> {
             .iter()
             .map(|index| (index.spec.content, index.spec.size.0))
             .collect();
-        let roofline = probe_roofline(
-            &plan.workload.roofline,
-            &plan.nodes[0].directory,
-            &monitor.get_config().upload,
-            &indexes,
-        )?;
+        let node = &plan.nodes[plan.indexes.first().map_or(0, |index| index.node)];
+        let upload = &monitor.get_config().upload;
+        let roofline = run_on_cores(&plan.workload, CoreGroup::Compute(node.database.0), || {
+            probe_roofline(&plan.workload.roofline, &node.directory, upload, &indexes)
+        })?;
+        let builder_rooflines = peers.exchange((!indexes.is_empty()).then(|| roofline.clone()))?;
+        let roofline =
+            Roofline::combine(builder_rooflines.into_iter().flatten()).unwrap_or(roofline);
         print_message!(
             "creating {} tables on each of {} compute nodes",
             plan.tables.len(),
@@ -265,6 +277,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             target,
             model,
+            peers,
             address,
             monitor,
             roofline,
@@ -276,6 +289,10 @@ impl<'a> Run<'a> {
         (time - self.origin).as_secs_f64()
     }
 
+    fn get_timestamp(&self, run_seconds: f64) -> Timestamp {
+        self.origin + Duration::from_secs_f64(run_seconds)
+    }
+
     fn measure_workload(mut self, start_at: Option<SystemTime>) -> Result<Report> {
         let mut load = ForegroundLoad::spawn(self.model, &self.address)?;
         if let Some(start_at) = start_at {
@@ -285,54 +302,26 @@ impl<'a> Run<'a> {
             })?);
         }
         let mut observations = Observations {
-            load: load.start_requests()?,
+            load: load.start_requests(self.peers)?,
             ..Observations::default()
         };
-        self.origin = Timestamp::now();
         if load.has_queries() {
-            print_message!(
-                "warm-up and control interval at {:.0} requests/s",
-                observations.load.requests_per_second
-            );
+            let rate = observations.load.requests_per_second;
+            print_message!("warm-up at {rate:.0} requests/s");
             load.wait_for_steady_state(self.model.plan.workload.run.warm_up);
-            // With `start_at`, a longer warm-up shortens the control interval, so that all machines
-            // still start their builds together and share time 0.
-            self.origin = match start_at {
-                Some(_) => self.origin + self.model.plan.workload.run.warm_up,
-                None => Timestamp::now(),
-            };
         }
+        self.origin = self.peers.synchronize()?;
 
         observations.initial_counters = self.monitor.read_counters();
         observations.traffic = thread::scope(|scope| {
             let (stop_sender, stop_receiver) = mpsc::channel();
             let recorder = scope.spawn(|| self.monitor.record_traffic(stop_receiver));
-            self.run_intervals(&mut load, &mut observations)?;
+            for cycle in 0..self.model.plan.workload.run.cycles {
+                self.run_cycle(cycle, &mut load, &mut observations)?;
+            }
             drop(stop_sender);
             anyhow::Ok(join_thread(recorder))
         })?;
         self.create_report(load, observations)
-    }
-
-    fn run_intervals(
-        &self,
-        load: &mut ForegroundLoad<'_>,
-        observations: &mut Observations,
-    ) -> Result<()> {
-        let schedule = &self.model.plan.workload.run;
-        for cycle in 0..schedule.cycles {
-            if load.has_queries() && (cycle == 0 || schedule.control_each_cycle) {
-                let start = Timestamp::now();
-                sleep_until(if cycle == 0 { self.origin } else { start } + schedule.control);
-                observations.intervals.push(Interval {
-                    kind: IntervalKind::Control,
-                    cycle,
-                    span: start..Timestamp::now(),
-                });
-            }
-            load.check_processes()?;
-            self.run_cycle(cycle, load, observations)?;
-        }
-        Ok(())
     }
 }

@@ -9,11 +9,9 @@ use pagestage::PublishMode;
 use super::Run;
 use super::load::ForegroundLoad;
 use super::monitor::{SAMPLE_INTERVAL, TrafficSample};
+use crate::bound::{BoundSummary, Verdict};
 use crate::clock::Timestamp;
-use crate::latency::{
-    Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass,
-    compute_median_ratios, describe_bound_failure,
-};
+use crate::latency::{Interval, LatencyAggregator, LatencyHistogram, Percentiles, RequestClass};
 use crate::model::{Model, Promise};
 use crate::report::{
     BuildSummary, CycleSummary, FaultSummary, LoadSummary, NodeCounters, Report, TimelinePoint,
@@ -33,6 +31,9 @@ pub struct Observations {
     pub initial_counters: Vec<NodeCounters>,
     pub traffic: Vec<TrafficSample>,
     pub intervals: Vec<Interval>,
+    /// Work of builds that ran in a build-free interval.
+    pub disturbances: Vec<String>,
+    /// Of all machines.
     pub builds: Vec<BuildSummary>,
     pub cycles: Vec<CycleSummary>,
     pub faults: Vec<FaultSummary>,
@@ -49,11 +50,13 @@ impl Run<'_> {
         let workload = &self.model.plan.workload;
         let elapsed = Timestamp::now() - self.origin;
         let slot_duration = (elapsed / MAX_TIMELINE_POINTS).max(SAMPLE_INTERVAL);
+        let nodes = self.model.plan.nodes.iter().map(|node| node.database.0);
+        let has_queries = load.has_queries();
         let mut aggregator =
-            LatencyAggregator::new(&observations.intervals, self.origin, slot_duration);
+            LatencyAggregator::new(&observations.intervals, nodes, self.origin, slot_duration);
         for fault in &observations.faults {
-            let [start, end] = [fault.start_seconds, fault.end_seconds]
-                .map(|seconds| self.origin + Duration::from_secs_f64(seconds));
+            let [start, end] =
+                [fault.start_seconds, fault.end_seconds].map(|seconds| self.get_timestamp(seconds));
             aggregator.track_span(start..end + FAULT_RECOVERY_TIME);
         }
         load.stop(&mut aggregator)?;
@@ -62,7 +65,16 @@ impl Run<'_> {
         {
             fault.max_latency_ms = latencies;
         }
-        let latencies = aggregator.compute_rows();
+        let message = (aggregator.list_histograms(), observations.disturbances);
+        let (histograms, disturbances): (Vec<_>, Vec<_>) =
+            self.peers.exchange(message)?.into_iter().unzip();
+        let bound = has_queries.then(|| {
+            BoundSummary::evaluate(
+                &histograms.into_iter().flatten().collect(),
+                &observations.builds.iter().map(|build| build.node).collect(),
+                disturbances.concat(),
+            )
+        });
         let slots = 0..elapsed.div_duration_f64(slot_duration).ceil() as u32;
         let timeline = slots.map(|slot| {
             self.compute_timeline_point(slot, slot_duration, &aggregator, &observations.traffic)
@@ -98,6 +110,8 @@ impl Run<'_> {
         } else {
             index_bytes as f64 / publish_seconds
         };
+        let steal_fraction =
+            find_max_steal_fraction(&observations.traffic, &observations.intervals);
         Ok(Report {
             name: workload.name.clone(),
             mode: workload
@@ -112,16 +126,14 @@ impl Run<'_> {
             verified_page_count: observations.verified_page_count,
             publish_rate,
             roofline_fraction: publish_rate / self.roofline.publish_rate,
-            within_foreground_bound: latencies.iter().filter_map(|row| row.within_bound).min(),
-            worst_p99_ratio: latencies
-                .iter()
-                .filter_map(|row| row.p99_ratio)
-                .max_by(f64::total_cmp),
-            median_p99_ratios: compute_median_ratios(&latencies),
-            max_steal_fraction: find_max_steal_fraction(
-                &observations.traffic,
-                &observations.intervals,
-            ),
+            fairness: compute_fairness(&observations.builds),
+            within_foreground_bound: (bound.as_ref().map(|bound| bound.verdict))
+                .filter(|verdict| *verdict != Verdict::Inconclusive)
+                .map(|verdict| verdict == Verdict::Pass),
+            worst_p99_ratio: bound.as_ref().and_then(BoundSummary::get_worst_ratio),
+            bound,
+            max_steal_fraction: (self.peers.exchange(steal_fraction)?.into_iter())
+                .fold(0.0, f64::max),
             fence_hold,
             roofline: self.roofline.clone(),
             load: observations.load,
@@ -129,7 +141,7 @@ impl Run<'_> {
             builds: observations.builds,
             cycles: observations.cycles,
             faults: observations.faults,
-            latencies,
+            latencies: aggregator.compute_rows(),
             counters,
             workload: workload.document.clone(),
         })
@@ -153,6 +165,14 @@ impl Run<'_> {
             steal_fraction: compute_steal_fraction(traffic, &span),
         }
     }
+}
+
+/// Returns Jain's index of the publish rates.
+fn compute_fairness(builds: &[BuildSummary]) -> Option<f64> {
+    let rates = Vec::from_iter(builds.iter().filter_map(|build| build.publish_rate));
+    let square_sum: f64 = rates.iter().map(|rate| rate * rate).sum();
+    (!rates.is_empty())
+        .then(|| rates.iter().sum::<f64>().powi(2) / (rates.len() as f64 * square_sum))
 }
 
 fn find_max_steal_fraction(samples: &[TrafficSample], intervals: &[Interval]) -> f64 {
@@ -234,6 +254,7 @@ pub fn add_failures(report: &mut Report, model: &Model) {
         .builds
         .iter()
         .filter(|build| build.is_committed())
+        .filter(|build| plan.nodes.iter().any(|node| node.database.0 == build.node))
         .count();
     if commit_count != expected_commit_count {
         report.failures.push(format!(
@@ -259,10 +280,11 @@ pub fn add_failures(report: &mut Report, model: &Model) {
         let usage: Vec<_> = report.cycles.iter().map(|cycle| cycle.resources).collect();
         report.failures.extend(find_growth(&usage, max_growth));
     }
-    if plan.workload.foreground.enforce_bound {
-        report
-            .failures
-            .extend(describe_bound_failure(&report.latencies));
+    if let Some(bound) = &report.bound
+        && bound.verdict == Verdict::Fail
+        && plan.workload.foreground.enforce_bound
+    {
+        report.failures.extend_from_slice(&bound.reasons);
     }
 }
 
@@ -286,6 +308,7 @@ mod tests {
             kind: IntervalKind::Write,
             cycle: 0,
             span: to_time(seconds.start)..to_time(seconds.end),
+            builder_node: None,
         });
         assert_eq!(find_max_steal_fraction(&samples, &intervals), 0.5);
     }

@@ -9,6 +9,8 @@ use pagestage_cluster::{
     ClusterLayout, ClusterOptions, LocalCluster, Node, load_client_config, print_message,
 };
 
+use crate::cores::{CoreGroup, restrict_thread, run_on_cores};
+use crate::parallel::map_in_threads;
 use crate::plan::NodePlan;
 use crate::workload::{FaultKind, Workload};
 
@@ -136,7 +138,14 @@ fn start_temporary_cluster(
         temporary_parent: arguments.parent_directory.clone(),
         ..ClusterOptions::new(std::env::current_exe()?)
     })?;
-    cluster.up()?;
+    let store_nodes = cluster.list_store_nodes();
+    run_on_cores(workload, CoreGroup::Store, || {
+        Ok(cluster.start_nodes(&store_nodes)?)
+    })?;
+    map_in_threads(cluster.list_compute_nodes(), |node| {
+        restrict_thread(workload, CoreGroup::Compute(node.get_index() as u32))?;
+        Ok(cluster.start_node(node)?)
+    })?;
     Ok(cluster)
 }
 
@@ -144,6 +153,10 @@ fn open_running_cluster(workload: &Workload, directory: &Path) -> Result<Option<
     ensure!(
         workload.faults.is_empty() && !workload.run.kill_before_verification,
         "faults and run.kill_before_verification stop nodes, so they are refused with --cluster"
+    );
+    ensure!(
+        workload.topology.cores.is_none(),
+        "topology.cores applies when nodes start, so it is refused with --cluster"
     );
     if !workload.compute.is_empty() || !workload.store.is_empty() {
         print_message!(

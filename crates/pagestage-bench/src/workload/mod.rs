@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use load::Override;
 
+use crate::bound::MIN_PAIR_COUNT;
 use crate::content::Content;
 
 /// Everything that determines a benchmark run.
@@ -39,6 +40,20 @@ pub struct Workload {
     pub document: toml::Table,
 }
 
+impl Workload {
+    /// Returns whether the compute node of `database` builds an index. Otherwise it is a bystander.
+    pub fn has_builds_on(&self, database: u32) -> bool {
+        self.builds.iter().any(|build| build.is_on_node(database))
+    }
+
+    /// Returns whether the run has the intervals that the foreground bound requires.
+    pub fn measures_bound(&self) -> bool {
+        self.topology.query_processes > 0
+            && self.run.cycles >= MIN_PAIR_COUNT
+            && !self.run.control.is_zero()
+    }
+}
+
 /// How a build's pages reach the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
@@ -52,7 +67,7 @@ pub enum Mode {
     Logged,
 }
 
-/// The intervals of a run: warm-up, control, then builds and a post-commit interval per cycle.
+/// The intervals of a run: a warm-up, then per cycle a build interval and build-free ones.
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Schedule {
@@ -61,10 +76,6 @@ pub struct Schedule {
     pub warm_up: Duration,
     #[serde(with = "humantime_serde")]
     pub control: Duration,
-    /// Gives each cycle its own control interval, which cancels slow changes of the machine's speed.
-    /// It is off because it also hides latency that grows from cycle to cycle. Turn it on for many short
-    /// cycles on a shared host. See journal/foreground-bound.md.
-    pub control_each_cycle: bool,
     #[serde(with = "humantime_serde")]
     pub post_commit: Duration,
     pub cycles: u32,
@@ -87,7 +98,6 @@ impl Default for Schedule {
             seed: 1,
             warm_up: Duration::from_secs(2),
             control: Duration::from_secs(10),
-            control_each_cycle: false,
             post_commit: Duration::from_secs(5),
             cycles: 1,
             timeout: Duration::from_secs(1800),
@@ -110,6 +120,17 @@ pub struct Topology {
     pub tls: bool,
     /// `RLIMIT_NOFILE` of each query, builder and worker process.
     pub descriptor_limit: Option<u64>,
+    /// Gives each group of a temporary cluster its own cores, as if on separate machines.
+    pub cores: Option<CoreCounts>,
+}
+
+/// The number of cores of each group of nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoreCounts {
+    pub store: u32,
+    pub builders: u32,
+    pub bystanders: u32,
 }
 
 impl Default for Topology {
@@ -120,6 +141,7 @@ impl Default for Topology {
             query_processes: 0,
             tls: false,
             descriptor_limit: None,
+            cores: None,
         }
     }
 }
@@ -181,7 +203,7 @@ impl Default for TableSet {
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Foreground {
-    /// Requests per second over all nodes; defaults to `load_fraction` of the measured capacity.
+    /// Requests per second over this machine's nodes; defaults to `load_fraction` of the measured capacity.
     pub rate: Option<f64>,
     pub load_fraction: f64,
     /// Length of each step of the capacity measurement.
@@ -197,7 +219,7 @@ pub struct Foreground {
     /// Period after which other pages of each relation become the most accessed ones.
     #[serde(with = "humantime_serde")]
     pub hot_set_period: Option<Duration>,
-    /// Whether a run outside the foreground latency bound fails.
+    /// Whether a run whose verdict on the foreground bound is `fail` fails.
     pub enforce_bound: bool,
 }
 
@@ -286,6 +308,12 @@ pub struct BuildSpec {
     pub drop_page_cache: bool,
     pub content: Content,
     pub phases: Vec<Phase>,
+}
+
+impl BuildSpec {
+    pub fn is_on_node(&self, database: u32) -> bool {
+        (self.nodes.as_ref()).is_none_or(|nodes| nodes.contains(&database))
+    }
 }
 
 impl Default for BuildSpec {

@@ -47,6 +47,11 @@ impl Workload {
             topology.query_processes,
             0..=1024,
         )?;
+        if let Some(cores) = topology.cores {
+            check_range("topology.cores.store", cores.store, 1..=1024)?;
+            check_range("topology.cores.builders", cores.builders, 1..=1024)?;
+            check_range("topology.cores.bystanders", cores.bystanders, 1..=1024)?;
+        }
         let probe_sizes = ByteSize::mib(8)..=ByteSize::tib(1);
         check_range("roofline.probe_size", roofline.probe_size, probe_sizes)?;
         for (key, rate) in [
@@ -100,7 +105,7 @@ fn validate_schedule(run: &Schedule) -> Result<()> {
     }
     check_range("run.cycles", run.cycles, 1..=100_000)?;
     check_range("run.warm_up", run.warm_up, DELAY)?;
-    check_range("run.control", run.control, PERIOD)?;
+    check_range("run.control", run.control, DELAY)?;
     check_range("run.post_commit", run.post_commit, DELAY)?;
     check_range("run.finish_at", run.finish_at, DELAY)?;
     check_range("run.timeout", run.timeout, PERIOD)

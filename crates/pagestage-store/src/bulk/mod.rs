@@ -258,6 +258,11 @@ impl BulkStore {
         self.node.storage.get_stored_bytes()
     }
 
+    /// Returns the stored bytes, and those of removed extents whose space is not free yet.
+    pub fn get_occupied_bytes(&self) -> u64 {
+        self.get_stored_bytes() + self.node.metrics.reclaim_backlog_bytes.get() as u64
+    }
+
     /// Returns how many extents of the databases that this node leads lack a good copy.
     pub fn count_under_replicated_extents(&self) -> u64 {
         self.node.metrics.under_replicated_extents.get() as u64

@@ -114,7 +114,7 @@ impl Service {
             disk_available_bytes: space.available_bytes,
             raft_log_bytes: groups.context.log.get_used_bytes(),
             page_image_bytes: image_bytes.sum(),
-            extent_bytes: self.bulk.get_stored_bytes(),
+            extent_bytes: self.bulk.get_occupied_bytes(),
             under_replicated_extents: (self.bulk.is_audit_current())
                 .then(|| self.bulk.count_under_replicated_extents()),
             single_zone_builds: self.bulk.list_single_zone_builds(),
