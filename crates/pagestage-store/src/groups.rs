@@ -16,7 +16,7 @@ use crate::data_directory::{open_or_replace, remove_directory};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
-use crate::liveness::Liveness;
+use crate::liveness::{Health, Liveness};
 use crate::metadata::REPLICA_COUNT;
 use crate::metadata::{ClusterState, Metadata, MetadataCommand, Placement};
 use crate::peer_activity::PeerActivities;
@@ -39,6 +39,8 @@ pub(crate) struct Groups {
     pub(crate) liveness: Liveness,
     pub(crate) peer_activities: PeerActivities,
     pub(crate) process_incarnation: u64,
+    /// The size of each local replica, for the reports, whose thread must not wait for a database.
+    pub(crate) replica_bytes: Mutex<Vec<(DatabaseId, u64)>>,
     /// Only [`Self::reconcile_replicas`] writes it, from one thread.
     databases: ArcSwap<DatabaseMap>,
     /// Replicas whose files are not deleted yet.
@@ -114,6 +116,7 @@ impl Groups {
             metadata_group: Group::open(&context, GroupId::Metadata, metadata.clone(), origin)?,
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
             removed_replicas: Mutex::default(),
+            replica_bytes: Mutex::default(),
             liveness: Liveness::new(&config.replication),
             peer_activities: PeerActivities::default(),
             process_incarnation: rand::random(),
@@ -214,6 +217,14 @@ impl Groups {
         zones
     }
 
+    pub(crate) fn create_planner<'a>(&self, state: &'a ClusterState) -> Planner<'a> {
+        Planner::new(
+            state,
+            |node| self.liveness.get_health(node),
+            self.liveness.collect_disk_usage(),
+        )
+    }
+
     /// Places `database` unless this node knows its placement.
     pub(crate) fn place_database(
         &self,
@@ -235,7 +246,7 @@ impl Groups {
         let reachable_nodes = incarnations
             .keys()
             .copied()
-            .filter(|node| self.liveness.is_reachable(*node))
+            .filter(|node| self.liveness.get_health(*node) <= Health::Suspect)
             .collect();
         self.change_metadata(
             &MetadataCommand::CreateDatabase {
@@ -417,14 +428,14 @@ impl Groups {
     }
 
     /// Returns whether a cluster without databases is still moving the metadata group from its
-    /// founders, who were chosen without knowledge of the zones.
+    /// founders, which are three nodes of any zones.
     fn is_choosing_first_voters(&self, state: &ClusterState) -> bool {
         if state.iterate_databases().next().is_some() {
             return false;
         }
         let mut replicas = state.get_replicas(GroupId::Metadata).to_vec();
         replicas.sort();
-        let planner = Planner::new(state, |node| self.liveness.get_health(node));
+        let planner = self.create_planner(state);
         planner.plan_repair(GroupId::Metadata).is_some()
             || self.metadata_group.get_status().voters != replicas
     }

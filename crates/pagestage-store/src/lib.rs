@@ -63,4 +63,6 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.snapshot.sent",
     "store.snapshot.installed",
     "store.replica.unlink",
+    "store.witness.shutdown",
+    "store.witness.final_state",
 ];

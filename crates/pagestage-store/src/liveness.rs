@@ -1,27 +1,46 @@
 //! The latest report of each node. It guides placement and leadership, and never affects safety.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::ReplicationConfig;
 use crate::consensus::{LeaderReport, NodeReport};
+use crate::placement::DiskUsage;
 
 /// A node is slow if its log writes take at least this long,
 const SLOW_WRITE_LATENCY: Duration = Duration::from_millis(10);
 /// and this many times as long as those of every other replica of the group.
 const SLOW_WRITE_RATIO: u32 = 8;
 
+/// A full disk degrades a node this many times sooner than a slow one.
+const FULL_DISK_WEIGHT: u32 = 12;
+/// A node stays suspect for this many times `node_timeout` after it was degraded. Without replicas it
+/// is neither slow nor full, and would get them back at once.
+const SUSPICION_TIMEOUTS: u32 = 30;
+
 /// In order of decreasing fitness to keep a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Reachable,
+    /// Reachable, but slow, full or recently degraded. It receives a replica only as a last resort.
+    Suspect,
     Unreachable,
+    /// Reachable, but persistently slow or full. Its replicas move if a node can take them.
+    Degraded,
     /// Unreachable for `node_timeout`.
     Lost,
+}
+
+/// How long a node's disk has been slow or full.
+#[derive(Debug, Default)]
+struct Degradation {
+    /// Grows while the disk is slow or full, and shrinks at the same rate while it is not.
+    duration: Duration,
+    last_degraded_time: Option<Instant>,
 }
 
 pub(crate) struct Liveness {
@@ -29,6 +48,7 @@ pub(crate) struct Liveness {
     report_lifetime: Duration,
     node_timeout: Duration,
     reports: RwLock<HashMap<StoreNodeId, (NodeReport, Instant)>>,
+    degradations: Mutex<HashMap<StoreNodeId, Degradation>>,
 }
 
 impl Liveness {
@@ -38,6 +58,7 @@ impl Liveness {
             report_lifetime: 2 * config.election_timeout,
             node_timeout: config.node_timeout,
             reports: RwLock::default(),
+            degradations: Mutex::default(),
         }
     }
 
@@ -52,7 +73,7 @@ impl Liveness {
             .get(&node)
             .map(|(_, arrival_time)| arrival_time.elapsed());
         match report_age {
-            Some(age) if age < self.report_lifetime => Health::Reachable,
+            Some(age) if age < self.report_lifetime => self.get_disk_health(node),
             _ if report_age.unwrap_or(self.start_time.elapsed()) < self.node_timeout => {
                 Health::Unreachable
             }
@@ -60,8 +81,62 @@ impl Liveness {
         }
     }
 
+    fn get_disk_health(&self, node: StoreNodeId) -> Health {
+        let is_recent = |time: Instant| time.elapsed() / SUSPICION_TIMEOUTS < self.node_timeout;
+        match self.degradations.lock().get(&node) {
+            Some(disk) if disk.duration >= self.node_timeout => Health::Degraded,
+            Some(disk)
+                if !disk.duration.is_zero() || disk.last_degraded_time.is_some_and(is_recent) =>
+            {
+                Health::Suspect
+            }
+            _ => Health::Reachable,
+        }
+    }
+
     pub(crate) fn is_reachable(&self, node: StoreNodeId) -> bool {
-        self.get_health(node) == Health::Reachable
+        !matches!(self.get_health(node), Health::Unreachable | Health::Lost)
+    }
+
+    /// Counts `interval` against each node that is full, or slow in one of `placements`.
+    pub(crate) fn observe_disks<'a>(
+        &self,
+        placements: impl Iterator<Item = &'a [StoreNodeId]>,
+        interval: Duration,
+    ) {
+        let slow_nodes = HashSet::<_>::from_iter(
+            placements.filter_map(|replicas| self.find_slow_node(replicas)),
+        );
+        let full_flags = self.collect_values(|report| report.is_low_on_space);
+        let mut degradations = self.degradations.lock();
+        for (node, is_full) in full_flags {
+            let disk = degradations.entry(node).or_default();
+            disk.duration = match (is_full, slow_nodes.contains(&node)) {
+                (true, _) => disk.duration + interval * FULL_DISK_WEIGHT,
+                (false, true) => disk.duration + interval,
+                (false, false) => disk.duration.saturating_sub(interval),
+            }
+            .min(self.node_timeout.saturating_mul(2));
+            if disk.duration >= self.node_timeout {
+                disk.last_degraded_time = Some(Instant::now());
+            }
+        }
+    }
+
+    /// Returns the spare disk space of each reachable node, and the size of each database.
+    pub(crate) fn collect_disk_usage(&self) -> DiskUsage {
+        let reported_sizes = self.collect_values(|report| report.replica_bytes.clone());
+        let mut replica_bytes = BTreeMap::new();
+        for (database, bytes) in reported_sizes.into_values().flatten() {
+            let largest_bytes = replica_bytes
+                .entry(GroupId::Database(database))
+                .or_default();
+            *largest_bytes = bytes.max(*largest_bytes);
+        }
+        DiskUsage {
+            spare_bytes: self.collect_values(|report| report.spare_bytes),
+            replica_bytes,
+        }
     }
 
     /// Returns the process incarnation in each node's last report, however old it is.
@@ -117,10 +192,13 @@ impl Liveness {
 
     /// Returns the one of `replicas` whose disk is far slower than the others', if any.
     pub(crate) fn find_slow_node(&self, replicas: &[StoreNodeId]) -> Option<StoreNodeId> {
-        let all_latencies = self.collect_values(|report| report.log_write_latency);
-        let mut latencies: Vec<_> = replicas
-            .iter()
-            .filter_map(|node| Some((*all_latencies.get(node)?, *node)))
+        let reports = self.reports.read();
+        let mut latencies: Vec<_> = (replicas.iter())
+            .filter_map(|node| {
+                let (report, arrival_time) = reports.get(node)?;
+                (arrival_time.elapsed() < self.report_lifetime)
+                    .then_some((report.log_write_latency, *node))
+            })
             .collect();
         latencies.sort();
         let &[(second_latency, _), (highest_latency, node)] = latencies.last_chunk()?;

@@ -15,7 +15,6 @@ use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::metadata::MetadataCommand;
-use crate::placement::Planner;
 use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT, Service};
 
 const TICKS_PER_REPORT: u64 = 4;
@@ -61,6 +60,13 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
             send_reports(
                 service,
                 latency_samples.iter().copied().min().unwrap_or_default(),
+            );
+            let state = groups.metadata.get_state();
+            groups.liveness.observe_disks(
+                state
+                    .iterate_databases()
+                    .map(|(_, placement)| &placement.replicas[..]),
+                context.get_tick_interval() * TICKS_PER_REPORT as u32,
             );
             // A full channel already holds a signal.
             let _ = placement_wakeups.try_send(());
@@ -109,6 +115,9 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
         zone: groups.config.zone.clone(),
         log_write_latency,
         is_low_on_space: groups.context.is_low_on_space(),
+        spare_bytes: (groups.context.directory.get_space().available_bytes)
+            .saturating_sub(groups.config.replication.min_free_space.as_u64()),
+        replica_bytes: groups.replica_bytes.lock().clone(),
         is_drained: service.is_drained(),
         led_groups: groups
             .list_groups()
@@ -160,7 +169,8 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
         return Some(MetadataCommand::SetZones(unrecorded_zones));
     }
     let leaders = groups.liveness.collect_leader_reports();
-    Planner::new(&state, |node| groups.liveness.get_health(node))
+    groups
+        .create_planner(&state)
         .plan_move(|group| Some(leaders.get(&group)?.voters.clone()))
 }
 
@@ -222,6 +232,14 @@ fn run_database_maintenance(service: &Service) {
             maintain_database(groups, replica);
         }
         service.expire_backlogs();
+        let get_size = |replica: &Arc<DatabaseReplica>| {
+            (
+                replica.id,
+                replica.database.get_statistics().image_file_bytes,
+            )
+        };
+        let replica_bytes = replicas.iter().map(get_size).collect();
+        *groups.replica_bytes.lock() = replica_bytes;
         let corrupt_counts = replicas
             .iter()
             .map(|replica| replica.database.get_statistics().corrupt_image_count);

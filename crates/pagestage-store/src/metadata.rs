@@ -21,7 +21,7 @@ use crate::error::build_unavailable_error;
 use crate::placement::choose_replicas;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
 
-/// Replicas of each group, in a cluster that has as many members.
+/// Replicas of each database, in a cluster that has as many members.
 pub(crate) const REPLICA_COUNT: usize = 3;
 
 const MAX_SNAPSHOT_BYTES: u64 = 64 << 20;

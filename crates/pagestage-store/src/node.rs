@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagestage_proto::admin::NodeStatus;
 use pagestage_transport::{Server, ServerConfig};
@@ -14,6 +14,9 @@ use crate::groups::Groups;
 use crate::lifecycle::Lifecycle;
 use crate::service::Service;
 use crate::{NodeError, StoreConfig, maintenance};
+
+/// Time between the steps of a clean shutdown. Each step repeats its message.
+const SHUTDOWN_STEP_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running store node. Dropping it shuts it down.
 pub struct StoreNode {
@@ -124,14 +127,27 @@ impl StoreNode {
     }
 
     /// Transfers the node's leaderships to its peers, so that writes do not wait for an election,
-    /// and then stops. Dropping the node stops it without the transfer.
+    /// leaves each replica's final state with a peer, so that the next start needs no other (R7),
+    /// and then stops. Dropping the node stops it without either.
     pub fn shutdown(self) {
-        let groups = self.service.groups.list_groups();
+        let mut groups = self.service.groups.list_groups();
         groups.iter().for_each(|group| group.resign_leadership());
-        let deadline = Instant::now() + self.service.groups.config.replication.election_timeout;
+        let timeout = self.service.groups.config.replication.election_timeout;
+        let deadline = Instant::now() + timeout;
         groups
             .iter()
             .for_each(|group| group.wait_for_successor(deadline));
+
+        // A peer needs up to 1.5 times `timeout` to give up a leader that has just died.
+        let deadline = Instant::now() + 2 * timeout;
+        while !groups.is_empty() && Instant::now() < deadline {
+            groups.retain(|group| group.advance_shutdown());
+            std::thread::sleep(SHUTDOWN_STEP_INTERVAL);
+        }
+        for group in groups {
+            tracing::warn!(group = %group.id, "no peer witnessed the shutdown; the next start needs a leader or all voters");
+        }
+        pagestage_fault::hit("store.witness.shutdown");
     }
 }
 

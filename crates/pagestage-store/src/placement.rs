@@ -24,6 +24,30 @@ const STANDARD_SHAPE: Shape = Shape {
     max_per_domain: 1,
 };
 
+/// The metadata group in a cluster that has the nodes for it. It survives any two failures, and the
+/// loss of a zone.
+const METADATA_SHAPE: Shape = Shape {
+    replica_count: 5,
+    max_per_domain: 2,
+};
+
+/// Reported sizes. A missing one prevents no move.
+#[derive(Debug, Default)]
+pub(crate) struct DiskUsage {
+    pub(crate) spare_bytes: BTreeMap<StoreNodeId, u64>,
+    pub(crate) replica_bytes: BTreeMap<GroupId, u64>,
+}
+
+impl DiskUsage {
+    fn has_space(&self, node: StoreNodeId, group: GroupId) -> bool {
+        let sizes = self
+            .spare_bytes
+            .get(&node)
+            .zip(self.replica_bytes.get(&group));
+        sizes.is_none_or(|(spare_bytes, replica_bytes)| spare_bytes >= replica_bytes)
+    }
+}
+
 impl Shape {
     /// Adds the first suitable of `nodes` to `replicas`, in as many failure domains as possible.
     fn fill_replicas(
@@ -80,17 +104,22 @@ pub(crate) struct Planner<'a> {
     zones: ZoneMap,
     /// The health of each member that is not draining.
     health: BTreeMap<StoreNodeId, Health>,
-    /// The nodes that can take a replica, and their replica counts, least loaded first.
+    disk_usage: DiskUsage,
+    /// The nodes that are reachable or suspect, and their replica counts, least loaded first.
     candidates: Vec<(StoreNodeId, usize)>,
 }
 
 impl<'a> Planner<'a> {
-    pub(crate) fn new(state: &'a ClusterState, get_health: impl Fn(StoreNodeId) -> Health) -> Self {
+    pub(crate) fn new(
+        state: &'a ClusterState,
+        get_health: impl Fn(StoreNodeId) -> Health,
+        disk_usage: DiskUsage,
+    ) -> Self {
         let health: BTreeMap<_, _> = (state.iterate_active_nodes())
             .map(|node| (node, get_health(node)))
             .collect();
         let mut candidates: Vec<_> = (health.iter())
-            .filter(|(_, health)| **health == Health::Reachable)
+            .filter(|(_, health)| **health <= Health::Suspect)
             .map(|(node, _)| (*node, count_replicas(state, *node)))
             .collect();
         candidates.sort_by_key(|(_, replica_count)| *replica_count);
@@ -98,12 +127,13 @@ impl<'a> Planner<'a> {
             state,
             zones: state.build_zone_map(),
             health,
+            disk_usage,
             candidates,
         }
     }
 
-    /// Returns the next change of a placement: first to restore lost copies, to drain nodes and to
-    /// separate zones, then to even out the load. `get_voters` returns a group's sorted voters, if
+    /// Returns the next change of a placement: first to vacate lost, draining and degraded nodes and
+    /// to separate zones, then to even out the load. `get_voters` returns a group's sorted voters, if
     /// it has a leader.
     pub(crate) fn plan_move(
         &self,
@@ -131,22 +161,52 @@ impl<'a> Planner<'a> {
 
     /// Returns the change that gives `group` its shape on nodes that can keep their replicas.
     pub(crate) fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
+        if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE) {
+            // Four voters tolerate no more failures than three, so the group grows in one change.
+            let replicas = self.select_replicas(group, METADATA_SHAPE);
+            if replicas.len() == METADATA_SHAPE.replica_count {
+                return self.build_change(group, &replicas);
+            }
+        }
         self.build_change(group, &self.select_replicas(group, STANDARD_SHAPE))
+    }
+
+    fn has_members_for(&self, shape: Shape) -> bool {
+        let mut replicas = Vec::new();
+        shape.fill_replicas(
+            &mut replicas,
+            &Vec::from_iter(self.health.keys().copied()),
+            &self.zones,
+        );
+        replicas.len() == shape.replica_count
+    }
+
+    /// A draining or removed node ranks with the lost ones.
+    fn get_health(&self, node: StoreNodeId) -> Health {
+        self.health.get(&node).copied().unwrap_or(Health::Lost)
     }
 
     /// Keeps as many of the current replicas as `shape` and their health allow.
     fn select_replicas(&self, group: GroupId, shape: Shape) -> Vec<StoreNodeId> {
         let mut current = self.state.get_replicas(group).to_vec();
-        // A draining or removed node ranks with the lost ones.
-        let get_health =
-            |node: &StoreNodeId| self.health.get(node).copied().unwrap_or(Health::Lost);
-        current.sort_by_key(get_health);
-        let staying_count = current.partition_point(|node| get_health(node) <= Health::Unreachable);
-        let candidates = self.candidates.iter().map(|(node, _)| node);
-        let preferred_nodes =
-            Vec::from_iter(current[..staying_count].iter().chain(candidates).copied());
+        current.sort_by_key(|node| self.get_health(*node));
         let mut replicas = Vec::new();
-        shape.fill_replicas(&mut replicas, &preferred_nodes, &self.zones);
+        // A degraded replica moves only to a healthy node, and a lost one also to a suspect node.
+        for (worst_kept, worst_added) in [
+            (Health::Unreachable, Health::Reachable),
+            (Health::Degraded, Health::Suspect),
+        ] {
+            let kept_nodes =
+                (current.iter().copied()).filter(|node| self.get_health(*node) <= worst_kept);
+            let added_nodes = (self.candidates.iter().map(|(node, _)| *node)).filter(|node| {
+                self.get_health(*node) <= worst_added && self.disk_usage.has_space(*node, group)
+            });
+            shape.fill_replicas(
+                &mut replicas,
+                &Vec::from_iter(kept_nodes.chain(added_nodes)),
+                &self.zones,
+            );
+        }
         // A replica stays until a node in an unused zone can take it: with two replicas in one zone,
         // that zone could acknowledge writes by itself (R11).
         shape.fill_replicas(&mut replicas, &current, &self.zones);
@@ -159,9 +219,10 @@ impl<'a> Planner<'a> {
         &self,
         groups: impl Iterator<Item = GroupId> + Clone,
     ) -> Option<MetadataCommand> {
-        let is_candidate =
-            |node: &StoreNodeId| self.candidates.iter().any(|(other, _)| other == node);
-        for &(destination, destination_count) in &self.candidates {
+        let is_candidate = |node: &StoreNodeId| self.get_health(*node) <= Health::Suspect;
+        let destinations = (self.candidates.iter())
+            .filter(|(node, _)| self.get_health(*node) == Health::Reachable);
+        for &(destination, destination_count) in destinations {
             let sources = (self.candidates.iter().rev())
                 .take_while(|(_, count)| *count > destination_count + 1);
             for &(source, _) in sources {
@@ -169,7 +230,9 @@ impl<'a> Planner<'a> {
                     let mut replicas = self.state.get_replicas(group).to_vec();
                     if replicas.contains(&source) && replicas.iter().all(is_candidate) {
                         replicas.retain(|node| *node != source);
-                        if !self.zones.shares_domain(&replicas, destination) {
+                        if !self.zones.shares_domain(&replicas, destination)
+                            && self.disk_usage.has_space(destination, group)
+                        {
                             replicas.push(destination);
                             return self.build_change(group, &replicas);
                         }
@@ -250,7 +313,7 @@ mod tests {
                 voters.sort();
                 Some(voters)
             };
-            match Planner::new(state, &get_health).plan_move(get_voters) {
+            match Planner::new(state, &get_health, DiskUsage::default()).plan_move(get_voters) {
                 Some(command) => state.apply_command(command).unwrap(),
                 None => {
                     return state
@@ -357,5 +420,75 @@ mod tests {
         let command = MetadataCommand::RemoveNode(StoreNodeId(4));
         state.apply_command(command).unwrap();
         assert_eq!(run_moves(&mut state, |_| Health::Reachable), [6; 4]);
+    }
+
+    #[test]
+    fn the_metadata_group_has_five_voters_unless_one_zone_would_hold_three() {
+        for (zones, expected) in [
+            ("aaaa", vec![0, 1, 2]),
+            ("aaaaa", vec![0, 1, 2, 3, 4]),
+            ("aaabc", vec![0, 3, 4]),
+            ("aaabbc", vec![0, 1, 3, 5, 4]),
+            ("aaabcde", vec![0, 3, 4, 5, 6]),
+        ] {
+            let mut state = build_state(zones.len() as u32, 0);
+            set_zones(&mut state, zones);
+            run_moves(&mut state, |_| Health::Reachable);
+            let voters = state
+                .get_replicas(GroupId::Metadata)
+                .iter()
+                .map(|node| node.0);
+            assert_eq!(Vec::from_iter(voters), expected, "{zones}");
+        }
+    }
+
+    #[test]
+    fn the_metadata_group_keeps_a_lost_voter_and_shrinks_when_it_is_removed() {
+        let mut state = build_state(5, 0);
+        run_moves(&mut state, |_| Health::Reachable);
+        let get_health = |node: StoreNodeId| {
+            if node.0 == 0 {
+                Health::Lost
+            } else {
+                Health::Reachable
+            }
+        };
+        run_moves(&mut state, get_health);
+        assert_eq!(state.get_replicas(GroupId::Metadata).len(), 5);
+        state
+            .apply_command(MetadataCommand::RemoveNode(StoreNodeId(0)))
+            .unwrap();
+        run_moves(&mut state, get_health);
+        assert_eq!(
+            state.get_replicas(GroupId::Metadata),
+            [1, 2, 3].map(StoreNodeId)
+        );
+    }
+
+    #[test]
+    fn a_degraded_replica_moves_only_to_a_healthy_node_with_space() {
+        use Health::{Degraded, Lost, Reachable, Suspect};
+        let (state, group) = (build_state(4, 1), GroupId::Database(DatabaseId(0)));
+        for (source, destination, spare_bytes, expects_move) in [
+            (Degraded, Reachable, 100, true),
+            (Degraded, Reachable, 99, false),
+            (Degraded, Suspect, 100, false),
+            (Suspect, Reachable, 100, false),
+            (Lost, Suspect, 100, true),
+            (Lost, Degraded, 100, false),
+        ] {
+            let get_health =
+                |node: StoreNodeId| [Reachable, Reachable, source, destination][node.0 as usize];
+            let disk_usage = DiskUsage {
+                spare_bytes: [(StoreNodeId(3), spare_bytes)].into(),
+                replica_bytes: [(group, 100)].into(),
+            };
+            let command = Planner::new(&state, get_health, disk_usage).plan_repair(group);
+            assert_eq!(
+                command.is_some(),
+                expects_move,
+                "{source:?} to {destination:?}"
+            );
+        }
     }
 }

@@ -6,6 +6,9 @@
 //! A vote or an acknowledgement is recorded at its receiver at once and counted at any later time,
 //! even after its sender has lost it. That stands for a delayed message. A restart forgets the
 //! recorded ones, because a replica drops messages for an earlier incarnation.
+//!
+//! Node 0 can also shut down cleanly and leave its final state with a witness (`consensus/witness.rs`).
+//! The nonce of that exchange makes it atomic. A probe stands for any message of a new incarnation.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -24,6 +27,9 @@ enum Bug {
     VoteForAnyLog,
     VoteInReportedTerm,
     RequireLearnerPosition,
+    ReuseWitnessRecord,
+    KeepRecordUnderOtherLeader,
+    UseTwoWitnesses,
 }
 
 /// The term and the index of a log's last entry.
@@ -64,6 +70,16 @@ enum Role {
 struct Node {
     disk: Disk,
     role: Role,
+    witness_record: Option<WitnessRecord>,
+}
+
+/// The final state of an earlier incarnation of node 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct WitnessRecord {
+    term: u8,
+    position: Position,
+    /// The `incarnation` of the first later one that the witness saw.
+    successor: Option<u8>,
 }
 
 impl Node {
@@ -110,6 +126,8 @@ struct State {
     delayed_append: Option<Disk>,
     acknowledged: Vec<Entry>,
     restart_count: u8,
+    /// Restarts of node 0 since its first clean shutdown.
+    incarnation: u8,
     has_lost_entry: bool,
 }
 
@@ -123,6 +141,8 @@ enum Action {
     DeliverDelayedAppend(usize),
     Acknowledge(usize),
     Restart(usize),
+    ShutDown { witness: usize },
+    ReceiveFinalState { witness: usize },
     TakeBackup,
     RestoreBackup,
     Probe { sender: usize, peer: usize },
@@ -197,6 +217,7 @@ impl Group {
             let third = (0..VOTER_COUNT).find(|index| ![leader, follower].contains(index))?;
             nodes[third].accepts_term(term).then_some(())?;
             nodes[third].follow_term(term);
+            self.expire_record(nodes, third, leader);
         }
         let position = match self.has_bug(Bug::AdmitAtCommitIndex) {
             true => get_position(&state.acknowledged),
@@ -209,7 +230,9 @@ impl Group {
     fn restart_node(&self, state: &mut State, index: usize) -> Option<()> {
         (state.restart_count < self.max_restarts).then_some(())?;
         state.restart_count += 1;
+        state.incarnation += u8::from(index == 0 && state.incarnation > 0);
         let node = &mut state.nodes[index];
+        node.witness_record = None;
         // A leader sends entries while it syncs them.
         if let Role::Leader(synced_lengths) = node.role {
             state.delayed_append = Some(node.disk.clone());
@@ -220,6 +243,45 @@ impl Group {
             false => Role::Isolated(Default::default()),
         };
         Some(())
+    }
+
+    /// Node 0 stops after its writes are durable, and restarts.
+    fn shut_down(&self, state: &mut State, witness: usize) -> Option<()> {
+        let is_released =
+            |node: &Node| !matches!(node.role, Role::Isolated(_) | Role::CatchingUp(_));
+        (is_released(&state.nodes[0]) && is_released(&state.nodes[witness])).then_some(())?;
+        let record = WitnessRecord {
+            term: state.nodes[0].disk.term,
+            position: state.nodes[0].get_position(),
+            successor: None,
+        };
+        if let Role::Leader(synced_lengths) = &mut state.nodes[0].role {
+            synced_lengths[0] = record.position.1;
+        }
+        self.restart_node(state, 0)?;
+        state.incarnation = state.incarnation.max(1);
+        for index in 1..VOTER_COUNT {
+            if index == witness || self.has_bug(Bug::UseTwoWitnesses) {
+                state.nodes[index].witness_record = Some(record);
+            }
+        }
+        Some(())
+    }
+
+    /// `witness` receives a message from the current incarnation of node 0.
+    fn observe_incarnation(&self, state: &mut State, witness: usize) {
+        let incarnation = state.incarnation;
+        state.nodes[witness].witness_record.take_if(|record| {
+            *record.successor.get_or_insert(incarnation) != incarnation
+                && !self.has_bug(Bug::ReuseWitnessRecord)
+        });
+    }
+
+    /// `receiver` gets a message from the leader or candidate `sender`.
+    fn expire_record(&self, nodes: &mut [Node], receiver: usize, sender: usize) {
+        if ![0, receiver].contains(&sender) && !self.has_bug(Bug::KeepRecordUnderOtherLeader) {
+            nodes[receiver].witness_record = None;
+        }
     }
 
     fn grant_vote(&self, nodes: &mut [Node], voter: usize, candidate: usize) -> Option<()> {
@@ -241,6 +303,7 @@ fn acknowledge_entries(state: &mut State, leader: usize) -> Option<()> {
     let Node {
         disk,
         role: Role::Leader(synced_lengths),
+        ..
     } = &state.nodes[leader]
     else {
         return None;
@@ -290,6 +353,9 @@ impl Model for Group {
     fn actions(&self, _state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([TakeBackup, RestoreBackup]);
+        for witness in 1..VOTER_COUNT {
+            actions.extend([ShutDown { witness }, ReceiveFinalState { witness }]);
+        }
         for index in 0..VOTER_COUNT {
             let constructors = [
                 Campaign,
@@ -332,9 +398,12 @@ impl Model for Group {
                 (node.disk.term, node.disk.has_voted) = (node.disk.term + 1, true);
                 node.role = Role::Candidate { has_quorum: false };
             }
-            Action::Vote { voter, candidate } => self.grant_vote(nodes, voter, candidate)?,
+            Action::Vote { voter, candidate } => {
+                self.grant_vote(nodes, voter, candidate)?;
+                self.expire_record(nodes, voter, candidate);
+            }
             Action::TakeLeadership(index) => {
-                let Node { disk, role } = &mut nodes[index];
+                let Node { disk, role, .. } = &mut nodes[index];
                 (*role == Role::Candidate { has_quorum: true }).then_some(())?;
                 let mut synced_lengths = [0; VOTER_COUNT];
                 synced_lengths[index] = disk.log.len();
@@ -344,7 +413,7 @@ impl Model for Group {
             }
             // Each leader proposes one entry.
             Action::Propose(index) => {
-                let Node { disk, role } = &mut nodes[index];
+                let Node { disk, role, .. } = &mut nodes[index];
                 let entry = Entry {
                     term: disk.term,
                     leader: index as u8,
@@ -356,12 +425,14 @@ impl Model for Group {
                 let Node {
                     disk,
                     role: Role::Leader(mut synced_lengths),
+                    ..
                 } = nodes[leader].clone()
                 else {
                     return None;
                 };
                 if follower != leader {
                     nodes[follower].append_log(&disk)?;
+                    self.expire_record(nodes, follower, leader);
                 }
                 if let Some(length) = synced_lengths.get_mut(follower) {
                     *length = disk.log.len();
@@ -373,14 +444,29 @@ impl Model for Group {
             }
             Action::Acknowledge(index) => acknowledge_entries(&mut state, index)?,
             Action::Restart(index) => self.restart_node(&mut state, index)?,
+            Action::ShutDown { witness } => self.shut_down(&mut state, witness)?,
+            Action::ReceiveFinalState { witness } => {
+                matches!(nodes[0].role, Role::Isolated(_)).then_some(())?;
+                self.observe_incarnation(&mut state, witness);
+                let record = state.nodes[witness].witness_record?;
+                self.require_position(&mut state.nodes[0], record.term, record.position);
+            }
             Action::TakeBackup => state.backup.as_mut()?.clone_from(&nodes[0].disk),
             Action::RestoreBackup => {
                 self.restart_node(&mut state, 0)?;
                 state.nodes[0].disk = state.backup.take()?;
             }
-            Action::Probe { sender, peer } => self.probe_peer(nodes, sender, peer)?,
+            Action::Probe { sender, peer } => {
+                self.probe_peer(nodes, sender, peer)?;
+                if sender == 0 {
+                    self.observe_incarnation(&mut state, peer);
+                }
+            }
             Action::Admit { leader, follower } => {
-                self.admit_follower(&mut state, leader, follower)?
+                self.admit_follower(&mut state, leader, follower)?;
+                if follower == 0 {
+                    self.observe_incarnation(&mut state, leader);
+                }
             }
         }
         (state != *previous).then_some(state)
@@ -413,7 +499,7 @@ fn check_protocol(node_count: usize, max_term: u8, max_restarts: u8) {
 
 #[test]
 fn quarantine_loses_no_entry_and_leaves_a_voter_electable() {
-    check_protocol(VOTER_COUNT, 2, 1);
+    check_protocol(VOTER_COUNT, 2, 2);
     check_protocol(VOTER_COUNT + 1, 1, 3);
 }
 
@@ -434,6 +520,9 @@ fn each_rule_of_the_quarantine_is_necessary() {
         (Bug::VoteForAnyLog, SAFETY, 3, 2, 1),
         (Bug::VoteInReportedTerm, SAFETY, 3, 2, 1),
         (Bug::RequireLearnerPosition, PROGRESS, 4, 1, 2),
+        (Bug::ReuseWitnessRecord, SAFETY, 3, 2, 2),
+        (Bug::KeepRecordUnderOtherLeader, SAFETY, 3, 2, 2),
+        (Bug::UseTwoWitnesses, SAFETY, 3, 2, 2),
     ] {
         let group = Group {
             node_count,
@@ -443,8 +532,9 @@ fn each_rule_of_the_quarantine_is_necessary() {
         };
         let checker = group
             .checker()
+            .threads(4)
             .finish_when(HasDiscoveries::Any)
-            .spawn_bfs()
+            .spawn_dfs()
             .join();
         assert!(
             checker.discovery(property).is_some(),

@@ -48,6 +48,7 @@ pub enum FaultKind {
     KillFollower,
     PauseFollower,
     RestartStoreNode,
+    RestartBesideDeadNode,
     DrainStoreNode,
     OneWayPartition,
     TwoWayPartition,

@@ -12,6 +12,7 @@ use pagestage_proto::admin::AdminRequest;
 use pagestage_proto::{DatabaseId, StoreAddress, StoreNodeId};
 use pagestage_transport::{Direction, get_partition_point};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 use rustix::io::Errno;
 
 use super::catalog::{Fault, FaultKind};
@@ -55,6 +56,7 @@ impl Testbed {
         use FaultKind::*;
         let (store_nodes, faulty_node) = (self.cluster.list_store_nodes(), self.faulty_disk_node);
         let node = match kind {
+            RestartBesideDeadNode => return self.restart_beside_dead_node(database),
             KillLeader | PauseLeader | KillFollower | PauseFollower => {
                 match self.find_replicas(database)? {
                     Some(replicas) if matches!(kind, KillLeader | PauseLeader) => replicas[0],
@@ -156,6 +158,23 @@ impl Testbed {
             )
         };
         Ok(find_replicas())
+    }
+
+    /// Kills one replica of `database`, and shuts another one down cleanly.
+    fn restart_beside_dead_node(&mut self, database: DatabaseId) -> Result<Injection> {
+        let Some(mut replicas) = self.find_replicas(database)? else {
+            return Ok(None);
+        };
+        replicas.shuffle(&mut self.rng);
+        let (dead_node, restarted_node) = (replicas[0], replicas[1]);
+        let death = self.kill_nodes(&[dead_node])?;
+        let restart = self
+            .find_process(restarted_node)
+            .and_then(Process::terminate);
+        Ok(Some((
+            Fault::with_guard((death, restart)),
+            format!("{dead_node} {restarted_node}"),
+        )))
     }
 
     /// Starts a drain, which the end of the fault cancels if the store then answers.

@@ -84,3 +84,17 @@ fn status_names_the_missing_peer_and_the_override_restores_service() {
     assert!(report["groups"].to_string().contains("database 0"));
     cluster.assert_contents(7, &pages);
 }
+
+#[test]
+fn store_node_restarts_beside_a_dead_one_without_an_operator() {
+    let cluster = TestCluster::start();
+    let pages = generate_pages(1, 5);
+    cluster.import_pages(7, &pages);
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    cluster.kill_node(Node::Store(0)).unwrap();
+    for node in [Node::Store(1), Node::Store(2)] {
+        cluster.stop_node(node).unwrap();
+        cluster.start_node(node).unwrap();
+        cluster.assert_contents(7, &pages);
+    }
+}

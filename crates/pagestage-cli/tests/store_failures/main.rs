@@ -367,3 +367,22 @@ fn a_replaced_disk_loses_records_only_without_the_quarantine() {
         }
     }
 }
+
+#[test]
+fn a_persistently_slow_follower_is_replaced() {
+    let mut store = Store::start_with_options(|options| {
+        options.store_node_count = 4;
+        options.store_overrides = toml::toml! { replication.node_timeout = "2s" };
+    });
+    let delay = Rule::always(Action::Delay(Duration::from_secs(1)));
+    let slow_disk = store.arm_point(FOLLOWER, "store.log.fsync", delay);
+    wait_until(|| {
+        store.append_records();
+        let map = store.client.get_cluster_map().unwrap();
+        (!map.placements[&DATABASE].contains(&StoreNodeId(1)))
+            .then_some(())
+            .ok_or(map)
+    });
+    store.verify_nodes([0, 2, 3]);
+    drop(slow_disk);
+}

@@ -317,6 +317,13 @@ impl Group {
             .wait_while_until(&mut self.replica.lock(), is_transferring, deadline);
     }
 
+    /// Takes the next step towards leaving the replica's final state with a witness (R7), and returns
+    /// whether it must be called again.
+    pub(crate) fn advance_shutdown(&self) -> bool {
+        self.update_replica(Replica::advance_shutdown)
+            .unwrap_or(false)
+    }
+
     /// Removes checkpointed entries. `replicated_index` is the leader's last report. Returns the
     /// bytes of log that are kept for a follower that is catching up.
     pub(crate) fn compact_log(&self, replicated_index: u64) -> u64 {

@@ -10,6 +10,7 @@ use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::storage::{Configuration, LogPosition};
+use super::witness::WitnessMessage;
 use crate::database::ImageKey;
 
 /// The first message of a peer connection.
@@ -66,6 +67,7 @@ pub(super) enum Body {
     Summary(LogSummary),
     /// The sender's last position, after a quorum without the receiver confirmed it as leader.
     Admission(LogPosition),
+    Witness(WitnessMessage),
 }
 
 /// What a replica knows. The default value describes an empty disk.
@@ -86,6 +88,10 @@ pub(crate) struct NodeReport {
     pub(crate) zone: Option<String>,
     pub(crate) log_write_latency: Duration,
     pub(crate) is_low_on_space: bool,
+    /// Free disk space above `min_free_space`.
+    pub(crate) spare_bytes: u64,
+    /// The size of each replica of a database.
+    pub(crate) replica_bytes: Vec<(DatabaseId, u64)>,
     pub(crate) is_drained: bool,
     pub(crate) led_groups: Vec<LeaderReport>,
 }

@@ -26,6 +26,7 @@ mod snapshot;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::io::{Read, Write};
 use std::sync::Arc;

@@ -234,6 +234,8 @@ mod tests {
     fn create_message(sequence: u64, byte_count: usize) -> PeerMessage {
         PeerMessage::Report(NodeReport {
             zone: None,
+            spare_bytes: 0,
+            replica_bytes: Vec::new(),
             process_incarnation: sequence,
             address: Some("x".repeat(byte_count)),
             log_write_latency: Duration::ZERO,

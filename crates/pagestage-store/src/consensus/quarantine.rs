@@ -4,8 +4,9 @@
 //! cannot tell whether its disk still does, so after every start it passes through three states:
 //!
 //! 1. `Isolated`: it ignores all Raft messages and probes its peers. It learns a term and a log
-//!    position that cover whatever it may have forgotten, either from a leader that a quorum
-//!    confirmed without it, or as the maximum over all other voters.
+//!    position that cover whatever it may have forgotten, from a leader that a quorum confirmed
+//!    without it, as the maximum over all other voters, or from the [witness](super::witness) of its
+//!    clean shutdown.
 //! 2. `CatchingUp`: it follows leaders of that term or later, and behaves in elections as if its
 //!    log ended at that position. It neither campaigns nor serves reads.
 //! 3. `Released`: its log has reached the position.
@@ -20,6 +21,7 @@ use super::ready::ReadPurpose;
 use super::recovery::INITIAL_POSITION;
 use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
 use super::storage::{Configuration, LogPosition};
+use super::witness::WitnessRecord;
 use super::{ELECTION_TICKS, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.
@@ -30,13 +32,15 @@ pub(super) enum Quarantine {
     Isolated,
     CatchingUp(LogPosition),
     Released,
+    /// The replica is shutting down, and its term and its log are final.
+    Stopped,
 }
 
 impl Quarantine {
     pub(super) fn accepts_message(self, message: &Message) -> bool {
         match (self, message.msg_type) {
             (Self::Released, _) => true,
-            (Self::Isolated, _) => false,
+            (Self::Isolated | Self::Stopped, _) => false,
             (
                 Self::CatchingUp(required),
                 MessageType::MsgRequestVote | MessageType::MsgRequestPreVote,
@@ -57,6 +61,9 @@ pub(super) struct PeerState {
     pub(super) incarnation: u64,
     pub(super) is_eligible: bool,
     pub(super) last_message_tick: u64,
+    /// It has asked for a witness.
+    pub(super) is_stopping: bool,
+    pub(super) witness_record: Option<WitnessRecord>,
     /// It has fallen so far behind this leader that its progress limits the writer.
     pub(super) is_catching_up: bool,
     /// The preceding index and the tick of the last append that was sent to find its match index.
@@ -88,6 +95,7 @@ impl Replica {
 
     /// Records the incarnation of the sender of `message`.
     pub(super) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
+        self.expire_witness_records(sender, message);
         let peer = self.peers.entry(sender).or_default();
         peer.is_eligible = message.is_sender_eligible;
         peer.last_message_tick = self.tick_count;
@@ -95,6 +103,7 @@ impl Replica {
             return;
         }
         peer.incarnation = message.sender_incarnation;
+        peer.is_stopping = false;
         // The peer may have lost entries that it acknowledged. A heartbeat based on the old match
         // index would make it commit entries that it does not have.
         let next_index = self.node.raft.raft_log.last_index() + 1;
@@ -126,6 +135,9 @@ impl Replica {
         needs_admission: bool,
     ) {
         self.send_body(sender, Body::Summary(self.summarize_log()));
+        if needs_admission {
+            self.send_final_state(sender);
+        }
         if needs_admission && self.is_leader() {
             // The sender answers no heartbeat while it is isolated, so the quorum that confirms
             // this read excludes it.
@@ -209,7 +221,7 @@ impl Replica {
         self.require_position(term.unwrap_or(0), position.unwrap_or_default());
     }
 
-    fn require_position(&mut self, term: u64, position: LogPosition) {
+    pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {
         let raft = &mut self.node.raft;
         match &mut self.quarantine {
             Quarantine::Isolated => {
@@ -225,7 +237,7 @@ impl Replica {
             // Each position is sufficient by itself. The earlier one may be the end of an
             // uncommitted suffix that no replica has any more.
             Quarantine::CatchingUp(required) => *required = position.min(*required),
-            Quarantine::Released => {}
+            Quarantine::Released | Quarantine::Stopped => {}
         }
     }
 

@@ -18,6 +18,7 @@ use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
 use super::quarantine::{PeerState, Quarantine};
 use super::ready::{PendingWrite, ReadPurpose};
 use super::storage::{Configuration, ReplicaStorage};
+use super::witness::Shutdown;
 use super::{Context, ELECTION_TICKS, Group, HEARTBEAT_TICKS, to_node_id, to_raft_id};
 use crate::NodeError;
 use crate::database::CommandResult;
@@ -76,6 +77,7 @@ pub(super) struct Replica {
     pub(super) preferred_progress: PreferredProgress,
     /// The node is shutting down.
     pub(super) is_resigning: bool,
+    pub(super) shutdown: Shutdown,
 }
 
 impl Replica {
@@ -127,6 +129,7 @@ impl Replica {
             next_transfer_tick: 0,
             preferred_progress: PreferredProgress::default(),
             is_resigning: false,
+            shutdown: Shutdown::default(),
         })
     }
 
@@ -234,8 +237,11 @@ impl Replica {
             }
             Body::Summary(summary) if is_current => self.handle_summary(sender, summary),
             Body::Admission(position) if is_current => self.handle_admission(position),
+            Body::Witness(message) if is_current => self.handle_witness_message(sender, message),
             // Any message tells the sender this replica's incarnation.
-            Body::Raft(_) => self.send_body(sender, Body::Summary(self.summarize_log())),
+            Body::Raft(_) | Body::Witness(_) => {
+                self.send_body(sender, Body::Summary(self.summarize_log()))
+            }
             Body::Summary(_) | Body::Admission(_) => {}
         }
     }

@@ -214,10 +214,14 @@ pub fn wait_for_full_replication(cluster: &TestCluster, nodes: &[usize]) -> Clus
             .map(|node| cluster.get_node(*node).get_status())
             .collect();
         let replicas = statuses.iter().flat_map(|status| &status.replicas);
+        let get_voter_count = |group| match group {
+            GroupId::Metadata if map.members.len() >= 5 => 5,
+            _ => 3,
+        };
         let complete_groups = replicas.clone().filter(|replica| {
             replica.role == ReplicaRole::Leader
                 && replica.lagging_peers.is_empty()
-                && replica.voters.len() == 3
+                && replica.voters.len() == get_voter_count(replica.group)
                 && replica
                     .voters
                     .iter()

@@ -3,8 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
+use bytesize::ByteSize;
+use pagestage_client::Route;
 use pagestage_proto::admin::AdminRequest;
 use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
+use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
@@ -163,4 +166,50 @@ fn the_founders_of_a_lost_zone_do_not_found_a_second_cluster() {
     assert_stalled(&cluster);
     (3..5).for_each(|node| cluster.start_node(node));
     writer.verify_replicas([0, 3, 4]);
+}
+
+#[test]
+fn the_metadata_group_of_five_nodes_survives_any_two_failures() {
+    let mut cluster = TestCluster::start(5);
+    for first_node in 0..5 {
+        for second_node in first_node + 1..5 {
+            cluster.stop_node(first_node);
+            cluster.stop_node(second_node);
+            let request = AdminRequest::AddNode(cluster.list_addresses().remove(0));
+            (create_client(&cluster).send_admin_request(Route::AnyNode, request)).unwrap();
+            cluster.start_node(first_node);
+            cluster.start_node(second_node);
+            cluster.wait_until_ready();
+        }
+    }
+}
+
+#[test]
+fn the_replicas_of_a_full_node_move_and_do_not_return_at_once() {
+    let configure =
+        |config: &mut StoreConfig| config.replication.node_timeout = Duration::from_secs(20);
+    let mut cluster = TestCluster::start_with_config(4, configure);
+    let mut writers =
+        Vec::from_iter((0..4).map(|index| Writer::attach(&cluster, DatabaseId(index))));
+    let restart_node = |cluster: &mut TestCluster, min_free_space| {
+        cluster.take_node(2).shutdown();
+        cluster.get_config_mut(2).replication.min_free_space = min_free_space;
+        cluster.start_node(2);
+    };
+    restart_node(&mut cluster, ByteSize::pib(1024));
+    wait_until(|| {
+        writers
+            .iter_mut()
+            .for_each(|writer| _ = writer.append_pages(1));
+        let replicas = cluster.get_node(2).get_status().replicas;
+        (replicas.len() == 1).then_some(()).ok_or(replicas)
+    });
+    restart_node(&mut cluster, ByteSize(0));
+    std::thread::sleep(STALL_DURATION);
+    let map = wait_for_full_replication(&cluster, &[0, 1, 2, 3]);
+    assert!(
+        !map.placements.values().flatten().any(|node| node.0 == 2),
+        "{map:?}"
+    );
+    (writers.iter_mut()).for_each(|writer| writer.verify_replicas([0, 1, 3]));
 }

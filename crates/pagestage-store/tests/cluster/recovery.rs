@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use pagestage_client::{ClientError, Route};
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
-use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, PageImage, Record, StoreNodeId};
+use pagestage_proto::{BlockNumber, DatabaseId, Fork, PAGE_SIZE, PageImage, Record, StoreNodeId};
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
@@ -76,7 +76,7 @@ fn an_old_disk_does_not_elect_a_leader_without_acknowledged_entries() {
 }
 
 #[test]
-fn an_operator_ends_the_stall_of_one_dead_node_and_one_restart() {
+fn an_operator_ends_the_stall_of_one_dead_node_and_one_crash() {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(10);
@@ -318,4 +318,67 @@ fn a_replica_catches_up_with_a_writer_that_exceeds_the_snapshot_rate() {
             status.role == ReplicaRole::Follower && status.applied_index + 8 > leader.commit_index;
         is_caught_up.then_some(()).ok_or(status.applied_index)
     });
+}
+
+#[test]
+fn one_dead_node_and_clean_restarts_of_the_others_need_no_operator() {
+    for (node_count, dead_node) in [(3, 0), (3, 2), (6, 0)] {
+        let mut cluster = TestCluster::start(node_count);
+        let mut writers =
+            Vec::from_iter((0..4).map(|index| Writer::attach(&cluster, DatabaseId(index))));
+        wait_for_full_replication(&cluster, &Vec::from_iter(0..node_count));
+        cluster.stop_node(dead_node);
+        for node in (0..node_count).filter(|node| *node != dead_node) {
+            writers
+                .iter_mut()
+                .for_each(|writer| writer.submit_pages(20));
+            cluster.take_node(node).shutdown();
+            cluster.start_node(node);
+            writers
+                .iter_mut()
+                .for_each(|writer| _ = writer.append_pages(1));
+            cluster.wait_until_ready();
+        }
+        for writer in &mut writers {
+            let replicas = &writer.client.get_cluster_map().unwrap().placements[&writer.database];
+            writer.verify_replicas(
+                replicas
+                    .iter()
+                    .map(|node| node.0)
+                    .filter(|node| *node != dead_node as u32),
+            );
+        }
+    }
+}
+
+#[test]
+fn a_witnessed_replica_with_an_empty_disk_catches_up_from_its_witness() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster.stop_node(2);
+    writer.append_pages(10);
+    cluster.take_node(1).shutdown();
+    fs::remove_dir_all(&cluster.get_config_mut(1).data_directory).unwrap();
+    cluster.start_node(1);
+    writer.append_pages(10);
+    writer.verify_replicas(0..2);
+}
+
+#[test]
+fn a_witness_vouches_for_one_restart_only() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster.stop_node(2);
+    cluster.take_node(1).shutdown();
+    cluster.start_node(1);
+    writer.append_pages(10);
+
+    // As far as node 0 knows, node 1 could have acknowledged writes of node 2 since its restart.
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    assert_stalled(&cluster);
+    cluster.start_node(2);
+    writer.verify_replicas(0..3);
 }

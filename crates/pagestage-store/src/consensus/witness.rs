@@ -1,0 +1,208 @@
+//! Clean shutdowns, which let a replica leave quarantine while another voter is dead (R7).
+//!
+//! A replica that shuts down stops taking part in Raft, and leaves its final term and log position
+//! with one other voter, its *witness*. The next incarnation gets them back, and they bound what it
+//! may have forgotten, whatever its disk holds.
+//!
+//! That bound is wrong once a later incarnation has taken part. In a group of up to four voters,
+//! each way out of isolation needs the witness: it answers a probe, it leads, or it confirms another
+//! leader. So the witness gives the record to one incarnation only, and discards it when it hears
+//! from another leader or candidate. A second witness would not learn that the first was used.
+
+use pagestage_proto::StoreNodeId;
+use raft::eraftpb::{EntryType, MessageType};
+use raft::{GetEntriesContext, INVALID_ID};
+use serde::{Deserialize, Serialize};
+
+use super::message::{Body, GroupMessage, LogSummary};
+use super::quarantine::Quarantine;
+use super::replica::Replica;
+
+/// With more voters, a majority can exclude both a replica and its witness.
+const MAX_WITNESSED_VOTERS: usize = 4;
+
+/// The steps of a clean shutdown, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum WitnessMessage {
+    /// Sent to every other voter.
+    Request,
+    /// The `nonce` ties the final state to this offer, so that a delayed one cannot restore a record
+    /// that the witness has discarded.
+    Offer { nonce: u64 },
+    /// Sent to the first voter that made an offer.
+    Store { nonce: u64, final_state: LogSummary },
+    /// The answer to `Store`, also if the witness has discarded its offer.
+    Done,
+    /// Sent to the next incarnation when it probes.
+    FinalState(LogSummary),
+}
+
+/// What a witness keeps about one peer.
+#[derive(Debug)]
+pub(super) struct WitnessRecord {
+    nonce: u64,
+    voters: Vec<StoreNodeId>,
+    /// The incarnation that is shutting down.
+    predecessor: u64,
+    /// The first other incarnation that was seen after it.
+    successor: Option<u64>,
+    final_state: Option<LogSummary>,
+}
+
+/// The progress of this replica's own shutdown.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shutdown {
+    #[default]
+    NotStarted,
+    SeekingWitness,
+    Storing {
+        witness: StoreNodeId,
+        nonce: u64,
+    },
+    Complete,
+}
+
+impl Replica {
+    /// Takes the next step of a clean shutdown, and returns whether it must be called again.
+    pub(super) fn advance_shutdown(&mut self) -> bool {
+        match self.shutdown {
+            Shutdown::NotStarted | Shutdown::SeekingWitness => {
+                self.shutdown = Shutdown::SeekingWitness;
+                if !self.is_witnessed_voter(self.context.node_id) {
+                    return false;
+                }
+                let mut voters = self.get_configuration().voters.clone();
+                voters.retain(|voter| *voter != self.context.node_id);
+                for voter in &voters {
+                    self.send_body(*voter, Body::Witness(WitnessMessage::Request));
+                }
+                let is_stopping =
+                    |voter| self.peers.get(voter).is_some_and(|peer| peer.is_stopping);
+                !voters.iter().all(is_stopping)
+            }
+            Shutdown::Storing { witness, nonce } => {
+                // A position that is not durable could be beyond every log that remains.
+                if self.pending_writes.is_empty() {
+                    let final_state = self.summarize_log();
+                    self.send_body(
+                        witness,
+                        Body::Witness(WitnessMessage::Store { nonce, final_state }),
+                    );
+                }
+                !self.peers[&witness].is_stopping
+            }
+            Shutdown::Complete => false,
+        }
+    }
+
+    /// Handles a message that is addressed to this incarnation.
+    pub(super) fn handle_witness_message(&mut self, sender: StoreNodeId, message: WitnessMessage) {
+        match message {
+            WitnessMessage::Request => self.offer_witness(sender),
+            WitnessMessage::Offer { nonce } => {
+                if self.shutdown == Shutdown::SeekingWitness && self.has_stable_voters(sender) {
+                    self.shutdown = Shutdown::Storing {
+                        witness: sender,
+                        nonce,
+                    };
+                    self.quarantine = Quarantine::Stopped;
+                    let raft = &mut self.node.raft;
+                    raft.become_follower(raft.term, INVALID_ID);
+                }
+            }
+            WitnessMessage::Store { nonce, final_state } => {
+                if let Some(record) = &mut self.peers.entry(sender).or_default().witness_record
+                    && (record.nonce, &record.voters) == (nonce, &final_state.configuration.voters)
+                {
+                    record.final_state = Some(final_state);
+                }
+                self.send_body(sender, Body::Witness(WitnessMessage::Done));
+            }
+            WitnessMessage::Done => self.shutdown = Shutdown::Complete,
+            WitnessMessage::FinalState(state) => {
+                if self.quarantine == Quarantine::Isolated {
+                    pagestage_fault::hit("store.witness.final_state");
+                    self.require_position(state.term, state.last_position);
+                }
+            }
+        }
+    }
+
+    fn offer_witness(&mut self, peer_id: StoreNodeId) {
+        // The next heartbeat of a third node would discard the record.
+        let follows_third_node =
+            (self.get_leader()).is_some_and(|leader| leader != peer_id && !self.is_leader());
+        let can_offer =
+            !self.is_resigning && !follows_third_node && self.has_stable_voters(peer_id);
+        let (nonce, voters) = (
+            self.allocate_sequence(),
+            self.get_configuration().voters.clone(),
+        );
+        let peer = self.peers.entry(peer_id).or_default();
+        peer.is_stopping = true;
+        if !can_offer {
+            return;
+        }
+        let predecessor = peer.incarnation;
+        (peer.witness_record)
+            .take_if(|record| record.predecessor != predecessor || record.voters != voters);
+        let record = peer.witness_record.get_or_insert(WitnessRecord {
+            nonce,
+            voters,
+            predecessor,
+            successor: None,
+            final_state: None,
+        });
+        let nonce = record.nonce;
+        self.send_body(peer_id, Body::Witness(WitnessMessage::Offer { nonce }));
+    }
+
+    /// Discards the records that `message` may have outdated. Must precede its handling.
+    pub(super) fn expire_witness_records(&mut self, sender: StoreNodeId, message: &GroupMessage) {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestVote, MsgSnapshot};
+        let seeks_quorum = matches!(&message.body, Body::Raft(message)
+            if matches!(message.0.msg_type, MsgAppend | MsgHeartbeat | MsgRequestVote | MsgSnapshot));
+        let incarnation = message.sender_incarnation;
+        for (peer_id, peer) in &mut self.peers {
+            peer.witness_record
+                .take_if(|record| match *peer_id == sender {
+                    true if incarnation == record.predecessor => false,
+                    true => *record.successor.get_or_insert(incarnation) != incarnation,
+                    false => seeks_quorum,
+                });
+        }
+    }
+
+    /// Sends `peer_id` the final state of its previous incarnation, if this replica has it.
+    pub(super) fn send_final_state(&self, peer_id: StoreNodeId) {
+        let peer = &self.peers[&peer_id];
+        if let Some(record) = &peer.witness_record
+            && let Some(final_state) = &record.final_state
+            && record.successor == Some(peer.incarnation)
+            && record.voters == self.get_configuration().voters
+        {
+            self.send_body(
+                peer_id,
+                Body::Witness(WitnessMessage::FinalState(final_state.clone())),
+            );
+        }
+    }
+
+    fn is_witnessed_voter(&self, node: StoreNodeId) -> bool {
+        let voters = &self.get_configuration().voters;
+        self.is_released() && voters.len() <= MAX_WITNESSED_VOTERS && voters.contains(&node)
+    }
+
+    /// Returns whether this replica and `peer` are voters, and this log has no change of that ahead.
+    /// Every majority includes one of the two, so if both check it, no change is committed elsewhere.
+    fn has_stable_voters(&self, peer: StoreNodeId) -> bool {
+        let log = &self.node.raft.raft_log;
+        let configuration_index = self.get_configuration().index;
+        let first_index = log.applied.max(configuration_index) + 1;
+        self.is_witnessed_voter(self.context.node_id)
+            && self.is_witnessed_voter(peer)
+            && (log.entries(first_index, None, GetEntriesContext::empty(false))).is_ok_and(
+                |entries| (entries.iter()).all(|entry| entry.entry_type == EntryType::EntryNormal),
+            )
+    }
+}
