@@ -105,12 +105,15 @@ impl<'a> Call<'a> {
     }
 
     fn postpone_hedge(&mut self) {
-        let block_count = match self.request {
-            Request::ReadPages { range, .. } => range.block_count,
-            Request::ReadExtent { block_count, .. } => *block_count,
-            _ => 0,
+        let expected_duration = match *self.request {
+            Request::ReadPages { range, .. } => HEDGE_DELAY_PER_BLOCK * range.block_count,
+            Request::ReadExtent { block_count, .. } => HEDGE_DELAY_PER_BLOCK * block_count,
+            Request::WaitForLsn { timeout_ms, .. } => {
+                Duration::from_millis(timeout_ms.into()).min(FALLBACK_DELAY)
+            }
+            _ => Duration::ZERO,
         };
-        self.next_hedge_time = Instant::now() + HEDGE_DELAY + HEDGE_DELAY_PER_BLOCK * block_count;
+        self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration;
     }
 
     fn track_attempt(&mut self, ticket: Ticket) {

@@ -26,6 +26,12 @@ macro_rules! call_expecting {
 }
 pub(crate) use call_expecting;
 
+/// A generator in process memory would repeat its tokens in forked children.
+pub(crate) fn generate_token() -> Result<u64, ClientError> {
+    rand::TryRng::try_next_u64(&mut rand::rngs::SysRng)
+        .map_err(|error| ClientError::Setup(std::io::Error::other(error).into()))
+}
+
 /// A connection to the store for one thread. A forked child must create its own.
 ///
 /// Each request is retried across nodes until it succeeds, is refused, or times out.
@@ -147,13 +153,10 @@ impl StoreClient {
         writer: WriterId,
         force: bool,
     ) -> Result<(Epoch, Lsn), ClientError> {
-        // A generator in process memory would repeat its tokens in forked children.
-        let token = rand::TryRng::try_next_u64(&mut rand::rngs::SysRng)
-            .map_err(|error| ClientError::Setup(std::io::Error::other(error).into()))?;
         let request = Request::Attach {
             database,
             writer,
-            token,
+            token: generate_token()?,
             force,
         };
         call_expecting!(self, Route::Leader(database), request, Response::Attached { epoch, last_lsn } => (epoch, last_lsn))

@@ -15,6 +15,7 @@ mod pool;
 pub mod rate_control;
 mod read;
 mod read_credit;
+mod reader_lease;
 mod routing;
 mod verification;
 
@@ -23,4 +24,5 @@ pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
 pub use pagestage_transport::{NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker};
+pub use reader_lease::LeaseKeeper;
 pub use routing::Route;

@@ -8,7 +8,7 @@ use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
 use pagestage::ClientConfig;
-use pagestage_client::StoreClient;
+use pagestage_client::{LeaseKeeper, StoreClient};
 use pagestage_proto::DatabaseId;
 use serde::Serialize;
 
@@ -60,6 +60,12 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
     let mut client = StoreClient::new(&options.store)?;
     let snapshot = Snapshot::read_latest(&mut client, options.database)?;
     get_archives(&snapshot)?;
+    let _lease = LeaseKeeper::acquire(
+        &client,
+        options.database,
+        Some(snapshot.lsn),
+        "postgres restore",
+    )?;
     create_private_directory(directory)?;
     restore_files(options, &mut client, &snapshot).inspect_err(|_| {
         // The first error is the one to report.

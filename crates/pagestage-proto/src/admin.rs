@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildId, DatabaseId, StoreAddress, StoreMember, StoreNodeId};
+use crate::{BuildId, DatabaseId, ReaderLeaseStatus, StoreAddress, StoreMember, StoreNodeId};
 
 /// A Raft group of the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub struct NodeStatus {
     pub under_replicated_extents: Option<u64>,
     /// The builds of those databases that the loss of one zone would make unreadable (R11).
     pub single_zone_builds: Vec<SingleZoneBuild>,
+    /// The leases on those databases (R12).
+    pub reader_leases: Vec<ReaderLeaseStatus>,
     pub members: Vec<MemberStatus>,
     pub replicas: Vec<ReplicaStatus>,
 }

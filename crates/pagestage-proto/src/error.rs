@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockNumber, BuildId, DatabaseId, Epoch, ExtentId, Fork, Lsn, RelationId, StoreNodeId,
+    BlockNumber, BuildId, DatabaseId, Epoch, ExtentId, Fork, Lsn, ReaderLeaseId, RelationId,
+    StoreNodeId,
 };
 
 /// A store node's refusal or failure. Match on the variant; `detail` fields are for people.
@@ -59,6 +60,13 @@ pub enum StoreError {
     PermissionDenied { detail: String },
     #[error("invalid request: {detail}")]
     InvalidRequest { detail: String },
+    #[error(
+        "reader lease {id} on database {database} has expired: it was not renewed in time, exceeded database.reader_lease_limit, or kept history on a full store"
+    )]
+    ReaderLeaseExpired {
+        database: DatabaseId,
+        id: ReaderLeaseId,
+    },
 }
 
 impl StoreError {

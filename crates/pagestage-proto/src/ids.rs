@@ -39,6 +39,8 @@ define_identifiers! {
     DatabaseId(u32);
     /// Random identity that a compute node persists, so that its restart is not a second writer.
     WriterId(u64);
+    /// Random identity that a reader chooses for a lease.
+    ReaderLeaseId(u64);
     /// One attachment of a writer to a database, from 1. A higher epoch fences all lower ones.
     Epoch(u32);
     /// Position in a database's log. Each record takes one, from 1; `Lsn(0)` is the empty log.

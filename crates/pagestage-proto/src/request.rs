@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
     BlockNumber, BuildControl, BuildId, BuildProgress, BuildStatus, DatabaseId, Epoch,
-    ExtentDescriptor, ExtentId, Fork, ForkSizes, Lsn, Manifest, PageImage, RelationId,
-    RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
+    ExtentDescriptor, ExtentId, Fork, ForkSizes, Lsn, Manifest, PageImage, ReaderLease,
+    ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
 };
 
 /// Most blocks in one read request.
@@ -210,6 +210,22 @@ pub enum Request {
     /// Asks for credit for pages that this node has sent to a bulk reader (R6); answers
     /// [`Response::Done`] or [`Response::Throttled`]. `build` is the generation that was read.
     AcquireReadCredit { build: BuildId, byte_count: u32 },
+    /// Any replica answers [`Response::Lsn`] with its applied LSN once that exceeds `after`. After
+    /// `timeout_ms` the leader answers all the same, and a follower with [`StoreError::NotLeader`].
+    WaitForLsn {
+        database: DatabaseId,
+        after: Lsn,
+        timeout_ms: u32,
+    },
+    /// Logs a lease (R12); answers [`Response::Lsn`] with its LSN.
+    AcquireReaderLease {
+        database: DatabaseId,
+        terms: ReaderLeaseTerms,
+    },
+    /// Renews a lease and advances it, without a log write; answers [`Response::Lsn`] with its LSN.
+    RenewReaderLease(ReaderLease),
+    /// Ends a lease, if it exists; answers [`Response::Done`].
+    ReleaseReaderLease(ReaderLease),
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -243,6 +259,7 @@ pub enum Response {
     Extents(Vec<ExtentDescriptor>),
     /// No credit became available within the node's wait. The client may ask again at once.
     Throttled,
+    Lsn(Lsn),
 }
 
 /// What a server sends for each [`Request`].

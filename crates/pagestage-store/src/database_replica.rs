@@ -12,6 +12,8 @@ use crate::consensus::{Context, Group, Origin, SnapshotWriter, StateMachine};
 use crate::data_directory::open_or_replace;
 use crate::database::{Command, CommandResult, Database, View};
 use crate::error::build_unavailable_error;
+use crate::metrics::Metrics;
+use crate::reader_lease::Renewals;
 use crate::writer_lease::WriterLease;
 use crate::{NodeError, StoreConfig};
 
@@ -22,6 +24,8 @@ pub(crate) struct DatabaseReplica {
     pub(crate) group: Arc<Group>,
     pub(crate) lease: Mutex<Option<WriterLease>>,
     pub(crate) lease_duration: Duration,
+    pub(crate) reader_renewals: Mutex<Renewals>,
+    pub(crate) metrics: Metrics,
 }
 
 impl DatabaseReplica {
@@ -47,7 +51,20 @@ impl DatabaseReplica {
             database,
             lease: Mutex::new(None),
             lease_duration: config.replication.writer_lease,
+            reader_renewals: Mutex::default(),
+            metrics: context.metrics.clone(),
         }))
+    }
+
+    /// Fails while the replica is quarantined (R7).
+    pub(crate) fn check_serving(&self) -> Result<(), StoreError> {
+        if self.group.is_serving() {
+            return Ok(());
+        }
+        Err(build_unavailable_error(format!(
+            "the replica of database {} is quarantined",
+            self.id
+        )))
     }
 
     /// Returns the state that a read at `at` observes (R4).
@@ -58,11 +75,8 @@ impl DatabaseReplica {
     ) -> Result<View<'_>, StoreError> {
         if at == ReadPoint::Latest {
             self.group.wait_for_read_barrier(deadline)?;
-        } else if !self.group.is_serving() {
-            return Err(build_unavailable_error(format!(
-                "the replica of database {} is quarantined",
-                self.id
-            )));
+        } else {
+            self.check_serving()?;
         }
         match self.database.get_view(at, Duration::ZERO) {
             Err(StoreError::Lagging { .. }) => {}

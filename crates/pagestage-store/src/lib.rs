@@ -31,6 +31,7 @@ mod metrics;
 mod node;
 mod peer_activity;
 mod placement;
+mod reader_lease;
 mod service;
 pub mod testing;
 mod versioned_file;

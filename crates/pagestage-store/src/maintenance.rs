@@ -229,7 +229,7 @@ fn run_database_maintenance(service: &Service) {
     while context.lifecycle.sleep(DATABASE_INTERVAL) {
         let replicas = groups.list_databases();
         for replica in &replicas {
-            maintain_database(groups, replica);
+            maintain_database(service, replica);
         }
         service.expire_backlogs();
         let get_size = |replica: &Arc<DatabaseReplica>| {
@@ -258,7 +258,8 @@ fn run_database_maintenance(service: &Service) {
     }
 }
 
-fn maintain_database(groups: &Groups, replica: &DatabaseReplica) {
+fn maintain_database(service: &Service, replica: &DatabaseReplica) {
+    let groups = &service.groups;
     if let Err(error) = replica.database.check_health() {
         return groups
             .context
@@ -266,8 +267,14 @@ fn maintain_database(groups: &Groups, replica: &DatabaseReplica) {
             .report_failure(format!("database {}: {error}", replica.id));
     }
     let now = Instant::now();
+    // A full store keeps no history beyond the retention period (R12).
+    let lease_limit_bytes = match service.is_low_on_space(replica.id) || service.bulk.is_full() {
+        true => 0,
+        false => groups.config.database.reader_lease_limit.as_u64(),
+    };
     let commands = [
         replica.database.poll_horizon(now),
+        replica.poll_reader_leases(replica.database.get_expired_lsn(), lease_limit_bytes),
         replica.poll_lease_expiry(groups.config.replication.writer_timeout),
     ];
     for command in commands.iter().flatten() {

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 /// Name, help text and value of a gauge that is derived from the node's status.
 type StatusGauge = (&'static str, &'static str, fn(&NodeStatus) -> u64);
 
-const STATUS_GAUGES: [StatusGauge; 11] = [
+const STATUS_GAUGES: [StatusGauge; 13] = [
     ("replicas", "Raft replicas on this node", |status| {
         status.replicas.len() as u64
     }),
@@ -67,6 +67,18 @@ const STATUS_GAUGES: [StatusGauge; 11] = [
         "Size of the page image files",
         |status| status.page_image_bytes,
     ),
+    (
+        "reader_leases",
+        "Reader leases on the databases that this node leads",
+        |status| status.reader_leases.len() as u64,
+    ),
+    (
+        "reader_lease_history_bytes",
+        "Pages written, truncated or dropped since the LSN of the largest of those leases",
+        |status| {
+            (status.reader_leases.iter()).fold(0, |bytes, lease| lease.history_bytes.max(bytes))
+        },
+    ),
 ];
 
 fn count_replicas(status: &NodeStatus, predicate: fn(&&ReplicaStatus) -> bool) -> u64 {
@@ -83,6 +95,7 @@ pub(crate) struct Metrics {
     pub(crate) leader_changes: Counter,
     pub(crate) peer_suspicions: Counter,
     pub(crate) snapshots_sent: Counter,
+    pub(crate) expired_reader_leases: Counter,
     pub(crate) corrupt_images: Gauge,
     status_gauges: [Gauge; STATUS_GAUGES.len()],
 }
@@ -98,6 +111,7 @@ impl Default for Metrics {
             leader_changes: Counter::default(),
             peer_suspicions: Counter::default(),
             snapshots_sent: Counter::default(),
+            expired_reader_leases: Counter::default(),
             corrupt_images: Gauge::default(),
             status_gauges: Default::default(),
         }
@@ -142,6 +156,11 @@ impl Metrics {
             "snapshots_sent",
             "Snapshots that peers installed",
             metrics.snapshots_sent,
+        );
+        registry.register(
+            "expired_reader_leases",
+            "Reader leases that this node ended for silence or size",
+            metrics.expired_reader_leases,
         );
         registry.register(
             "corrupt_images",

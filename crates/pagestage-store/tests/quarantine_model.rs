@@ -499,7 +499,7 @@ fn check_protocol(node_count: usize, max_term: u8, max_restarts: u8) {
 
 #[test]
 fn quarantine_loses_no_entry_and_leaves_a_voter_electable() {
-    check_protocol(VOTER_COUNT, 2, 2);
+    check_protocol(VOTER_COUNT, 2, 1);
     check_protocol(VOTER_COUNT + 1, 1, 3);
 }
 

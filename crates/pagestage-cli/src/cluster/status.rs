@@ -11,7 +11,7 @@ use pagestage_cluster::{ClusterLayout, Node, load_client_config};
 use pagestage_proto::admin::{
     AdminRequest, AdminResponse, GroupId, NodeStatus, ReplicaRole, ReplicaStatus,
 };
-use pagestage_proto::{StoreAddress, StoreNodeId};
+use pagestage_proto::{ReaderLeaseStatus, StoreAddress, StoreNodeId};
 use serde::Serialize;
 
 use super::zones::ZoneReport;
@@ -30,6 +30,7 @@ struct ClusterStatus {
     problems: Vec<String>,
     nodes: Vec<NodeRow>,
     groups: Vec<GroupRow>,
+    reader_leases: Vec<ReaderLeaseStatus>,
     #[serde(flatten)]
     zones: ZoneReport,
 }
@@ -169,6 +170,7 @@ impl ClusterStatus {
             row.stored_bytes =
                 Some(status.raft_log_bytes + status.page_image_bytes + status.extent_bytes);
             row.disk_available_bytes = Some(status.disk_available_bytes);
+            self.reader_leases.extend_from_slice(&status.reader_leases);
             let name = &row.name;
             self.problems.extend(match status.under_replicated_extents {
                 Some(0) => None,
@@ -324,6 +326,20 @@ impl ClusterStatus {
                 ]
             });
             sections.push(format_table(["GROUP", "LEADER", "REPLICAS"], group_rows));
+        }
+        if !self.reader_leases.is_empty() {
+            let lease_rows = self.reader_leases.iter().map(|status| {
+                [
+                    status.name.clone(),
+                    status.lease.database.to_string(),
+                    status.lease.lsn.to_string(),
+                    ByteSize(status.history_bytes).to_string(),
+                ]
+            });
+            sections.push(format_table(
+                ["READER LEASE", "DATABASE", "LSN", "HISTORY"],
+                lease_rows,
+            ));
         }
         sections.extend(self.zones.format_warning());
         sections.push(match self.problems.as_slice() {

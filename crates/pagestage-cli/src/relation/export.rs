@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use pagestage_client::StoreClient;
-use pagestage_proto::{Fork, PageRange, ReadPoint};
+use pagestage_proto::{Fork, PageRange};
 use serde_json::json;
 
 use super::SnapshotSelector;
@@ -32,7 +32,7 @@ pub fn export_relation(arguments: &ExportArguments, json_output: bool) -> Result
         !(json_output && is_standard_output),
         "--json cannot be combined with an export to standard output"
     );
-    let (client, snapshot) = arguments.selector.resolve_snapshot()?;
+    let (client, snapshot) = arguments.selector.resolve_snapshot("export")?;
     let page_count: u64 = fork
         .to_index()
         .and_then(|index| snapshot.info.fork_sizes[index])
@@ -57,16 +57,22 @@ pub fn export_relation(arguments: &ExportArguments, json_output: bool) -> Result
         interrupt.check_signal()?;
         let interrupt = interrupt.clone();
         client.set_interrupt_check(move || interrupt.is_set());
-        client.read_pages(range, ReadPoint::At(snapshot.lsn), buffer)?;
+        client.read_pages(range, snapshot.at, buffer)?;
         let offset = convert_pages_to_bytes(range.first_block.0.into()).0;
         output_file
             .write_pages(buffer, offset)
             .with_context(describe_write)
     };
     let ranges = snapshot.list_ranges(fork);
-    let result = scan_ranges(&client, &ranges, "exporting", |client, range, buffer| {
-        copy_range(client, range, buffer).inspect_err(|_| output_file.cancel_writes())
-    });
+    let result = scan_ranges(
+        &client,
+        snapshot.lease.as_ref(),
+        &ranges,
+        "exporting",
+        |client, range, buffer| {
+            copy_range(client, range, buffer).inspect_err(|_| output_file.cancel_writes())
+        },
+    );
     interrupt.check_signal()?;
     result?;
     output_file.commit().with_context(describe_write)?;

@@ -6,13 +6,18 @@ mod output_file;
 mod scan;
 mod verify;
 
+use std::io::Write;
+use std::time::Duration;
+
 use anyhow::Result;
-use pagestage_client::{ClientError, StoreClient};
+use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
 use pagestage_proto::{DatabaseId, Lsn, ReadPoint, RelationNumber, StoreError};
 
 use self::scan::RelationSnapshot;
 use crate::cluster_directory::ClusterDirectory;
 use crate::output::Report;
+
+const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum RelationCommand {
@@ -55,8 +60,7 @@ struct SnapshotSelector {
     #[arg(long)]
     lsn: Option<Lsn>,
     /// Slow down when the reads delay queries
-    // It is off because a slower scan of a changing relation can outlast `database.retention`, and then
-    // fails. Use it beside queries, for a relation that does not change. See journal/foreground-bound.md.
+    // It is off because it makes the scan slower. Use it beside queries. See journal/foreground-bound.md.
     #[arg(long)]
     paced: bool,
 }
@@ -71,8 +75,8 @@ pub struct RelationNotFound {
 }
 
 impl SnapshotSelector {
-    /// Looks the relation up, and fixes the LSN of all later reads.
-    fn resolve_snapshot(&self) -> Result<(StoreClient, RelationSnapshot)> {
+    /// Looks the relation up, and fixes the LSN of all later reads. `command` names the lease.
+    fn resolve_snapshot(&self, command: &str) -> Result<(StoreClient, RelationSnapshot)> {
         let RelationSelector {
             ref cluster,
             database,
@@ -82,32 +86,61 @@ impl SnapshotSelector {
         if self.paced {
             client.enable_read_pacing();
         }
-        let detail = match client.lookup_relation(
-            database,
-            relation,
-            self.lsn.map_or(ReadPoint::Latest, ReadPoint::At),
-        ) {
-            Ok((lsn, Some(info))) => {
-                return Ok((
-                    client,
-                    RelationSnapshot {
-                        database,
-                        lsn,
-                        info,
-                    },
-                ));
-            }
-            Ok((lsn, None)) => format!(" at LSN {lsn}"),
-            Err(ClientError::Store(error @ StoreError::DatabaseNotFound(_))) => {
-                format!(": {error}")
-            }
-            Err(error) => return Err(error.into()),
-        };
-        Err(RelationNotFound {
+        let build_error = |detail| RelationNotFound {
             database,
             relation,
             detail,
+        };
+        let snapshot = self.acquire_lease(&client, command).and_then(|lease| {
+            let lsn = self.lsn.or(lease.as_ref().map(LeaseKeeper::get_lsn));
+            let at = lsn.map_or(ReadPoint::Latest, ReadPoint::At);
+            Ok((lease, client.lookup_relation(database, relation, at)?))
+        });
+        let (lease, (lsn, info)) = match snapshot {
+            Err(ClientError::Store(error @ StoreError::DatabaseNotFound(_))) => {
+                return Err(build_error(format!(": {error}")).into());
+            }
+            result => result?,
+        };
+        let info = info.ok_or_else(|| build_error(format!(" at LSN {lsn}")))?;
+        // Behind the horizon, the lookup succeeds only at the commit LSN, which stays readable, or
+        // if nothing has changed the relation since.
+        let leased_lsn = lease.as_ref().filter(|_| lsn != info.created_lsn);
+        let at = ReadPoint::At(leased_lsn.map_or(lsn, LeaseKeeper::get_lsn));
+        Ok((
+            client,
+            RelationSnapshot {
+                database,
+                lsn,
+                at,
+                info,
+                lease,
+            },
+        ))
+    }
+
+    /// Returns `None` if the store can log nothing, because it may still serve reads (R5).
+    fn acquire_lease(
+        &self,
+        client: &StoreClient,
+        command: &str,
+    ) -> Result<Option<LeaseKeeper>, ClientError> {
+        let name = format!("relation {command} {}", self.selector.relation);
+        let mut client = client.clone();
+        client.set_timeout(Some(LEASE_REQUEST_TIMEOUT));
+        let acquire = |lsn| LeaseKeeper::acquire(&client, self.selector.database, lsn, &name);
+        let result = match acquire(self.lsn) {
+            // The relation may still be readable there (R5), and a lease keeps it from a later drop.
+            Err(ClientError::Store(StoreError::HistoryReclaimed { .. })) => acquire(None),
+            result => result,
+        };
+        if let Err(error @ ClientError::Timeout { .. }) = result {
+            let _ = writeln!(
+                std::io::stderr(),
+                "warning: reading without a reader lease: {error}"
+            );
+            return Ok(None);
         }
-        .into())
+        result.map(Some)
     }
 }

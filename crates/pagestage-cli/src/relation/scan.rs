@@ -1,8 +1,10 @@
 //! Parallel reads of a whole relation from the store.
 
 use anyhow::Result;
-use pagestage_client::StoreClient;
-use pagestage_proto::{BlockNumber, DatabaseId, Fork, Lsn, PAGE_SIZE, PageRange, RelationInfo};
+use pagestage_client::{LeaseKeeper, StoreClient};
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Fork, Lsn, PAGE_SIZE, PageRange, ReadPoint, RelationInfo,
+};
 
 use crate::output::{convert_pages_to_bytes, create_progress_bar};
 use crate::parallel::run_tasks;
@@ -18,7 +20,10 @@ const RANGE_BLOCK_COUNT: u32 = 64;
 pub struct RelationSnapshot {
     pub database: DatabaseId,
     pub lsn: Lsn,
+    /// Where the relation has its contents of `lsn`, and stays readable.
+    pub at: ReadPoint,
     pub info: RelationInfo,
+    pub lease: Option<LeaseKeeper>,
 }
 
 impl RelationSnapshot {
@@ -47,6 +52,7 @@ pub fn count_pages(info: &RelationInfo) -> u64 {
 /// under `label`. Each call gets its thread's client, and a page-aligned buffer of the range's size.
 pub fn scan_ranges(
     client: &StoreClient,
+    lease: Option<&LeaseKeeper>,
     ranges: &[PageRange],
     label: &'static str,
     process_range: impl Fn(&mut StoreClient, PageRange, &mut [u8]) -> Result<()> + Sync,
@@ -69,7 +75,13 @@ pub fn scan_ranges(
             buffer.as_ptr().align_offset(PAGE_SIZE),
             range.block_count as usize * PAGE_SIZE,
         );
-        process_range(client, *range, &mut buffer[aligned_offset..][..byte_count])?;
+        if let Err(error) =
+            process_range(client, *range, &mut buffer[aligned_offset..][..byte_count])
+        {
+            // An expired lease explains why history is gone.
+            lease.map_or(Ok(()), LeaseKeeper::check_status)?;
+            return Err(error);
+        }
         progress_bar.inc(byte_count as u64);
         Ok(())
     })

@@ -21,7 +21,7 @@ pub struct VerifyArguments {
 }
 
 pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
-    let (mut client, snapshot) = arguments.selector.resolve_snapshot()?;
+    let (mut client, snapshot) = arguments.selector.resolve_snapshot("verify")?;
     let (database, lsn) = (snapshot.database, snapshot.lsn);
     let mut replicas = Vec::new();
     if arguments.all_replicas {
@@ -34,18 +34,24 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
     let ranges = Fork::ALL.map(|fork| snapshot.list_ranges(fork)).concat();
     // The digest of a relation is the wrapping sum of the digests of its ranges.
     let digest = AtomicU64::new(0);
-    scan_ranges(&client, &ranges, "verifying", |client, range, buffer| {
-        let range_digest = verify_range(client, range, ReadPoint::At(lsn), &replicas, buffer)
-            .with_context(|| {
-                let last_block = range.first_block.0 + (range.block_count - 1);
-                format!(
-                    "cannot verify blocks {} to {last_block} of fork {}",
-                    range.first_block, range.fork
-                )
-            })?;
-        digest.fetch_add(range_digest.0, Ordering::Relaxed);
-        Ok(())
-    })?;
+    scan_ranges(
+        &client,
+        snapshot.lease.as_ref(),
+        &ranges,
+        "verifying",
+        |client, range, buffer| {
+            let range_digest = verify_range(client, range, snapshot.at, &replicas, buffer)
+                .with_context(|| {
+                    let last_block = range.first_block.0 + (range.block_count - 1);
+                    format!(
+                        "cannot verify blocks {} to {last_block} of fork {}",
+                        range.first_block, range.fork
+                    )
+                })?;
+            digest.fetch_add(range_digest.0, Ordering::Relaxed);
+            Ok(())
+        },
+    )?;
 
     let (page_count, digest) = (
         count_pages(&snapshot.info),

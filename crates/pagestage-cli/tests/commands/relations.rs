@@ -1,13 +1,15 @@
 //! Import, export, list, verify and drop.
 
 use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
 
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, FaultController, Rule};
 use pagestage_proto::PAGE_SIZE;
 use rustix::process::Signal;
 
-use crate::harness::{TestCluster, generate_pages, list_paths};
+use crate::harness::{TestCluster, create_command, generate_pages, list_paths};
 
 #[test]
 fn export_returns_the_concatenated_inputs_from_the_store_alone() {
@@ -225,4 +227,45 @@ fn killed_export_leaves_no_file() {
         fs::read_dir(cluster.get_path("exports")).unwrap().count(),
         0
     );
+}
+
+#[test]
+fn export_outlasts_the_retention_period_of_a_replaced_relation() {
+    let cluster = TestCluster::start_with(|options| {
+        options.store_overrides = toml::toml! { database.retention = "0s" }
+    });
+    let pages = generate_pages(1, 2000);
+    let commit_lsn = cluster.import_pages(7, &pages)["commit_lsn"]
+        .as_u64()
+        .unwrap();
+    // Nothing reads the pipe yet, so the export stops after its first ranges.
+    let export = create_command(
+        cluster.get_directory(),
+        "relation export --database 0 --relation 7 --output -",
+    )
+    .stdout(Stdio::piped())
+    .spawn()
+    .unwrap();
+    let status =
+        cluster.wait_for_status(|status| status["reader_leases"][0]["name"] == "relation export 7");
+    assert_eq!(status["reader_leases"][0]["lease"]["lsn"], commit_lsn);
+    cluster.import_pages(7, &generate_pages(2, 1));
+    // The leader considers a new horizon twice a second.
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(
+        cluster
+            .run_command("cluster status")
+            .get_text()
+            .contains("relation export 7")
+    );
+
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success() && output.stdout == pages);
+    let verify_old_index = format!("relation verify --database 0 --relation 7 --lsn {commit_lsn}");
+    crate::harness::wait_until("the history is reclaimed", || {
+        (cluster
+            .run_command(&format!("{verify_old_index} --json"))
+            .get_text())
+        .contains("was reclaimed")
+    });
 }

@@ -70,9 +70,10 @@ impl State {
             Command::EndEpoch { epoch } if self.is_epoch_open(epoch) => self.end_epoch(),
             Command::EndEpoch { .. } => {}
             Command::AdvanceHorizon { lsn, outcome_limit } => {
-                self.horizon_lsn = lsn.clamp(self.horizon_lsn, self.last_lsn);
+                self.advance_horizon(lsn);
                 self.expire_outcomes(outcome_limit as usize);
             }
+            Command::ReaderLease(command) => return self.apply_lease_command(command),
         }
         Ok(Reply::Done)
     }
@@ -155,6 +156,7 @@ impl State {
                 return Err(error);
             }
             self.last_lsn = lsn;
+            self.count_changed_pages(lsn, record);
         }
         Ok(Reply::Appended(self.last_lsn))
     }

@@ -6,6 +6,8 @@ use pagestage_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::reader_leases::ReaderLeaseCommand;
+
 /// One entry of a database's Raft log. Every command is deterministic and idempotent.
 ///
 /// Entries are persisted by variant position, so new variants go at the end.
@@ -32,6 +34,8 @@ pub enum Command {
     /// Releases the history before `lsn`, and the oldest outcomes of builds without a retained
     /// relation in excess of `outcome_limit` (R5).
     AdvanceHorizon { lsn: Lsn, outcome_limit: u32 },
+    /// Changes the leases that hold the horizon back (R12).
+    ReaderLease(ReaderLeaseCommand),
 }
 
 /// A compare-and-set of one extent's holders.
@@ -54,6 +58,8 @@ pub enum Reply {
     },
     /// Every record up to this LSN is accepted.
     Appended(Lsn),
+    /// The reader lease holds this LSN.
+    Leased(Lsn),
 }
 
 /// What the proposer of a [`Command`] is told. It is the same on every replica.

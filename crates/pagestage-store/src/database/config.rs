@@ -13,6 +13,9 @@ pub struct DatabaseConfig {
     /// How long dropped generations and overwritten pages stay readable (R5).
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// A reader lease that is older than `retention` expires once this many bytes of pages, before
+    /// compression, were written, truncated or dropped after its LSN (R12).
+    pub reader_lease_limit: ByteSize,
     /// Minimum number of outcomes kept for builds that aborted or whose relation was reclaimed.
     pub build_outcome_limit: u32,
     /// Size at which a new image file starts. A file is the unit of compaction.
@@ -40,6 +43,7 @@ impl Default for DatabaseConfig {
     fn default() -> Self {
         Self {
             retention: Duration::from_mins(5),
+            reader_lease_limit: ByteSize::gib(512),
             build_outcome_limit: 10_000,
             image_file_size: ByteSize::mib(128),
             write_back_size: ByteSize::kib(512),

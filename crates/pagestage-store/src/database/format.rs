@@ -10,7 +10,8 @@ use std::path::Path;
 use pagestage_proto::{DatabaseId, Lsn};
 
 use super::error::{IoContext, StorageError, StorageResult};
-use super::header::{Magic, encode_header, read_array, read_header};
+use super::header::{Magic, OLDEST_FORMAT_VERSION, encode_header, read_array, read_header};
+use super::reader_leases::ReaderLeases;
 use super::state::State;
 
 const STATE_MAGIC: &Magic = b"PGSTSTAT";
@@ -35,7 +36,7 @@ pub(super) fn read_state(
     database: DatabaseId,
     path: &Path,
 ) -> StorageResult<State> {
-    read_header(input, STATE_MAGIC, path)?;
+    let version = read_header(input, STATE_MAGIC, path)?;
     let body_bytes = u64::from_le_bytes(read_array(input, path)?);
     let checksum = u32::from_le_bytes(read_array(input, path)?);
     // The buffer grows with the input, so a damaged length cannot cause a large allocation.
@@ -49,6 +50,10 @@ pub(super) fn read_state(
             path,
             "the catalog does not match its length and checksum",
         ));
+    }
+    if version == OLDEST_FORMAT_VERSION {
+        // It ends before this field.
+        pagestage_proto::encode_into(&ReaderLeases::default(), &mut body);
     }
     let state: State =
         pagestage_proto::decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;

@@ -10,8 +10,8 @@ use std::path::Path;
 use super::error::{IoContext, StorageError, StorageResult};
 
 const FORMAT_VERSION: u32 = 3;
-/// Version 2 has no compressed images, and is otherwise the same.
-const OLDEST_FORMAT_VERSION: u32 = 2;
+/// Version 2 has no compressed images and no reader leases.
+pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 
 pub(super) type Magic = [u8; 8];
 
@@ -25,8 +25,8 @@ pub(super) fn encode_versioned_header(magic: &Magic, version: u32) -> Vec<u8> {
     header
 }
 
-/// Reads and checks a header. Its checksum tells a damaged version field from a newer format.
-pub(super) fn read_header(input: &mut impl Read, magic: &Magic, path: &Path) -> StorageResult<()> {
+/// Reads a header and returns its version. Its checksum tells a damaged version field from a newer format.
+pub(super) fn read_header(input: &mut impl Read, magic: &Magic, path: &Path) -> StorageResult<u32> {
     let header: [u8; 16] = read_array(input, path)?;
     let version = u32::from_le_bytes([header[8], header[9], header[10], header[11]]);
     if header.as_slice() != encode_versioned_header(magic, version) {
@@ -42,7 +42,7 @@ pub(super) fn read_header(input: &mut impl Read, magic: &Magic, path: &Path) -> 
             supported: FORMAT_VERSION,
         });
     }
-    Ok(())
+    Ok(version)
 }
 
 pub(super) fn read_array<const LENGTH: usize>(

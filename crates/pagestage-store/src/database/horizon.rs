@@ -35,6 +35,11 @@ impl HorizonTracker {
         }
         self.expired_lsn
     }
+
+    /// Returns the last result of [`Self::record_sample`].
+    pub fn get_expired_lsn(&self) -> Lsn {
+        self.expired_lsn
+    }
 }
 
 #[cfg(test)]

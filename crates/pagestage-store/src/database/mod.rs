@@ -6,7 +6,7 @@
 //! | `state`, `relation`, `build`, `page_index`, `map_format` | The catalog, as persistent trees |
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
 //! | `header`, `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
-//! | `horizon`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
+//! | `horizon`, `reader_leases`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
 //! | `compaction_policy`, `shared_space`, `compaction_pace` | Which files to compact, how many at once, and how fast |
 
 mod apply;
@@ -24,6 +24,7 @@ mod images;
 mod maintenance;
 mod map_format;
 mod page_index;
+mod reader_leases;
 mod reclaim;
 mod relation;
 mod repair;
@@ -41,7 +42,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, Lsn, Manifest,
-    PageImage, ReadPoint, StoreError,
+    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, StoreError,
 };
 use parking_lot::Mutex;
 
@@ -50,6 +51,7 @@ pub use self::config::DatabaseConfig;
 pub use self::error::StorageError;
 use self::horizon::HorizonTracker;
 use self::maintenance::MaintenanceThread;
+pub use self::reader_leases::ReaderLeaseCommand;
 pub use self::repair::ImageKey;
 pub use self::shared_space::SharedSpace;
 pub use self::snapshot::Snapshot;
@@ -191,11 +193,27 @@ impl Database {
         let lsn = self
             .horizon
             .lock()
-            .record_sample(now, state.last_lsn, config.retention);
+            .record_sample(now, state.last_lsn, config.retention)
+            .min(state.get_horizon_limit());
         (lsn > state.horizon_lsn).then_some(Command::AdvanceHorizon {
             lsn,
             outcome_limit: config.build_outcome_limit,
         })
+    }
+
+    /// Returns the LSN that the horizon would have without reader leases, as of the last poll.
+    pub fn get_expired_lsn(&self) -> Lsn {
+        self.horizon.lock().get_expired_lsn()
+    }
+
+    /// Returns the logged LSN of a reader lease.
+    pub fn get_leased_lsn(&self, id: ReaderLeaseId) -> Option<Lsn> {
+        self.storage.get_version().state.get_leased_lsn(id)
+    }
+
+    /// Returns each reader lease with its timeout.
+    pub fn list_reader_leases(&self) -> Vec<(ReaderLeaseStatus, Duration)> {
+        self.storage.get_version().state.list_reader_leases()
     }
 
     /// Waits up to `timeout` until this replica can serve `at`, or fails with

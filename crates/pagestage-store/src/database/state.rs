@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::build::{self, OpenBuild};
 use super::images::{ImageBatch, StoredImage};
 use super::page_index::{PageEntry, PageIndex};
+use super::reader_leases::ReaderLeases;
 use super::relation::Relation;
 
 /// The writer of the newest epoch.
@@ -66,6 +67,7 @@ pub(super) struct State {
     pub ended_builds: OrdMap<Generation, EndedBuild>,
     /// The highest generation that was removed from `ended_builds`.
     pub expired_generation: Generation,
+    pub reader_leases: ReaderLeases,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]

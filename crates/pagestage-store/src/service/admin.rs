@@ -105,6 +105,9 @@ impl Service {
             .list_databases()
             .into_iter()
             .map(|replica| replica.database.get_statistics().image_file_bytes);
+        let reader_leases = (groups.list_databases().into_iter())
+            .filter(|replica| replica.group.check_leadership().is_ok())
+            .flat_map(|replica| replica.database.list_reader_leases());
         NodeStatus {
             node: groups.config.node_id,
             unready_reason: groups.check_readiness().err(),
@@ -118,6 +121,7 @@ impl Service {
             under_replicated_extents: (self.bulk.is_audit_current())
                 .then(|| self.bulk.count_under_replicated_extents()),
             single_zone_builds: self.bulk.list_single_zone_builds(),
+            reader_leases: reader_leases.map(|(status, _)| status).collect(),
             members: members.collect(),
             replicas: groups
                 .list_groups()

@@ -138,7 +138,7 @@ impl Service {
     }
 
     /// Returns whether page images could use up the space that the group needs to log a drop (R5).
-    pub(super) fn is_low_on_space(&self, database: DatabaseId) -> bool {
+    pub(crate) fn is_low_on_space(&self, database: DatabaseId) -> bool {
         let state = self.groups.metadata.get_state();
         let replicas = state.get_replicas(GroupId::Database(database));
         self.groups.context.is_low_on_space()

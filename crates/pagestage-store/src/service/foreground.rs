@@ -141,6 +141,25 @@ impl Service {
                     Response::Throttled
                 })
             }
+            Request::WaitForLsn {
+                database,
+                after,
+                timeout_ms,
+            } => find_replica(database)?
+                .wait_for_lsn(
+                    after,
+                    Duration::from_millis(timeout_ms.into()).min(REQUEST_TIMEOUT),
+                )
+                .map(Response::Lsn),
+            Request::AcquireReaderLease { database, terms } => find_replica(database)?
+                .acquire_reader_lease(terms, deadline)
+                .map(Response::Lsn),
+            Request::RenewReaderLease(lease) => find_replica(lease.database)?
+                .renew_reader_lease(lease, deadline)
+                .map(Response::Lsn),
+            Request::ReleaseReaderLease(lease) => find_replica(lease.database)?
+                .release_reader_lease(lease.id, deadline)
+                .map(|()| Response::Done),
             Request::Admin(request) => self
                 .handle_admin_request(request, role, deadline)
                 .map(Response::Admin),

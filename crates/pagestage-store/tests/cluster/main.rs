@@ -5,5 +5,6 @@ mod corruption;
 mod harness;
 mod membership;
 mod random_faults;
+mod reader_leases;
 mod recovery;
 mod requests;
