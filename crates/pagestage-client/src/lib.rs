@@ -12,7 +12,6 @@ mod error;
 mod extent_cache;
 mod log_compression;
 mod pool;
-pub mod rate_control;
 mod read;
 mod read_credit;
 mod reader_lease;

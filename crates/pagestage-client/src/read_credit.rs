@@ -42,7 +42,7 @@ impl ReadDebts {
 
 impl StoreClient {
     /// Makes the page reads of this client bulk traffic: they share each store node's credits with
-    /// publishes, and so slow down when they delay queries. Without queries, only `bulk.max_rate`
+    /// publishes, and so slow down when they delay queries. Without queries, only `pacing.max_rate`
     /// limits them. A slow scan of a changing relation can outlast the retention period (R5).
     /// Later clones are paced too.
     pub fn enable_read_pacing(&mut self) {

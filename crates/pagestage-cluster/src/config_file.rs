@@ -6,13 +6,35 @@ use std::path::{Path, PathBuf};
 
 use pagestage_client::{ClientConfig, TlsConfig};
 use serde::de::DeserializeOwned;
-use toml::de::{DeTable, Deserializer, ValueDeserializer};
+use toml::de::{DeTable, DeValue, Deserializer, ValueDeserializer};
 use toml::{Spanned, Table, Value};
 
 use crate::error::{ClusterError, PathContext, Result};
 use crate::files::write_private_file;
 
 pub(crate) const CLIENT_FILE_NAME: &str = "client.toml";
+
+/// Keys of the `pacing` table that store nodes also accept in the `bulk` table, as in earlier releases.
+const RENAMED_KEYS: [&str; 5] = [
+    "adaptive_rate",
+    "min_rate",
+    "max_rate",
+    "latency_ratio",
+    "latency_slack",
+];
+
+/// Tables and keys of earlier releases that the `pacing` table replaces.
+const REMOVED_KEYS: [(&str, &str); 9] = [
+    ("staging", "writeback_rate"),
+    ("staging", "deletion_rate"),
+    ("upload", "worker_nice"),
+    ("replication", "snapshot_rate"),
+    ("database", "compaction_rate"),
+    ("database", "deletion_rate"),
+    ("database", "scrub_rate"),
+    ("bulk", "reclaim_rate"),
+    ("bulk", "scrub_rate"),
+];
 
 /// Reads `client.toml` in `cluster_directory`.
 pub fn load_client_config(cluster_directory: impl AsRef<Path>) -> Result<ClientConfig> {
@@ -60,7 +82,9 @@ impl ConfigFile {
         &self,
         name: &str,
     ) -> Result<(T, U)> {
+        self.check_removed_keys()?;
         let deserialize_parts = |mut root: Spanned<DeTable<'_>>| {
+            move_renamed_keys(root.get_mut());
             let table = root
                 .get_mut()
                 .remove(name)
@@ -73,6 +97,29 @@ impl ConfigFile {
         DeTable::parse(&self.text)
             .and_then(deserialize_parts)
             .map_err(|error| self.convert_error(&error))
+    }
+
+    fn check_removed_keys(&self) -> Result<()> {
+        let root: Table = self.deserialize()?;
+        let has_key = |table, key| root.get(table).and_then(|table| table.get(key)).is_some();
+        if let Some(key) = RENAMED_KEYS
+            .iter()
+            .find(|key| has_key("bulk", **key) && has_key("pacing", **key))
+        {
+            let message =
+                format!("bulk.{key} is the former name of pacing.{key}; set only one of them");
+            return Err(self.create_key_error(&format!("bulk.{key}"), message));
+        }
+        match REMOVED_KEYS.iter().find(|(table, key)| has_key(*table, *key)) {
+            Some((table, key)) => Err(self.create_key_error(
+                &format!("{table}.{key}"),
+                format!(
+                    "{table}.{key} no longer exists, because one scheduler admits all background work; \
+                     delete it, and set pacing.max_rate if the node needs a fixed limit"
+                ),
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Merges `overrides` into the file and saves it if `validate` accepts the result. A file that
@@ -147,6 +194,20 @@ impl ConfigFile {
             message += &format!("\n  {} | {line}", line_index + 1);
         }
         ClusterError::Config { location, message }
+    }
+}
+
+fn move_renamed_keys(root: &mut DeTable<'_>) {
+    for name in RENAMED_KEYS {
+        if let Some(DeValue::Table(bulk)) = root.get_mut("bulk").map(Spanned::get_mut)
+            && let Some((key, value)) = bulk.remove_entry(name)
+        {
+            let empty_table = Spanned::new(key.span(), DeValue::Table(DeTable::new()));
+            let pacing = root.entry(Spanned::new(key.span(), "pacing".into()));
+            if let DeValue::Table(pacing) = pacing.or_insert(empty_table).get_mut() {
+                pacing.insert(key, value);
+            }
+        }
     }
 }
 

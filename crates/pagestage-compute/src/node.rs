@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use pagestage::Service;
+use pagestage::{PacingConfig, Service};
 use pagestage_buffer::{BufferPool, Checkpointer};
 use prometheus_client::registry::Registry;
 
@@ -41,6 +41,11 @@ impl ComputeNode {
     /// Fails with [`pagestage::Error::NodeStopped`] once the node must be restarted.
     pub fn check_health(&self) -> pagestage::Result<()> {
         self.service.check_health()
+    }
+
+    /// Replaces the `pacing` settings of the running node.
+    pub fn set_pacing(&self, pacing: PacingConfig) -> pagestage::Result<()> {
+        self.service.set_pacing(pacing)
     }
 
     /// Registers the metrics of the storage manager and the buffer pool.

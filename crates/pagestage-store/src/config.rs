@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId, validate_zone};
+use pagestage_scheduler::PacingConfig;
 use pagestage_transport::TlsConfig;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,8 @@ pub struct StoreConfig {
     pub database: DatabaseConfig,
     #[serde(default)]
     pub bulk: BulkConfig,
+    #[serde(default)]
+    pub pacing: PacingConfig,
 }
 
 /// Timeouts and limits of the Raft groups.
@@ -76,8 +79,6 @@ pub struct ReplicationConfig {
     pub max_retained_log: ByteSize,
     /// Memory per replica for entries that are not yet applied. Appends wait at this limit.
     pub max_unapplied_log: ByteSize,
-    /// Bytes per second at which a node sends snapshots of databases, unless the writer needs more.
-    pub snapshot_rate: ByteSize,
     /// Preallocated disk space that is released when a log write finds the disk full, so that
     /// aborts and drops can still be logged (R5).
     pub disk_reserve: ByteSize,
@@ -97,7 +98,6 @@ impl Default for ReplicationConfig {
             log_purge_threshold: ByteSize::mib(512),
             max_retained_log: ByteSize::mib(256),
             max_unapplied_log: ByteSize::mib(32),
-            snapshot_rate: ByteSize::mib(128),
             disk_reserve: ByteSize::mib(32),
             min_free_space: ByteSize::mib(512),
         }
@@ -146,6 +146,7 @@ impl StoreConfig {
             replication: ReplicationConfig::default(),
             database: DatabaseConfig::default(),
             bulk: BulkConfig::default(),
+            pacing: PacingConfig::default(),
         }
     }
 
@@ -197,6 +198,7 @@ impl StoreConfig {
         self.database
             .validate()
             .map_err(|message| format!("database.{message}"))?;
+        (self.pacing.validate()).map_err(|message| format!("pacing.{message}"))?;
         self.bulk.validate()
     }
 }
@@ -234,7 +236,6 @@ impl ReplicationConfig {
                 self.log_purge_threshold,
                 self.log_file_size,
             ),
-            ("snapshot_rate", self.snapshot_rate, ByteSize::mib(1)),
             (
                 "max_unapplied_log",
                 self.max_unapplied_log,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode};
+use pagestage_scheduler::Scheduler;
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
@@ -88,7 +89,10 @@ impl DataDirectory {
             reserve,
             reserve_bytes,
             space,
-            shared_space: Arc::new(SharedSpace::new(min_free_space.0.saturating_mul(2))),
+            shared_space: Arc::new(SharedSpace::new(
+                min_free_space.0.saturating_mul(2),
+                config.pacing,
+            )),
             lifecycle,
         };
         create_directory(&opened.get_log_path())?;
@@ -110,6 +114,10 @@ impl DataDirectory {
 
     pub(crate) fn get_database_path(&self, database: DatabaseId) -> PathBuf {
         self.path.join(format!("databases/{database}"))
+    }
+
+    pub(crate) fn get_scheduler(&self) -> &Arc<Scheduler> {
+        &self.shared_space.scheduler
     }
 
     pub(crate) fn get_shared_space(&self) -> Arc<SharedSpace> {

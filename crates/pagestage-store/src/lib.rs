@@ -41,6 +41,7 @@ pub use config::{ReplicationConfig, StoreConfig};
 pub use consensus::is_panic_handled;
 pub use error::NodeError;
 pub use node::StoreNode;
+pub use pagestage_scheduler::PacingConfig;
 
 /// The fault points of this crate, except those that [`database`] and [`bulk`] list.
 ///

@@ -1,6 +1,10 @@
 //! Prometheus metrics of the Raft groups and of request handling.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use pagestage_proto::admin::{NodeStatus, ReplicaRole, ReplicaStatus};
+use pagestage_scheduler::{LatencyHistograms, RequestKind, create_histograms, record_latency};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -97,6 +101,8 @@ pub(crate) struct Metrics {
     pub(crate) snapshots_sent: Counter,
     pub(crate) expired_reader_leases: Counter,
     pub(crate) corrupt_images: Gauge,
+    /// The input of the scheduler, which empties them (R6).
+    pub(crate) foreground_latencies: Arc<LatencyHistograms>,
     status_gauges: [Gauge; STATUS_GAUGES.len()],
 }
 
@@ -113,12 +119,17 @@ impl Default for Metrics {
             snapshots_sent: Counter::default(),
             expired_reader_leases: Counter::default(),
             corrupt_images: Gauge::default(),
+            foreground_latencies: Arc::new(create_histograms()),
             status_gauges: Default::default(),
         }
     }
 }
 
 impl Metrics {
+    pub(crate) fn record_foreground_latency(&self, kind: RequestKind, latency: Duration) {
+        record_latency(&self.foreground_latencies, kind, latency);
+    }
+
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("store");
         let metrics = self.clone();

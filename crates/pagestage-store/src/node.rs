@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::admin::NodeStatus;
+use pagestage_scheduler::PacingConfig;
 use pagestage_transport::{Server, ServerConfig};
 use prometheus_client::registry::Registry;
 
@@ -73,6 +74,7 @@ impl StoreNode {
             config.bulk,
             connector,
             groups.clone(),
+            groups.context.directory.get_scheduler().clone(),
         )
         .map_err(NodeError::for_file("open", &extents_path))?;
 
@@ -114,6 +116,16 @@ impl StoreNode {
     /// Returns what a status probe would.
     pub fn get_status(&self) -> NodeStatus {
         self.service.get_status()
+    }
+
+    /// Replaces the `pacing` settings of the running node. The error message starts with the key.
+    pub fn set_pacing(&self, pacing: PacingConfig) -> Result<(), String> {
+        pacing
+            .validate()
+            .map_err(|message| format!("pacing.{message}"))?;
+        let directory = &self.service.groups.context.directory;
+        directory.get_scheduler().set_config(pacing);
+        Ok(())
     }
 
     /// Adds the node's metrics to `registry`.

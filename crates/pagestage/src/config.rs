@@ -72,14 +72,10 @@ pub struct StagingConfig {
     pub max_write_size: ByteSize,
     /// How far sequential reads of a segment file prefetch. Zero leaves it to the kernel.
     pub read_ahead_size: ByteSize,
-    /// Bytes per second for which the service starts write-back (S4).
-    pub writeback_rate: ByteSize,
     /// Age of a relation at its first write-back sweep, and least time between two sweeps.
     /// `None` is two thirds of the kernel's `vm.dirty_expire_centisecs`.
     #[serde(with = "humantime_serde")]
     pub writeback_interval: Option<Duration>,
-    /// Bytes per second that deletion frees (S7).
-    pub deletion_rate: ByteSize,
 }
 
 /// How a finished build reaches the store.
@@ -137,9 +133,7 @@ impl Default for StagingConfig {
             min_free_space: ByteSize::gib(1),
             max_write_size: ByteSize::kib(32),
             read_ahead_size: ByteSize::mib(2),
-            writeback_rate: ByteSize::mib(256),
             writeback_interval: None,
-            deletion_rate: ByteSize::gib(2),
         }
     }
 }
@@ -244,16 +238,6 @@ impl NodeConfig {
                 "staging.read_ahead_size",
                 staging.read_ahead_size.0,
                 0..=1 << 30,
-            ),
-            (
-                "staging.writeback_rate",
-                staging.writeback_rate.0,
-                PAGE_BYTES..=u64::MAX,
-            ),
-            (
-                "staging.deletion_rate",
-                staging.deletion_rate.0,
-                PAGE_BYTES..=u64::MAX,
             ),
             (
                 "publish.rate_cap",

@@ -47,7 +47,6 @@ mod log;
 mod mailbox;
 mod manager;
 mod node;
-mod pacing;
 mod page_lsn;
 mod read_ahead;
 mod service;
@@ -67,11 +66,11 @@ pub use manager::{Build, BuildWorker, StorageManager};
 pub use node::{compute_memory_size, initialize_memory};
 pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
-pub use pagestage_client::rate_control::PacingConfig;
 pub use pagestage_proto::{
     AbortReason, BlockNumber, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, Page,
     ReadPoint, RelationId, RelationNumber, Visibility,
 };
+pub use pagestage_scheduler::PacingConfig;
 pub use pagestage_shmem::Region;
 pub use read_ahead::ReadAhead;
 pub use service::Service;

@@ -15,8 +15,8 @@ use crate::cache::PersistenceCache;
 use crate::catalog::{Catalog, CatalogEntry, CatalogIndex};
 use crate::log::{LogError, NodeLog};
 use crate::mailbox::Mailboxes;
-use crate::pacing::Pacing;
 use crate::page_lsn::PageLsnTable;
+use crate::service::ForegroundLoad;
 use crate::staging::page_table::{FANOUT, PageTable, TreeNode};
 use crate::staging::segment::SegmentLayout;
 use crate::state::State;
@@ -26,7 +26,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 9,
+    version: 10,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -128,7 +128,7 @@ pub(crate) struct Node {
     pub page_lsns: PageLsnTable,
     pub mailboxes: Mailboxes,
     pub statistics: StatisticsTable,
-    pub pacing: Shared<Pacing>,
+    pub load: Shared<ForegroundLoad>,
     pub log: NodeLog,
     pub tree_nodes: Shared<[TreeNode]>,
     pub store_map: PublishedValue<ClusterMap>,
@@ -151,7 +151,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let mut layout = Layout::new();
     let header = layout.add();
     let service_exit = layout.add();
-    let pacing = layout.add();
+    let load = layout.add();
     let stop_detail = layout.add_bytes(STOP_DETAIL_CAPACITY);
     let (map_stamp, map_bytes) = (layout.add(), layout.add_bytes(STORE_MAP_CAPACITY));
     let (address_stamp, address_bytes) = (layout.add(), layout.add_bytes(STORE_MAP_CAPACITY));
@@ -201,7 +201,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
             rows: region.view(rows),
             fence_hold_nanos: region.view(fence_holds),
         },
-        pacing: region.view(pacing),
+        load: region.view(load),
         log: NodeLog::attach(&region.view(log), &config.log),
         tree_nodes: region.view(tree_nodes),
         store_map: PublishedValue::new(region.view(map_stamp), region.view(map_bytes)),

@@ -76,8 +76,6 @@ define_statistics! {
     direct_read_bytes: Counter(DirectReadBytes),
     /// Staged bytes whose write-back the service started.
     writeback_bytes: Counter(WritebackBytes),
-    /// Microseconds that builders waited so that queries keep their latency.
-    builder_wait_microseconds: Counter(BuilderWaitMicros),
     /// Builds whose commit record became durable.
     committed_builds: Counter(CommittedBuilds),
     /// Builds that aborted.

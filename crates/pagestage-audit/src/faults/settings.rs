@@ -128,7 +128,6 @@ impl ClusterSettings {
             checkpoint_interval = retention
             image_file_size = file_size
             scrub_interval = "1s"
-            scrub_rate = "64 MiB"
             [bulk]
             min_free_space = 0
             credit_timeout = "2s"

@@ -37,6 +37,8 @@ trait RunningNode: Send + Sync + 'static {
     fn check_readiness(&self) -> Result<(), String>;
     /// Fails once the node cannot continue without a restart.
     fn check_failure(&self) -> Result<()>;
+    /// Applies the `pacing` table of `file`, if the whole file is valid.
+    fn reload_pacing(&self, file: &ConfigFile) -> Result<()>;
     fn shutdown(self) -> Result<()>;
 }
 
@@ -52,6 +54,10 @@ impl RunningNode for StoreNode {
     fn check_failure(&self) -> Result<()> {
         self.get_failure()
             .map_or(Ok(()), |failure| Err(anyhow!(failure)))
+    }
+
+    fn reload_pacing(&self, file: &ConfigFile) -> Result<()> {
+        (self.set_pacing(parse_store_config(file)?.0.pacing)).map_err(|message| anyhow!(message))
     }
 
     fn shutdown(self) -> Result<()> {
@@ -73,6 +79,10 @@ impl RunningNode for ComputeNode {
         Ok(self.check_health()?)
     }
 
+    fn reload_pacing(&self, file: &ConfigFile) -> Result<()> {
+        Ok(self.set_pacing(parse_compute_config(file)?.0.pacing)?)
+    }
+
     fn shutdown(self) -> Result<()> {
         Ok(ComputeNode::shutdown(self)?)
     }
@@ -80,6 +90,7 @@ impl RunningNode for ComputeNode {
 
 pub fn run_store_node(config_path: &Path) -> Result<Report> {
     let reload_signals = Signals::new([SIGHUP])?;
+    let config_signals = Signals::new([SIGHUP])?;
     pagestage_shmem::limit_heap_arenas();
     let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
@@ -90,11 +101,17 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
         Registry::with_prefix(METRIC_PREFIX),
         "recovering its data directory",
     )?;
-    supervise_node(StoreNode::start(config)?, &monitor)
+    supervise_node(
+        StoreNode::start(config)?,
+        &monitor,
+        config_path,
+        config_signals,
+    )
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {
     let reload_signals = Signals::new([SIGHUP])?;
+    let config_signals = Signals::new([SIGHUP])?;
     // A store node does not do this: it allocates a buffer per range read, and scans would slow down.
     pagestage_shmem::limit_retained_heap();
     let (config, monitoring) = parse_compute_config(&ConfigFile::read(config_path)?)?;
@@ -120,7 +137,7 @@ pub fn run_compute_node(config_path: &Path) -> Result<Report> {
     )?;
     let node = ComputeNode::start(config)?;
     is_attached.set(1);
-    supervise_node(node, &monitor)
+    supervise_node(node, &monitor, config_path, config_signals)
 }
 
 fn initialize_process(config: &MonitoringConfig) -> Result<()> {
@@ -162,10 +179,16 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
     Ok(())
 }
 
-/// Runs `node` until it fails, or until SIGTERM or SIGINT arrives.
+/// Runs `node` until it fails, or until SIGTERM or SIGINT arrives. At each of `config_signals` it
+/// reloads the `pacing` table of `config_path`.
 ///
 /// Before this call those signals end the process at once, as a node is safe to kill at any time.
-fn supervise_node<N: RunningNode>(node: N, monitor: &Monitor) -> Result<Report> {
+fn supervise_node<N: RunningNode>(
+    node: N,
+    monitor: &Monitor,
+    config_path: &Path,
+    mut config_signals: Signals,
+) -> Result<Report> {
     let signals = forward_signals()?;
     let mut registry = Registry::with_prefix(METRIC_PREFIX);
     node.register_metrics(&mut registry);
@@ -187,10 +210,18 @@ fn supervise_node<N: RunningNode>(node: N, monitor: &Monitor) -> Result<Report> 
         if let Ok(signal) = signals.recv_timeout(FAILURE_CHECK_INTERVAL) {
             break signal;
         }
-        node.read()
-            .expect("a panic aborts")
-            .iter()
-            .try_for_each(N::check_failure)?;
+        if let Some(node) = &*node.read().expect("a panic aborts") {
+            node.check_failure()?;
+            if config_signals.pending().count() > 0 {
+                let file = ConfigFile::read(config_path).map_err(Into::into);
+                match file.and_then(|file| node.reload_pacing(&file)) {
+                    Ok(()) => tracing::info!("SIGHUP: the pacing settings are in use"),
+                    Err(error) => {
+                        tracing::error!(%error, "SIGHUP: the previous pacing settings remain")
+                    }
+                }
+            }
+        }
     };
     tracing::info!(signal, "node is shutting down");
     let node = node.write().expect("a panic aborts").take();

@@ -67,6 +67,25 @@ fn errors_name_the_line() {
             "not a multiple of 8192",
         ),
         (Node::Compute(0), "buffer", "size = 0", "buffer.size"),
+        (
+            Node::Store(0),
+            "pacing",
+            "max_rate = 0",
+            "pacing.max_rate must be",
+        ),
+        (Node::Store(0), "bulk", "max_rate = 'fast'", "fast"),
+        (
+            Node::Store(0),
+            "database",
+            "scrub_rate = 1",
+            "database.scrub_rate no longer exists",
+        ),
+        (
+            Node::Compute(0),
+            "staging",
+            "deletion_rate = 1",
+            "set pacing.max_rate",
+        ),
     ] {
         let generated_text = fs::read_to_string(cluster.get_config_path(node)).unwrap();
         let text = format!(
@@ -172,10 +191,10 @@ fn manual_lists_every_key_with_its_default() {
             )),
         ),
     ] {
-        let section = manual
-            .split("\n## ")
-            .find(|section| section.starts_with(heading))
-            .unwrap();
+        let is_relevant = |section: &&str| {
+            section.starts_with(heading) || heading != "Client" && section.starts_with("Pacing")
+        };
+        let section = String::from_iter(manual.split("\n## ").filter(is_relevant));
         let mut documented = BTreeMap::new();
         for row in section.lines().filter(|line| line.starts_with("| `")) {
             let cells: Vec<&str> = row

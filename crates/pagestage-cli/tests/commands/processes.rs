@@ -31,6 +31,27 @@ fn reload_nodes(cluster: &TestCluster, expected_message: &str) {
 }
 
 #[test]
+fn sighup_applies_valid_pacing_settings_only() {
+    let cluster = TestCluster::start();
+    let append_to_configs = |text: &str| {
+        for node in cluster.list_nodes() {
+            let path = cluster.get_config_path(node);
+            fs::write(&path, fs::read_to_string(&path).unwrap() + text).unwrap();
+        }
+    };
+    let has_rate = || {
+        let metrics = fetch_metrics(cluster.get_monitoring_address(Node::Store(0))).unwrap();
+        metrics.contains("pagestage_bulk_credit_rate_bytes 7000000\n")
+    };
+    append_to_configs("\n[pacing]\nmax_rate = '7 MB'\n");
+    reload_nodes(&cluster, "the pacing settings are in use");
+    wait_until("the store node has the new rate", has_rate);
+    append_to_configs("min_rate = 0\n");
+    reload_nodes(&cluster, "the previous pacing settings remain");
+    assert!(has_rate());
+}
+
+#[test]
 fn sighup_does_not_end_a_node_without_tls() {
     let cluster = TestCluster::start();
     reload_nodes(&cluster, "no TLS files to reload");

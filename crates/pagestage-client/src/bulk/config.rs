@@ -27,8 +27,6 @@ pub struct UploadConfig {
     pub extent_page_count: u32,
     /// Threads per publish. Each has one extent in memory, which bounds the publish's memory.
     pub worker_count: usize,
-    /// Nice value of those threads, so that queries get the CPU first (R6).
-    pub worker_nice: i32,
     /// How pages are compressed.
     pub codec: Codec,
     /// How the copies of an extent reach their holders.
@@ -43,7 +41,6 @@ impl Default for UploadConfig {
         Self {
             extent_page_count: MAX_EXTENT_PAGES,
             worker_count: 16,
-            worker_nice: 5,
             codec: Codec::default(),
             replication: Replication::default(),
             store_full_timeout: Duration::from_secs(60),
@@ -60,7 +57,6 @@ impl UploadConfig {
         };
         let page_count = self.extent_page_count.into();
         check_range("extent_page_count", page_count, 1, MAX_EXTENT_PAGES.into())?;
-        check_range("worker_count", self.worker_count as i64, 1, 256)?;
-        check_range("worker_nice", self.worker_nice.into(), 0, 19)
+        check_range("worker_count", self.worker_count as i64, 1, 256)
     }
 }

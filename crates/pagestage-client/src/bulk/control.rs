@@ -1,11 +1,13 @@
 //! Operator controls and progress of one publish.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{BuildControl, WaitReason};
-use parking_lot::{Condvar, Mutex};
+use pagestage_scheduler::{Credit, Scheduler, Work};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::UploadError;
+use super::{CANCELLATION_CHECK_INTERVAL, UploadError};
 
 /// How long a wait reason is reported after the last wait for it.
 const WAIT_REASON_LIFETIME: Duration = Duration::from_secs(1);
@@ -13,7 +15,9 @@ const WAIT_REASON_LIFETIME: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 struct State {
     is_cancelled: bool,
-    is_paused: bool,
+    is_pause_requested: bool,
+    /// Extents whose copies are in flight.
+    transfer_count: usize,
     priority: u8,
     rate_cap: Option<u64>,
     /// When the rate cap admits the next bytes.
@@ -22,37 +26,34 @@ struct State {
     published_bytes: u64,
 }
 
-/// Lets any thread cancel, pause, prioritize, cap and observe one publish.
-#[derive(Default)]
-pub struct PublishControl {
-    state: Mutex<State>,
-    changed: Condvar,
-    node_limiter: Option<Box<dyn NodeLimiter>>,
-}
-
-/// The rate limit that all publishes of a compute node share.
-pub trait NodeLimiter: Send + Sync {
-    /// Admits `byte_count` bytes, or returns the time to wait before the next attempt.
-    fn try_admit(&self, byte_count: u64) -> Result<(), Duration>;
-
-    /// Returns the current limit in bytes per second, if there is one.
-    fn get_rate(&self) -> Option<f64>;
-
-    /// Waits, for a fraction of a second at most, while the node's queries are congested.
-    fn yield_to_queries(&self);
-}
-
-impl std::fmt::Debug for PublishControl {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.state.fmt(formatter)
+impl State {
+    fn is_paused(&self) -> bool {
+        self.is_pause_requested && self.transfer_count == 0
     }
 }
 
+/// Keeps a publish from counting as paused.
+pub(super) struct TransferGuard<'a>(&'a PublishControl);
+
+impl Drop for TransferGuard<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().transfer_count -= 1;
+    }
+}
+
+/// Lets any thread cancel, pause, prioritize, cap and observe one publish.
+#[derive(Debug, Default)]
+pub struct PublishControl {
+    state: Mutex<State>,
+    changed: Condvar,
+    pub(super) scheduler: Arc<Scheduler>,
+}
+
 impl PublishControl {
-    /// Returns a control whose admissions also pass `limiter`.
-    pub fn with_node_limiter(limiter: impl NodeLimiter + 'static) -> Self {
+    /// Returns the control of a publish that is background work of the node of `scheduler`.
+    pub fn new(scheduler: Arc<Scheduler>) -> Self {
         Self {
-            node_limiter: Some(Box::new(limiter)),
+            scheduler,
             ..Self::default()
         }
     }
@@ -62,7 +63,7 @@ impl PublishControl {
         let mut state = self.state.lock();
         match control {
             BuildControl::Abort => state.is_cancelled = true,
-            BuildControl::SetPaused(is_paused) => state.is_paused = is_paused,
+            BuildControl::SetPaused(is_paused) => state.is_pause_requested = is_paused,
             BuildControl::SetPriority(priority) => state.priority = priority,
             BuildControl::SetRateCap(rate_cap) if rate_cap == state.rate_cap => {}
             BuildControl::SetRateCap(rate_cap) => {
@@ -88,6 +89,24 @@ impl PublishControl {
         self.state.lock().published_bytes
     }
 
+    /// Returns whether a pause was requested, and the copies that were in flight then have ended.
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().is_paused()
+    }
+
+    pub(super) fn is_pause_requested(&self) -> bool {
+        self.state.lock().is_pause_requested
+    }
+
+    /// Waits until the publish is resumed or cancelled.
+    pub(super) fn begin_transfer(&self) -> TransferGuard<'_> {
+        let mut state = self.state.lock();
+        let must_wait = |state: &mut State| state.is_pause_requested && !state.is_cancelled;
+        self.changed.wait_while(&mut state, must_wait);
+        state.transfer_count += 1;
+        TransferGuard(self)
+    }
+
     /// Returns what currently delays the publish.
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         let state = self.state.lock();
@@ -95,40 +114,51 @@ impl PublishControl {
             .last_wait
             .filter(|(_, time)| time.elapsed() < WAIT_REASON_LIFETIME);
         let is_capped = state.next_admission > Some(Instant::now());
-        (state.is_paused.then_some(WaitReason::Paused))
+        (state.is_paused().then_some(WaitReason::Paused))
             .or(recent_wait.map(|(reason, _)| reason))
             .or(is_capped.then_some(WaitReason::RateCap))
     }
 
     /// Waits until the publish is not paused and its rate limits admit `byte_count` more bytes.
-    pub fn wait_for_admission(&self, byte_count: u64) -> Result<(), UploadError> {
-        while !self.wait_unless_paused(byte_count)? {
-            let is_paused = |state: &mut State| state.is_paused && !state.is_cancelled;
-            self.changed.wait_while(&mut self.state.lock(), is_paused);
+    pub(super) fn wait_for_admission(
+        &self,
+        work: Work,
+        byte_count: u64,
+    ) -> Result<Credit<'_>, UploadError> {
+        loop {
+            if let Some(credit) = self.wait_unless_paused(work, byte_count)? {
+                return Ok(credit);
+            }
+            self.begin_transfer();
         }
-        Ok(())
     }
 
-    /// Like [`Self::wait_for_admission`], but returns false instead of waiting through a pause.
-    pub(super) fn wait_unless_paused(&self, byte_count: u64) -> Result<bool, UploadError> {
+    /// Like [`Self::wait_for_admission`], but returns `None` instead of waiting through a pause.
+    pub(super) fn wait_unless_paused(
+        &self,
+        work: Work,
+        byte_count: u64,
+    ) -> Result<Option<Credit<'_>>, UploadError> {
         let mut state = self.state.lock();
+        let mut credit = None;
         loop {
-            let now = Instant::now();
+            let (now, priority) = (Instant::now(), state.priority);
             if state.is_cancelled {
                 return Err(UploadError::Cancelled);
-            } else if state.is_paused {
-                return Ok(false);
+            } else if state.is_pause_requested {
+                return Ok(None);
             } else if let Some(deadline) = state.next_admission.filter(|time| *time > now) {
                 self.changed.wait_until(&mut state, deadline);
-            } else if let Some(limiter) = &self.node_limiter
-                && let Err(delay) = limiter.try_admit(byte_count)
-            {
-                self.changed.wait_for(&mut state, delay);
+            } else if credit.is_none() {
+                let timeout = CANCELLATION_CHECK_INTERVAL;
+                credit = MutexGuard::unlocked(&mut state, || {
+                    (self.scheduler).acquire_with_options(work, byte_count, timeout, priority, None)
+                });
             } else {
                 state.next_admission = state.rate_cap.map(|rate| {
                     now + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64)
                 });
-                return Ok(true);
+                return Ok(credit);
             }
         }
     }
@@ -138,16 +168,6 @@ impl PublishControl {
         match self.state.lock().is_cancelled {
             true => Err(UploadError::Cancelled),
             false => Ok(()),
-        }
-    }
-
-    pub(super) fn get_node_rate(&self) -> Option<f64> {
-        self.node_limiter.as_ref()?.get_rate()
-    }
-
-    pub(super) fn yield_to_queries(&self) {
-        if let Some(limiter) = &self.node_limiter {
-            limiter.yield_to_queries();
         }
     }
 

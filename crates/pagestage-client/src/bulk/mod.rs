@@ -11,18 +11,16 @@ mod inventory;
 mod pacer;
 mod placement;
 mod pool;
-mod priority;
 mod transfer;
 mod uploader;
 
 pub use chunks::{receive_chunks, send_chunks};
 pub use config::{Replication, UploadConfig};
-pub use control::{NodeLimiter, PublishControl};
+pub use control::PublishControl;
 pub use error::{BulkError, SourceError, UploadError};
 pub use inventory::Inventory;
 pub use pacer::CreditPacer;
 pub use pool::BulkPool;
-pub use priority::{lower_thread_priority, yield_cpu_if_due};
 pub use uploader::{BlockRange, PageSource, Uploader};
 
 use std::time::Duration;

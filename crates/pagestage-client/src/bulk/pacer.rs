@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, CreditRequest};
 use pagestage_proto::{BuildId, StoreMember, StoreNodeId, WaitReason};
+use pagestage_scheduler::Work;
 
 use super::control::StoreBackoff;
 use super::{BulkPool, PublishControl, RESPONSE_TIMEOUT, UploadConfig, UploadError};
@@ -63,9 +64,10 @@ impl CreditPacer {
         byte_count: u64,
         on_pause: impl FnOnce(),
     ) -> Result<(), UploadError> {
-        if !self.control.wait_unless_paused(byte_count)? {
+        let work = Work::LoggedPages(self.build);
+        if self.control.wait_unless_paused(work, byte_count)?.is_none() {
             on_pause();
-            self.control.wait_for_admission(byte_count)?;
+            self.control.wait_for_admission(work, byte_count)?;
         }
         while self.balance_bytes < byte_count {
             self.request_credit()?;

@@ -95,11 +95,21 @@ impl<'a> Transfer<'a> {
     /// holders of durable copies. Another call tries the failed nodes again.
     pub(super) fn send_copies(&mut self) -> Result<&[StoreNodeId], UploadError> {
         self.exclusions.failed_nodes.clear();
+        let mut guard = self.control.begin_transfer();
         loop {
             self.control.check_not_cancelled()?;
-            self.request_credits()?;
+            let must_pause =
+                self.control.is_pause_requested() && self.count_unassigned_copies() > 0;
+            if !must_pause {
+                self.request_credits()?;
+            }
             if self.pending_copies.is_empty() {
-                return Ok(&self.holders);
+                if !must_pause {
+                    return Ok(&self.holders);
+                }
+                drop(guard);
+                guard = self.control.begin_transfer();
+                continue;
             }
             let start = Instant::now();
             let connections = self.pending_copies.iter().map(|copy| &copy.connection);
@@ -237,10 +247,7 @@ impl<'a> Transfer<'a> {
         copy.connection
             .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
         if stage != CopyStage::Fetching {
-            send_chunks(&mut copy.connection, self.extent, || {
-                self.control.yield_to_queries();
-                self.control.get_node_rate()
-            })?;
+            send_chunks(&mut copy.connection, self.extent, &self.control.scheduler)?;
         }
         Ok(())
     }

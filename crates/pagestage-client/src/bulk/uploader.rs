@@ -13,6 +13,7 @@ use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
 use pagestage_proto::{
     BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, StoreNodeId,
 };
+use pagestage_scheduler::{Work, lower_thread_priority, yield_cpu_if_due};
 use parking_lot::Mutex;
 
 use super::control::StoreBackoff;
@@ -20,7 +21,6 @@ use super::placement::NodeSelector;
 use super::transfer::Transfer;
 use super::{
     BulkPool, Inventory, PublishControl, RESPONSE_TIMEOUT, SourceError, UploadConfig, UploadError,
-    lower_thread_priority, yield_cpu_if_due,
 };
 use crate::StoreClient;
 
@@ -147,25 +147,20 @@ impl Uploader {
     }
 
     fn run_worker(&self, queue: &WorkQueue, source: &dyn PageSource) -> Result<(), UploadError> {
-        lower_thread_priority(self.config.worker_nice);
+        lower_thread_priority();
         let mut encoder = ExtentEncoder::new(self.config.codec);
         let mut page_buffer = vec![0; READ_BATCH_PAGES * PAGE_SIZE];
         let take_work = || queue.lock().as_mut().ok()?.next();
         while let Some((sequence, (fork, blocks))) = take_work() {
             let page_bytes = (blocks.len() * PAGE_SIZE) as u64;
-            self.control.wait_for_admission(page_bytes)?;
+            let _credit =
+                (self.control).wait_for_admission(Work::Upload(self.build), page_bytes)?;
 
             let build = self.build;
             let mut writer =
                 encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
-            encode_pages(
-                source,
-                &self.control,
-                (fork, blocks),
-                &mut page_buffer,
-                &mut writer,
-            )
-            .map_err(UploadError::Source)?;
+            encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
+                .map_err(UploadError::Source)?;
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 
@@ -241,14 +236,12 @@ fn split_ranges(ranges: &[BlockRange], page_count: u32) -> impl Iterator<Item = 
 
 fn encode_pages(
     source: &dyn PageSource,
-    control: &PublishControl,
     (fork, blocks): BlockRange,
     page_buffer: &mut [u8],
     writer: &mut ExtentWriter<'_>,
 ) -> Result<(), SourceError> {
     let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
     for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
-        control.yield_to_queries();
         let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);
         let pages = &mut page_buffer[..page_count * PAGE_SIZE];
         source.read_pages(

@@ -3,26 +3,13 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::rate_control::PacingConfig;
+use pagestage_scheduler::SlotLimits;
 use serde::{Deserialize, Serialize};
 
-/// Settings of a store node's extents and credits. Rates are in stored bytes per second.
+/// Settings of a store node's extents and credits.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BulkConfig {
-    /// Whether the credit rate follows foreground latency (R6). Without it only `max_rate` applies.
-    pub adaptive_rate: bool,
-    /// Floor of the adaptive rate, which keeps every build moving.
-    pub min_rate: ByteSize,
-    /// Fixed cap on the credit rate. It is off by default because it also slows an idle store; set
-    /// it when the disk serves a workload whose latency this node cannot observe. See
-    /// journal/adaptive-credits.md.
-    pub max_rate: Option<ByteSize>,
-    /// See [`PacingConfig::latency_ratio`].
-    pub latency_ratio: f64,
-    /// See `latency_ratio`.
-    #[serde(with = "humantime_serde")]
-    pub latency_slack: Duration,
     /// Extents that may be granted and not yet durable. Each occupies a 4 MiB buffer.
     pub max_extents_in_flight: usize,
     /// The same limit for one build.
@@ -40,27 +27,17 @@ pub struct BulkConfig {
     /// Time between two rounds of reclamation, and between two rounds of repair.
     #[serde(with = "humantime_serde")]
     pub maintenance_interval: Duration,
-    /// Highest rate at which the space of reclaimed extents is freed. It also takes credits.
-    pub reclaim_rate: ByteSize,
     /// Time after which the copies of an unreachable node are rebuilt elsewhere.
     #[serde(with = "humantime_serde")]
     pub node_loss_timeout: Duration,
     /// Time from the start of the node, or the end of a scrub, to the next scrub.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
-    /// Rate at which a scrub reads extents.
-    pub scrub_rate: ByteSize,
 }
 
 impl Default for BulkConfig {
     fn default() -> Self {
-        let pacing = PacingConfig::default();
         Self {
-            adaptive_rate: true,
-            min_rate: ByteSize::mib(8),
-            max_rate: None,
-            latency_ratio: pacing.latency_ratio,
-            latency_slack: pacing.latency_slack,
             max_extents_in_flight: 32,
             max_extents_in_flight_per_build: 8,
             credit_timeout: Duration::from_secs(20),
@@ -68,10 +45,8 @@ impl Default for BulkConfig {
             quota: None,
             max_open_files: 256,
             maintenance_interval: Duration::from_secs(1),
-            reclaim_rate: ByteSize::mib(512),
             node_loss_timeout: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(3600),
-            scrub_rate: ByteSize::mib(8),
         }
     }
 }
@@ -80,7 +55,6 @@ impl BulkConfig {
     /// Returns a message that names the first key with an impossible value.
     pub fn validate(&self) -> Result<(), String> {
         let zero_checks = [
-            ("max_rate", self.max_rate == Some(ByteSize(0))),
             ("max_extents_in_flight", self.max_extents_in_flight == 0),
             (
                 "max_extents_in_flight_per_build",
@@ -89,22 +63,18 @@ impl BulkConfig {
             ("credit_timeout", self.credit_timeout.is_zero()),
             ("max_open_files", self.max_open_files == 0),
             ("maintenance_interval", self.maintenance_interval.is_zero()),
-            ("reclaim_rate", self.reclaim_rate.0 == 0),
             ("scrub_interval", self.scrub_interval.is_zero()),
-            ("scrub_rate", self.scrub_rate.0 == 0),
         ];
         if let Some((key, _)) = zero_checks.iter().find(|(_, is_zero)| *is_zero) {
             return Err(format!("bulk.{key} must be greater than zero"));
         }
-        (self.to_pacing_config().validate()).map_err(|message| format!("bulk.{message}"))
+        Ok(())
     }
 
-    pub(super) fn to_pacing_config(&self) -> PacingConfig {
-        PacingConfig {
-            adaptive_rate: self.adaptive_rate,
-            min_rate: self.min_rate,
-            latency_ratio: self.latency_ratio,
-            latency_slack: self.latency_slack,
+    pub(super) fn get_slot_limits(&self) -> SlotLimits {
+        SlotLimits {
+            per_node: self.max_extents_in_flight,
+            per_work: self.max_extents_in_flight_per_build,
         }
     }
 }

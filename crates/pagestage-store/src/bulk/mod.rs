@@ -1,7 +1,6 @@
 //! The bulk part of a store node: extents (R2), their reclamation (R5) and repair (R7), and the
 //! credits that keep them from delaying foreground requests (R6).
 
-mod admission;
 mod balance;
 mod buffer;
 mod config;
@@ -23,23 +22,21 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use pagestage_client::bulk::BulkPool;
-use pagestage_client::rate_control::{LatencySamples, Tick};
+use pagestage_client::bulk::{BulkPool, RESPONSE_TIMEOUT};
 use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::{
     BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentId, Manifest, PageImage, StoreError,
     StoreNodeId,
 };
+use pagestage_scheduler::{Scheduler, TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, Connector, Role};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use crate::database::{BuildExtents, ExtentRelocation};
-pub use admission::ForegroundKind;
-use admission::{Admission, Claim, Claimant};
 use buffer::BufferPool;
 pub use config::BulkConfig;
 use metrics::BulkMetrics;
@@ -82,11 +79,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns a value that changes with a member's restart or zone, and with the node's leaderships.
     fn get_topology_version(&self) -> u64;
 
-    /// Returns the durations, since the last call, of the log writes that held foreground pages.
-    fn take_log_write_latencies(&self) -> LatencySamples;
-
-    /// Returns the number of log writes that are not yet durable. Must not block.
-    fn count_pending_log_writes(&self) -> u32;
+    /// Passes the foreground latencies since the last call to [`Scheduler::advance`], and returns
+    /// its result.
+    fn advance_scheduler(&self, scheduler: &Scheduler) -> u64;
 
     /// Proposes `relocations` to the log of `database`, and waits until they are applied.
     fn relocate_extents(
@@ -103,7 +98,7 @@ struct BulkNode {
     cluster: Arc<dyn ClusterView>,
     peers: BulkPool,
     storage: ExtentStorage,
-    admission: Admission,
+    scheduler: Arc<Scheduler>,
     buffers: BufferPool,
     relay: RelayState,
     surplus: SurplusCopies,
@@ -128,9 +123,16 @@ impl BulkNode {
         }
     }
 
-    /// Sleeps for the time that `byte_count` bytes take at `rate` per second.
-    fn sleep_for_bytes(&self, byte_count: u64, rate: bytesize::ByteSize) -> Result<(), Stopped> {
-        self.sleep(Duration::from_secs_f64(byte_count as f64 / rate.0 as f64))
+    /// Waits for the credit for one step of the node's own maintenance. After [`RESPONSE_TIMEOUT`]
+    /// the step runs without it, so that space is freed at any rate (R5).
+    fn wait_for_credit(&self, work: Work, byte_count: u64) -> Result<(), Stopped> {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        while (self.scheduler.acquire(work, byte_count, TICK_INTERVAL)).is_none()
+            && Instant::now() < deadline
+        {
+            self.sleep(Duration::ZERO)?;
+        }
+        self.sleep(Duration::ZERO)
     }
 
     fn is_draining(&self, map: &ClusterMap) -> bool {
@@ -138,12 +140,13 @@ impl BulkNode {
     }
 }
 
-fn run_admission(node: &BulkNode) -> Result<(), Stopped> {
+fn run_scheduler(node: &BulkNode) -> Result<(), Stopped> {
     loop {
-        let (tick, remaining_time) = Tick::get_current();
-        node.sleep(remaining_time)?;
-        node.admission
-            .update_rate(tick, node.cluster.take_log_write_latencies());
+        node.sleep(TICK_INTERVAL)?;
+        let cost_bytes = node.cluster.advance_scheduler(&node.scheduler);
+        node.metrics.granted_bytes.inc_by(cost_bytes);
+        let rate = node.scheduler.get_rate().unwrap_or(0.0);
+        node.metrics.credit_rate_bytes.set(rate as i64);
         node.buffers.free_idle_buffers();
         node.relay.remove_expired_entries();
         node.peers.close_idle_connections();
@@ -165,10 +168,11 @@ impl BulkStore {
         config: BulkConfig,
         connector: Connector,
         cluster: Arc<dyn ClusterView>,
+        scheduler: Arc<Scheduler>,
     ) -> io::Result<Arc<Self>> {
         type Task = fn(&BulkNode) -> Result<(), Stopped>;
         const TASKS: [(&str, Task); 4] = [
-            ("bulk-admission", run_admission),
+            ("scheduler", run_scheduler),
             ("bulk-reclaim", reclaim::run_reclamation),
             ("bulk-repair", repair::run_repair),
             ("bulk-scrub", scrub::run_scrubber),
@@ -178,12 +182,10 @@ impl BulkStore {
         let store = Self {
             node: Arc::new(BulkNode {
                 id,
-                cluster: cluster.clone(),
+                cluster,
                 peers: BulkPool::new(connector),
                 storage: ExtentStorage::open(directory, &config, metrics.clone())?,
-                admission: Admission::new(&config, metrics.clone(), move || {
-                    cluster.count_pending_log_writes()
-                }),
+                scheduler,
                 buffers: BufferPool::default(),
                 relay: RelayState::new(config.max_extents_in_flight),
                 surplus: SurplusCopies::default(),
@@ -231,20 +233,10 @@ impl BulkStore {
         prepare::verify_manifest(&self.node, build, manifest)
     }
 
-    /// Records the service time of one foreground request (R6). It takes no lock.
-    pub fn record_foreground_latency(&self, kind: ForegroundKind, latency: Duration) {
-        self.node.admission.record_latency(kind, latency);
-    }
-
     /// Waits briefly for credit for a bulk read, and returns whether it was granted (R6).
     pub fn acquire_read_credit(&self, build: BuildId, byte_count: u32) -> Result<bool, StoreError> {
-        let claim = Claim {
-            claimant: Claimant::Reader(build),
-            byte_count,
-            priority: 1,
-            needs_slot: false,
-        };
-        Ok(server::acquire_credit(&self.node, claim)?.is_some())
+        let credit = server::acquire_credit(&self.node, Work::Scan(build), byte_count, 1)?;
+        Ok(credit.is_some())
     }
 
     /// Returns whether the node refuses new bulk data for lack of space (R5).

@@ -6,24 +6,19 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pagestage_client::bulk::RESPONSE_TIMEOUT;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition};
 use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreMember};
+use pagestage_scheduler::Work;
 
-use super::admission::{Claim, Claimant};
 use super::surplus::{remove_moved_copies, remove_released_copies};
 use super::{BulkNode, Stopped};
 use crate::database::BuildExtents;
 
-/// Bytes freed by one truncation. Freeing a whole file at once stalls other I/O behind discards.
-const RECLAIM_STEP_BYTES: u64 = 1 << 20;
-
-/// Under load, space that is not needed yet is freed at the backlog divided by this time, and at
-/// least at this rate. It would otherwise take all the latency that publishes may cause.
-const BACKGROUND_RECLAIM_TIME: Duration = Duration::from_mins(5);
-const MIN_BACKGROUND_RECLAIM_RATE: u64 = 32 << 20;
+/// Deletion is deferred while the space for new extents exceeds this multiple of its backlog.
+const MIN_AVAILABLE_BYTES_PER_BACKLOG_BYTE: u64 = 4;
 
 pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
     match node.cluster.get_build_extents(build) {
@@ -139,9 +134,8 @@ fn remove_unneeded_extents(
             node.storage.mark_acknowledged(&extent);
         }
         if descriptor.is_none() {
-            let start_time = Instant::now();
             node.storage.remove_extent(extent.header().id);
-            pace_reclamation(node, extent.get_stored_bytes(), start_time)?;
+            pace_reclamation(node, extent.get_stored_bytes())?;
         }
     }
     if node.is_draining(map) {
@@ -150,43 +144,23 @@ fn remove_unneeded_extents(
     Ok(())
 }
 
-/// Waits for the credits and the rate of a step that began at `start_time` (R6).
-pub(super) fn pace_reclamation(
-    node: &BulkNode,
-    freed_bytes: u64,
-    start_time: Instant,
-) -> Result<(), Stopped> {
-    let claim = Claim {
-        claimant: Claimant::Reclamation,
-        // A discard delays commits as much as a write of the same size.
-        byte_count: freed_bytes as u32,
-        priority: 1,
-        needs_slot: false,
+/// Waits for the credit for a step that has freed `freed_bytes` (R6).
+pub(super) fn pace_reclamation(node: &BulkNode, freed_bytes: u64) -> Result<(), Stopped> {
+    let backlog_bytes = node.metrics.reclaim_backlog_bytes.get() as u64;
+    let available_bytes = node.storage.measure_available_bytes();
+    let work = match available_bytes / MIN_AVAILABLE_BYTES_PER_BACKLOG_BYTE > backlog_bytes {
+        true => Work::Reclamation,
+        false => Work::Deletion,
     };
-    node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
-    let mut rate = node.config.reclaim_rate.0;
-    if node.admission.has_foreground_load() {
-        let backlog_bytes = node.metrics.reclaim_backlog_bytes.get() as u64;
-        let available_bytes = node.storage.measure_available_bytes();
-        rate = rate.min(compute_background_rate(backlog_bytes, available_bytes).unwrap_or(rate));
-    }
-    let seconds = freed_bytes as f64 / rate as f64;
-    node.sleep(Duration::from_secs_f64(seconds).saturating_sub(start_time.elapsed()))
-}
-
-/// Returns `None` if new extents may soon need the space.
-fn compute_background_rate(backlog_bytes: u64, available_bytes: u64) -> Option<u64> {
-    (backlog_bytes < available_bytes)
-        .then(|| MIN_BACKGROUND_RECLAIM_RATE.max(backlog_bytes / BACKGROUND_RECLAIM_TIME.as_secs()))
+    node.wait_for_credit(work, freed_bytes)
 }
 
 fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopped> {
     node.metrics.is_full.set(node.storage.is_full().into());
     while Instant::now() < deadline {
-        let start_time = Instant::now();
-        match node.storage.shrink_obsolete_files(RECLAIM_STEP_BYTES) {
+        match node.storage.shrink_obsolete_files() {
             None => break,
-            Some(Ok(freed_bytes)) => pace_reclamation(node, freed_bytes, start_time)?,
+            Some(Ok(freed_bytes)) => pace_reclamation(node, freed_bytes)?,
             Some(Err(error)) => {
                 tracing::warn!(%error, "cannot reclaim an extent file");
                 break;
@@ -194,17 +168,4 @@ fn delete_obsolete_files(node: &BulkNode, deadline: Instant) -> Result<(), Stopp
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn background_rate_grows_with_the_backlog_and_ends_when_space_is_scarce() {
-        assert_eq!(compute_background_rate(1 << 30, 1 << 40), Some(32 << 20));
-        assert_eq!(compute_background_rate(300 << 30, 1 << 40), Some(1 << 30));
-        assert_eq!(compute_background_rate(2 << 30, 1 << 30), None);
-        assert_eq!(compute_background_rate(0, 0), None);
-    }
 }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use pagestage_scheduler::Work;
+
 use super::{BulkNode, Stopped};
 
 pub(super) fn run_scrubber(node: &BulkNode) -> Result<(), Stopped> {
@@ -19,7 +21,7 @@ pub(super) fn run_scrubber(node: &BulkNode) -> Result<(), Stopped> {
                 if let Err(error) = result {
                     tracing::debug!(%build, %error, "an extent failed its scrub");
                 }
-                node.sleep_for_bytes(stored_bytes.into(), node.config.scrub_rate)?;
+                node.wait_for_credit(Work::Scrub(None), stored_bytes.into())?;
             }
         }
     }

@@ -4,18 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{
-    RESPONSE_TIMEOUT, lower_thread_priority, receive_chunks, send_chunks, yield_cpu_if_due,
-};
+use pagestage_client::bulk::{RESPONSE_TIMEOUT, receive_chunks, send_chunks};
 use pagestage_proto::bulk::{
     BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
+use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due};
 use pagestage_transport::{Connection, Role, TransportError};
 
 use super::BulkNode;
-use super::admission::{Claim, Claimant, Credit};
 use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
@@ -23,9 +21,6 @@ use super::storage::IoMode;
 use crate::database::BuildExtents;
 use crate::disk::is_disk_full;
 use crate::error::build_unavailable_error;
-
-/// Nice value of the threads that serve bulk connections.
-const CONNECTION_NICE: i32 = 5;
 
 /// A connection without a request for this long is closed, which ends its thread.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -70,7 +65,7 @@ impl From<io::Error> for RequestError {
 type RequestResult = Result<Option<BulkResponse>, RequestError>;
 
 pub(super) fn serve_connection(node: &BulkNode, connection: Connection, role: Role) {
-    lower_thread_priority(CONNECTION_NICE);
+    lower_thread_priority();
     let mut session = Session {
         node,
         connection,
@@ -112,7 +107,8 @@ impl Session<'_> {
         let node = self.node;
         Ok(Some(match request {
             BulkRequest::AcquireLogCredit(request) => {
-                acquire_build_credit(node, request, false)?;
+                let work = Work::LoggedPages(request.build);
+                acquire_write_credit(node, work, request.byte_count, request.priority)?;
                 return self.send_grant().map(|()| None);
             }
             BulkRequest::AcquireExtentCredit(request) => {
@@ -183,7 +179,8 @@ impl Session<'_> {
         ) {
             return Err(StoreError::BuildEnded(request.build).into());
         }
-        let _credit = acquire_build_credit(node, request, true)?;
+        let work = Work::Upload(request.build);
+        let _credit = acquire_write_credit(node, work, request.byte_count, request.priority)?;
         let mut extent = node.buffers.take_buffer(request.byte_count)?;
         self.send_grant()?;
         let (index, relayed_put) =
@@ -202,7 +199,7 @@ impl Session<'_> {
         if !is_duplicate {
             // Queries will read this copy, and their reads from the disk would delay commits in a way
             // that no pacing can undo. Without queries, direct I/O publishes faster.
-            let is_cached = node.admission.has_foreground_load()
+            let is_cached = node.scheduler.has_foreground_load()
                 && node.cluster.is_leader(request.build.database);
             let mode = if is_cached {
                 IoMode::Cached
@@ -210,7 +207,7 @@ impl Session<'_> {
                 IoMode::Direct
             };
             node.storage
-                .append_extent(index, &extent, mode, &node.admission)?;
+                .append_extent(index, &extent, mode, &node.scheduler)?;
         }
         Ok(())
     }
@@ -258,8 +255,11 @@ impl Session<'_> {
     fn send_copy(&mut self, copy: &[u8]) -> Result<(), RequestError> {
         let stored_bytes = copy.len() as u32;
         self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
-        let get_rate = || self.node.admission.credits.get_rate();
-        Ok(send_chunks(&mut self.connection, copy, get_rate)?)
+        Ok(send_chunks(
+            &mut self.connection,
+            copy,
+            &self.node.scheduler,
+        )?)
     }
 
     fn send_extent(&mut self, id: ExtentId) -> Result<(), RequestError> {
@@ -269,8 +269,7 @@ impl Session<'_> {
         // The requester holds a slot on its own node. Waiting for one here could deadlock two nodes
         // that repair from each other. After the timeout the copy is sent anyway, so that repair
         // also advances at the floor rate.
-        let claim = create_repair_claim(stored_bytes, false);
-        node.admission.credits.acquire(claim, RESPONSE_TIMEOUT);
+        let _credit = (node.scheduler).acquire(Work::Repair, stored_bytes.into(), RESPONSE_TIMEOUT);
         let mut copy = node.buffers.take_buffer(stored_bytes)?;
         node.storage.read_copy(&extent, &mut copy)?;
         self.send_copy(&copy)
@@ -304,47 +303,38 @@ fn check_not_draining(node: &BulkNode) -> Result<(), StoreError> {
     Ok(())
 }
 
-fn create_repair_claim(byte_count: u32, needs_slot: bool) -> Claim {
-    Claim {
-        claimant: Claimant::Repair,
-        byte_count,
-        priority: 1,
-        needs_slot,
-    }
-}
-
-fn acquire_build_credit(
+fn acquire_write_credit(
     node: &BulkNode,
-    request: CreditRequest,
-    needs_slot: bool,
+    work: Work,
+    byte_count: u32,
+    priority: u8,
 ) -> Result<Credit<'_>, RequestError> {
-    let claim = Claim {
-        claimant: Claimant::Build(request.build),
-        byte_count: request.byte_count,
-        priority: request.priority,
-        needs_slot,
-    };
-    acquire_write_credit(node, claim)
-}
-
-fn acquire_write_credit(node: &BulkNode, claim: Claim) -> Result<Credit<'_>, RequestError> {
-    if claim.byte_count as usize <= MAX_EXTENT_BYTES && node.storage.is_full() {
+    if byte_count as usize <= MAX_EXTENT_BYTES && node.storage.is_full() {
         return Err(StoreError::StoreFull.into());
     }
-    acquire_credit(node, claim)?.ok_or(RequestError::Throttled)
+    acquire_credit(node, work, byte_count, priority)?.ok_or(RequestError::Throttled)
 }
 
 /// Returns `None` if no credit became available within [`CREDIT_WAIT`].
 pub(super) fn acquire_credit(
     node: &BulkNode,
-    claim: Claim,
+    work: Work,
+    byte_count: u32,
+    priority: u8,
 ) -> Result<Option<Credit<'_>>, StoreError> {
-    let byte_count = claim.byte_count;
     if byte_count as usize > MAX_EXTENT_BYTES {
         let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
         return Err(StoreError::InvalidRequest { detail });
     }
-    let credit = node.admission.credits.acquire(claim, CREDIT_WAIT);
+    let needs_buffer = matches!(work, Work::Upload(_) | Work::Repair);
+    let slot_limits = needs_buffer.then(|| node.config.get_slot_limits());
+    let credit = (node.scheduler).acquire_with_options(
+        work,
+        byte_count.into(),
+        CREDIT_WAIT,
+        priority,
+        slot_limits,
+    );
     if credit.is_none() {
         node.metrics.throttled_requests.inc();
     }
@@ -389,13 +379,13 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
     if has_intact_copy(node, &descriptor.into())? {
         return Ok(());
     }
-    let _credit = acquire_write_credit(node, create_repair_claim(descriptor.stored_bytes, true))?;
+    let _credit = acquire_write_credit(node, Work::Repair, descriptor.stored_bytes, 1)?;
     let mut extent = node.buffers.take_buffer(descriptor.stored_bytes)?;
     let mut peer_copy = node.buffers.take_buffer(descriptor.stored_bytes)?;
     let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy)?;
     drop(peer_copy);
     node.storage
-        .append_extent(index, &extent, IoMode::Direct, &node.admission)?;
+        .append_extent(index, &extent, IoMode::Direct, &node.scheduler)?;
     node.metrics.repaired_extents.inc();
     Ok(())
 }

@@ -5,7 +5,6 @@
 //! that none of them deletes, however old the lists of holders were that they acted on.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Instant;
 
 use pagestage_client::bulk::Inventory;
 use pagestage_proto::bulk::EXTENT_COPY_COUNT;
@@ -60,9 +59,8 @@ pub(super) fn remove_moved_copies(
     for extent in &extents {
         if zones.count_domains(&inventory.get_confirmed_holders(extent)) >= EXTENT_COPY_COUNT {
             pagestage_fault::hit("bulk.reclaim.moved_copy");
-            let start_time = Instant::now();
             node.storage.remove_extent(extent.id);
-            pace_reclamation(node, extent.stored_bytes.into(), start_time)?;
+            pace_reclamation(node, extent.stored_bytes.into())?;
         }
     }
     node.surplus.withdrawn_extents.lock().clear();

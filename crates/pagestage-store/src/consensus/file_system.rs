@@ -158,7 +158,7 @@ impl FileSystem for LogFileSystem {
                 .inspect_err(|error| self.record_sync_failure(error))?;
             // Deletion must be faster than the log's writes, or files would accumulate.
             let max_written_bytes = self.written_bytes.load(Relaxed) + file.metadata()?.len() / 2;
-            free_deleted_file(file, || {
+            free_deleted_file(file, self.directory.get_scheduler(), || {
                 self.written_bytes.load(Relaxed) > max_written_bytes
             });
         }

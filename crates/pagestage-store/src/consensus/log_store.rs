@@ -4,14 +4,13 @@ use std::fs::{self, Permissions};
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagestage_client::rate_control::LatencySamples;
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, PAGE_SIZE, decode, encode};
+use pagestage_scheduler::RequestKind;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
@@ -84,7 +83,6 @@ struct WriteLatency {
     average: Duration,
     write_start: Option<Instant>,
     last_completion: Option<Instant>,
-    foreground_samples: LatencySamples,
 }
 
 /// Entries and Raft state of all groups. The replicas bound both queues: writes by
@@ -93,7 +91,6 @@ pub(crate) struct LogStore {
     engine: Arc<Engine>,
     writes: Sender<LogWrite>,
     reads: Sender<Job>,
-    pending_write_count: Arc<AtomicU32>,
     latency: Arc<Mutex<WriteLatency>>,
 }
 
@@ -162,12 +159,10 @@ impl LogStore {
             latency: Arc::default(),
             metrics: metrics.clone(),
             writes: write_receiver,
-            pending_write_count: Arc::default(),
             batch: LogBatch::default(),
             has_foreground_entry: false,
         };
         let latency = writer.latency.clone();
-        let pending_write_count = writer.pending_write_count.clone();
         lifecycle.spawn_thread("raft-log-write", || writer.run())?;
 
         let (reads, read_receiver) = crossbeam_channel::unbounded::<Job>();
@@ -181,20 +176,13 @@ impl LogStore {
             engine,
             writes,
             reads,
-            pending_write_count,
             latency,
         })
     }
 
     /// Queues `write`. It is dropped if the node is stopping.
     pub(super) fn submit_write(&self, write: LogWrite) {
-        self.pending_write_count.fetch_add(1, Relaxed);
         let _ = self.writes.send(write);
-    }
-
-    /// Returns the number of submitted writes that are not yet durable.
-    pub(crate) fn count_pending_writes(&self) -> u32 {
-        self.pending_write_count.load(Relaxed)
     }
 
     /// Runs `job` on the reader thread. It is dropped if the node is stopping.
@@ -257,11 +245,6 @@ impl LogStore {
         self.engine.get_used_size() as u64
     }
 
-    /// Returns the durations, since the last call, of the writes that held foreground pages.
-    pub(crate) fn take_foreground_latencies(&self) -> LatencySamples {
-        std::mem::take(&mut self.latency.lock().foreground_samples)
-    }
-
     /// Returns the recent average duration of a durable write, or the current one's if longer.
     pub(crate) fn get_write_latency(&self) -> Duration {
         let latency = self.latency.lock();
@@ -290,7 +273,6 @@ struct LogWriter {
     latency: Arc<Mutex<WriteLatency>>,
     metrics: Metrics,
     writes: Receiver<LogWrite>,
-    pending_write_count: Arc<AtomicU32>,
     batch: LogBatch,
     has_foreground_entry: bool,
 }
@@ -321,8 +303,6 @@ impl LogWriter {
         })?;
         self.file_system.check_syncs()?;
         self.record_write(written_bytes, start.elapsed());
-        self.pending_write_count
-            .fetch_sub(callbacks.len() as u32, Relaxed);
 
         pagestage_fault::hit("store.log.after_fsync");
         callbacks.into_iter().for_each(|on_durable| on_durable());
@@ -357,7 +337,7 @@ impl LogWriter {
         latency.write_start = None;
         latency.last_completion = Some(Instant::now());
         if std::mem::take(&mut self.has_foreground_entry) {
-            latency.foreground_samples.add_sample(duration);
+            (self.metrics).record_foreground_latency(RequestKind::LogWrite, duration);
         }
     }
 }

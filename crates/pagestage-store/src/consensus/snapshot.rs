@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
+use pagestage_scheduler::{TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, TransportError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
@@ -162,7 +163,6 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
         let sender = PacedSender {
             link: &link,
             throttle: &group.throttle,
-            next_send: Instant::now(),
             progress_bytes: group.throttle.get_required_progress(),
         };
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, sender);
@@ -270,28 +270,34 @@ impl Write for &Link<'_> {
     }
 }
 
-/// Sends at `snapshot_rate`, or faster if that is too slow to outrun the writer.
+/// Longest wait for the credit of one chunk. It is well below the receiver's timeout.
+const MAX_CREDIT_WAIT: Duration = Duration::from_secs(1);
+
+/// Sends at the rate of the scheduler, or faster if that is too slow to outrun the writer.
 struct PacedSender<'a, 'b> {
     link: &'a Link<'b>,
     throttle: &'a WriteThrottle,
-    next_send: Instant,
     /// Compared with [`WriteThrottle::get_required_progress`].
     progress_bytes: u64,
 }
 
 impl Write for PacedSender<'_, '_> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        let (context, now) = (self.link.context, Instant::now());
-        if self.progress_bytes < self.throttle.get_required_progress() {
-            self.next_send = now;
+        let (context, deadline) = (self.link.context, Instant::now() + MAX_CREDIT_WAIT);
+        let (scheduler, chunk_bytes) = (
+            context.directory.get_scheduler(),
+            data.len().min(CHUNK_BYTES),
+        );
+        while self.progress_bytes >= self.throttle.get_required_progress()
+            && Instant::now() < deadline
+            && (scheduler.acquire(Work::Repair, chunk_bytes as u64, TICK_INTERVAL)).is_none()
+        {
         }
-        if !(context.lifecycle).sleep(self.next_send.saturating_duration_since(now)) {
+        if context.lifecycle.is_stopping() {
             return Err(io::Error::other("the node is stopping"));
         }
         pagestage_fault::check_io("store.snapshot.send")?;
         let byte_count = self.link.write(data)?;
-        let chunk_seconds = byte_count as f64 / context.config.snapshot_rate.as_u64() as f64;
-        self.next_send = self.next_send.max(now) + Duration::from_secs_f64(chunk_seconds);
         self.progress_bytes += byte_count as u64;
         self.throttle.record_progress(byte_count as u64);
         Ok(byte_count)

@@ -213,7 +213,7 @@ impl Storage {
             appended_page_bytes,
         };
         if let Ok(file) = previous_file {
-            free_deleted_file(file, || false);
+            free_deleted_file(file, &self.space.scheduler, || false);
         }
         Ok(())
     }

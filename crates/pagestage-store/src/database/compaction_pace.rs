@@ -1,7 +1,7 @@
 //! Makes compaction free space faster than the writer takes it (R5).
 //!
 //! While a round of compaction runs, the writer should append at most half of the round's garbage.
-//! A round that is behind that schedule ignores its configured rates. If it falls further behind,
+//! A round that is behind that schedule bypasses the scheduler. If it falls further behind,
 //! the writer waits. See journal/catch-up.md.
 
 use std::sync::Arc;

@@ -28,12 +28,6 @@ pub struct DatabaseConfig {
     /// Time after which any change starts a checkpoint.
     #[serde(with = "humantime_serde")]
     pub checkpoint_interval: Duration,
-    /// Bytes per second that compaction copies, unless the writer needs more.
-    pub compaction_rate: ByteSize,
-    /// Bytes per second of image files that are deleted, unless the writer needs more.
-    pub deletion_rate: ByteSize,
-    /// Page bytes per second, before compression, that a scrub verifies.
-    pub scrub_rate: ByteSize,
     /// Time between the end of one scrub and the start of the next.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
@@ -49,9 +43,6 @@ impl Default for DatabaseConfig {
             write_back_size: ByteSize::kib(512),
             checkpoint_size: ByteSize::mib(64),
             checkpoint_interval: Duration::from_secs(30),
-            compaction_rate: ByteSize::mib(32),
-            deletion_rate: ByteSize::mib(128),
-            scrub_rate: ByteSize::mib(4),
             scrub_interval: Duration::from_hours(24),
         }
     }
@@ -65,9 +56,6 @@ impl DatabaseConfig {
             ("image_file_size", self.image_file_size),
             ("write_back_size", self.write_back_size),
             ("checkpoint_size", self.checkpoint_size),
-            ("compaction_rate", self.compaction_rate),
-            ("deletion_rate", self.deletion_rate),
-            ("scrub_rate", self.scrub_rate),
         ] {
             if !(minimum..=maximum).contains(&size) {
                 return Err(format!(

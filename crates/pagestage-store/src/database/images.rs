@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use pagestage_fault::{DurableFile, check_io};
 use pagestage_proto::{PAGE_SIZE, PageHash, PageImage};
+use pagestage_scheduler::{Truncation, truncate_step};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
@@ -248,15 +249,9 @@ impl ImageFile {
             .with_path("truncate", &self.path)
     }
 
-    /// Frees up to `byte_count` bytes at the end of the file, but none of its first `kept_bytes`.
-    /// Returns whether more can be freed.
-    pub fn shrink_by(&self, byte_count: u64, kept_bytes: u64) -> StorageResult<bool> {
-        let metadata = (self.file.as_file().metadata()).with_path("stat", &self.path)?;
-        let size = metadata.len().saturating_sub(byte_count).max(kept_bytes);
-        if size < metadata.len() {
-            self.file.set_len(size).with_path("truncate", &self.path)?;
-        }
-        Ok(size > kept_bytes)
+    /// Frees one step at the end of the file, but none of its first `kept_bytes`.
+    pub fn shrink_towards(&self, kept_bytes: u64) -> StorageResult<Truncation> {
+        truncate_step(self.file.as_file(), kept_bytes).with_path("truncate", &self.path)
     }
 
     /// Frees the disk space of `bytes`, which then read as zeros. It needs no free space.

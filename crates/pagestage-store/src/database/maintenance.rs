@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_proto::{Lsn, PAGE_SIZE};
+use pagestage_scheduler::{Truncation, Work};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::compaction_pace::{AppendLimit, CompactionPace};
@@ -31,8 +31,10 @@ const MIN_FREE_BYTES_PER_COPIED_BYTE: u64 = 2;
 /// Time between two attempts to reserve space for a compaction.
 const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Bytes that one truncation of a deleted file frees.
-const DELETION_STEP_BYTES: u64 = 1 << 20;
+/// Longest wait for the scheduler between two checks for write-back requests.
+const CREDIT_WAIT: Duration = Duration::from_millis(5);
+/// Images that a scrub verifies per tick.
+const SCRUB_STEP_IMAGES: usize = 512;
 /// Bytes that a compaction that is behind its schedule copies or deletes between two write-backs.
 const UNPACED_STEP_BYTES: u64 = 8 << 20;
 /// Compacted files that a database keeps for reuse while it is being written.
@@ -185,7 +187,7 @@ impl Maintainer {
             let is_complete = self.reclaim_space()?;
             self.reclaimed_position = position.filter(|_| is_complete);
         }
-        self.continue_scrub();
+        self.continue_scrub()?;
         Ok(self.flush_if_due()?)
     }
 
@@ -231,28 +233,31 @@ impl Maintainer {
         (self.pace.as_ref()).is_some_and(|pace| pace.is_behind(&self.storage))
     }
 
-    /// Waits for the time that `byte_count` bytes of work take at `bytes_per_second`, unless the
-    /// compaction is behind its schedule.
-    fn pace_bytes(
-        &mut self,
-        byte_count: u64,
-        bytes_per_second: ByteSize,
-    ) -> Result<(), Interruption> {
+    /// Waits for the credit for `byte_count` bytes of `work`, unless the compaction is behind its
+    /// schedule.
+    fn pace_bytes(&mut self, work: Work, byte_count: u64) -> Result<(), Interruption> {
         if let Some(pace) = &mut self.pace {
             pace.record_work(byte_count);
         }
-        let mut seconds = byte_count as f64 / bytes_per_second.as_u64() as f64;
         if self.is_compaction_behind() {
             // A write-back after each small step would leave most of the disk to the writer.
             self.unpaced_bytes += byte_count;
             if self.unpaced_bytes < UNPACED_STEP_BYTES {
                 return Ok(());
             }
-            (self.unpaced_bytes, seconds) = (0, 0.0);
+            self.unpaced_bytes = 0;
         }
         // Only the apply thread requests write-back, and copies need it too.
         self.flush_if_due().unwrap_or_else(log_failure);
-        self.serve_write_back(Duration::from_secs_f64(seconds))
+        let scheduler = &self.storage.space.scheduler;
+        loop {
+            self.serve_write_back(Duration::ZERO)?;
+            if self.is_compaction_behind()
+                || scheduler.acquire(work, byte_count, CREDIT_WAIT).is_some()
+            {
+                return Ok(());
+            }
+        }
     }
 
     fn flush_if_due(&self) -> StorageResult<()> {
@@ -359,7 +364,7 @@ impl Maintainer {
             if let Some(pace) = &mut self.pace {
                 pace.exclude_copies(byte_count);
             }
-            self.pace_bytes(byte_count, storage.config.compaction_rate)?;
+            self.pace_bytes(Work::Compaction(version.state.database), byte_count)?;
         }
         // Its descriptors would defer the freeing of every file's blocks to one moment.
         drop(version);
@@ -400,35 +405,41 @@ impl Maintainer {
         let storage = self.storage.clone();
         std::iter::from_fn(|| storage.appender.lock().spare_files.pop())
             .try_for_each(|file| self.delete_file(file))?;
-        self.free_in_steps(|byte_count| storage.appender.lock().shrink_active_file(byte_count))
+        self.free_in_steps(|| storage.appender.lock().shrink_active_file())
     }
 
     /// Frees the blocks of `file` in paced steps. Its last close would free them all at once.
     fn delete_file(&mut self, file: ImageFile) -> Result<(), Interruption> {
         file.delete()?;
-        self.free_in_steps(|byte_count| file.shrink_by(byte_count, 0))
+        self.free_in_steps(|| file.shrink_towards(0))
     }
 
-    /// Calls `free_bytes` at `deletion_rate` while it returns true.
+    /// Calls `free_step` until nothing remains.
     fn free_in_steps(
         &mut self,
-        free_bytes: impl Fn(u64) -> StorageResult<bool>,
+        free_step: impl Fn() -> StorageResult<Truncation>,
     ) -> Result<(), Interruption> {
-        while free_bytes(DELETION_STEP_BYTES)? {
-            self.pace_bytes(DELETION_STEP_BYTES, self.storage.config.deletion_rate)?;
+        while let step = free_step()?
+            && step.remaining_bytes > 0
+        {
+            let work = match self.is_low_on_space() {
+                true => Work::Deletion,
+                false => Work::Reclamation,
+            };
+            self.pace_bytes(work, step.freed_bytes)?;
         }
         Ok(())
     }
 
-    fn continue_scrub(&mut self) {
-        let config = &self.storage.config;
-        if self.scrub_cursor.is_some() || self.scrub_end_time.elapsed() >= config.scrub_interval {
-            let image_limit =
-                config.scrub_rate.as_u64() * TICK_INTERVAL.as_secs() / PAGE_SIZE as u64;
-            self.scrub_cursor = self
-                .storage
-                .scrub_images(self.scrub_cursor, image_limit as usize);
+    fn continue_scrub(&mut self) -> Result<(), Interruption> {
+        if self.scrub_cursor.is_some()
+            || self.scrub_end_time.elapsed() >= self.storage.config.scrub_interval
+        {
+            let work = Work::Scrub(Some(self.storage.get_version().state.database));
+            self.pace_bytes(work, (SCRUB_STEP_IMAGES * PAGE_SIZE) as u64)?;
+            self.scrub_cursor = (self.storage).scrub_images(self.scrub_cursor, SCRUB_STEP_IMAGES);
             self.scrub_end_time = Instant::now();
         }
+        Ok(())
     }
 }

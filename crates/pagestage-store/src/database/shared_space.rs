@@ -1,5 +1,8 @@
 //! The free disk space that all replicas of a node share (R5).
 
+use std::sync::Arc;
+
+use pagestage_scheduler::{PacingConfig, Scheduler};
 use parking_lot::Mutex;
 
 /// The copies of all running compactions take at most the free space divided by this.
@@ -15,6 +18,8 @@ pub struct SharedSpace {
     /// With at most this much free space, a replica keeps no space for later reuse or compaction.
     pub(super) low_space_bytes: u64,
     reserved_bytes: Mutex<u64>,
+    /// Admits all background work of the node (R6).
+    pub(crate) scheduler: Arc<Scheduler>,
 }
 
 /// Space for the copies of one compaction. Dropping it ends the reservation.
@@ -25,9 +30,10 @@ pub(super) struct CopyReservation<'a> {
 }
 
 impl SharedSpace {
-    pub fn new(low_space_bytes: u64) -> Self {
+    pub fn new(low_space_bytes: u64, pacing: PacingConfig) -> Self {
         Self {
             low_space_bytes,
+            scheduler: Arc::new(Scheduler::new(pacing)),
             ..Self::default()
         }
     }

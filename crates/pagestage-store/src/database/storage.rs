@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use pagestage_proto::PAGE_SIZE;
+use pagestage_scheduler::Truncation;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::checkpoint::CheckpointHistory;
@@ -44,11 +45,10 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    /// Frees up to `byte_count` bytes that the active file has kept from an earlier use. Returns
-    /// whether more remain.
-    pub fn shrink_active_file(&mut self, byte_count: u64) -> StorageResult<bool> {
-        (self.active_file.as_ref()).map_or(Ok(false), |file| {
-            file.shrink_by(byte_count, file.get_size_bytes())
+    /// Frees one step of the space that the active file has kept from an earlier use.
+    pub fn shrink_active_file(&mut self) -> StorageResult<Truncation> {
+        (self.active_file.as_ref()).map_or(Ok(Truncation::default()), |file| {
+            file.shrink_towards(file.get_size_bytes())
         })
     }
 

@@ -9,13 +9,13 @@ use pagestage_proto::{
     AppendRequest, AppendResponse, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, StoreError,
     encode_into,
 };
+use pagestage_scheduler::RequestKind;
 use pagestage_transport::{Connection, Role, Waker, wait_readable};
 
 use super::{
     IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
 };
 use crate::NodeError;
-use crate::bulk::ForegroundKind;
 use crate::database::{Command, Reply};
 
 /// Upper bound on the encoded size of an append command without its records.
@@ -153,8 +153,8 @@ impl Service {
             .append_seconds
             .observe(duration.as_secs_f64());
         if !completion.has_build_pages {
-            self.bulk
-                .record_foreground_latency(ForegroundKind::Append, duration);
+            (self.groups.context.metrics)
+                .record_foreground_latency(RequestKind::LogFlush, duration);
         }
     }
 }

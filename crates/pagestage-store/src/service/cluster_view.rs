@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
-use pagestage_client::rate_control::LatencySamples;
 use pagestage_proto::{BuildId, ClusterMap, DatabaseId, Manifest, StoreError};
+use pagestage_scheduler::Scheduler;
 
 use super::REQUEST_TIMEOUT;
 use crate::bulk::ClusterView;
@@ -58,12 +58,8 @@ impl ClusterView for Groups {
         hasher.finish()
     }
 
-    fn count_pending_log_writes(&self) -> u32 {
-        self.context.log.count_pending_writes()
-    }
-
-    fn take_log_write_latencies(&self) -> LatencySamples {
-        self.context.log.take_foreground_latencies()
+    fn advance_scheduler(&self, scheduler: &Scheduler) -> u64 {
+        scheduler.advance(&self.context.metrics.foreground_latencies)
     }
 
     fn relocate_extents(

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{BuildId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult};
+use pagestage_scheduler::RequestKind;
 use pagestage_transport::{Connection, Role, TransportError};
 
 use super::{
@@ -10,7 +11,6 @@ use super::{
 };
 use crate::NodeError;
 use crate::bulk::ClusterView;
-use crate::bulk::ForegroundKind;
 use crate::database::Command;
 use crate::error::build_unavailable_error;
 
@@ -193,7 +193,7 @@ impl Service {
         })
     }
 
-    /// Runs `read` and reports its duration to admission control (R6).
+    /// Runs `read` and reports its duration to the scheduler (R6).
     fn measure_read<T, E>(
         &self,
         block_count: u32,
@@ -203,8 +203,8 @@ impl Service {
         let result = read()?;
         let duration = start.elapsed();
         if block_count <= MAX_POINT_READ_BLOCKS {
-            self.bulk
-                .record_foreground_latency(ForegroundKind::Read, duration);
+            (self.groups.context.metrics)
+                .record_foreground_latency(RequestKind::PageRead, duration);
         }
         self.groups
             .context

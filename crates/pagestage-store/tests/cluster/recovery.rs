@@ -283,16 +283,16 @@ fn log_with_a_damaged_alignment_field_is_rebuilt() {
 }
 
 #[test]
-fn a_replica_catches_up_with_a_writer_that_exceeds_the_snapshot_rate() {
+fn a_replica_catches_up_with_a_writer_that_exceeds_the_background_rate() {
     let mut cluster = TestCluster::start_with_config(3, |config| {
         use_small_log(config);
-        config.replication.snapshot_rate = ByteSize::mib(1);
+        config.pacing.max_rate = Some(ByteSize::mib(1));
         config.database.checkpoint_size = ByteSize::mib(1);
         config.database.retention = Duration::ZERO;
     });
     let mut writer = Writer::attach(&cluster, DATABASE);
     let image = PageImage::new(rand::random_iter::<u8>().take(PAGE_SIZE).collect());
-    // These overwrite 96 MiB, which takes longer at `snapshot_rate` than the timeout below.
+    // These overwrite 96 MiB, which takes longer at `max_rate` than the timeout below.
     let mut first_blocks = (0..96).cycle().map(|index| BlockNumber(index * 128));
     let mut append_batch = || {
         let record = Record::WritePages {

@@ -331,7 +331,7 @@ fn an_operator_aborts_the_build_of_a_dead_writer() {
 #[test]
 fn read_credits_follow_the_bulk_rate() {
     let cluster =
-        TestCluster::start_with_config(1, |config| config.bulk.max_rate = Some(ByteSize(1)));
+        TestCluster::start_with_config(1, |config| config.pacing.max_rate = Some(ByteSize(1)));
     let build = BuildId {
         database: DatabaseId(0),
         generation: Generation(1),

@@ -214,7 +214,6 @@ fn scrub_finds_a_bad_image_and_a_peer_repairs_it() {
     replica.database.checkpoint().unwrap();
     overwrite_byte(&replica.list_image_files()[0], 3 * PAGE_SIZE + 17);
     replica.config.scrub_interval = Duration::ZERO;
-    replica.config.scrub_rate = bytesize::ByteSize(2 * PAGE_SIZE as u64);
     let replica = replica.restart_after_power_loss();
     wait_until(|| !replica.database.list_corrupt_images().is_empty());
 
@@ -393,7 +392,7 @@ fn compaction_copies_nothing_on_a_nearly_full_disk() {
 #[test]
 fn compaction_outruns_a_writer_that_exceeds_its_rate() {
     let mut replica = Replica::new();
-    replica.config.compaction_rate = bytesize::ByteSize(PAGE_SIZE as u64);
+    replica.pacing.max_rate = Some(bytesize::ByteSize(PAGE_SIZE as u64));
     let mut replica = replica.restart_after_power_loss();
     let relation = replica.create_relation(1, &[1]);
     let mut block_count = 1;

@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use pagestage_fault::FaultController;
 use pagestage_proto::*;
+use pagestage_store::PacingConfig;
+use pagestage_store::database::SharedSpace;
 use pagestage_store::database::{Command, CommandResult, Database, DatabaseConfig, Reply};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
@@ -50,6 +52,8 @@ pub struct Replica {
     pub directory: TempDir,
     pub environment: Rc<Environment>,
     pub config: DatabaseConfig,
+    /// Applies from the next restart.
+    pub pacing: PacingConfig,
     /// The entry at index `i` is `log[i - 1]`.
     pub log: Vec<Command>,
     pub epoch: Epoch,
@@ -78,8 +82,6 @@ impl Replica {
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let config = DatabaseConfig {
             image_file_size: ByteSize::kib(64),
-            compaction_rate: ByteSize::tib(1),
-            deletion_rate: ByteSize::tib(1),
             checkpoint_interval: Duration::MAX,
             ..DatabaseConfig::default()
         };
@@ -90,6 +92,7 @@ impl Replica {
             directory,
             environment,
             config,
+            pacing: PacingConfig::default(),
             log: Vec::new(),
             epoch: Epoch(0),
             generation_count: 0,
@@ -109,7 +112,7 @@ impl Replica {
             self.directory.path(),
             DATABASE,
             &self.config,
-            Default::default(),
+            SharedSpace::new(0, self.pacing).into(),
         )
         .unwrap();
         assert!(database.get_applied_index() >= durable_index);

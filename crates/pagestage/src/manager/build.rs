@@ -190,7 +190,6 @@ struct Participation {
 impl Participation {
     fn new(manager: &StorageManager, relation: RelationId, drop_request: Request) -> Self {
         manager.inner.joined_builds.lock().push(relation);
-        manager.inner.builder_batch.clear_added_pages();
         Self {
             manager: manager.clone(),
             relation,

@@ -17,9 +17,6 @@ use crate::staging::handles::HandleCache;
 use crate::state::State;
 use crate::{Error, MAX_BLOCK_COUNT, Result};
 
-/// A larger extension is sparse or written much later, and counts as this many blocks (R6).
-const MAX_PACED_BLOCKS: usize = 1024;
-
 impl StorageManager {
     /// Creates the fork if needed, and grows it with zero pages to at least `block_count`.
     ///
@@ -117,14 +114,7 @@ impl Attachment {
                 self.update_size(fence, fork, &compute_target)
             })?;
             let request = match growth {
-                Growth::Done { old_block_count } => {
-                    let added_count =
-                        compute_target(old_block_count).saturating_sub(old_block_count.into());
-                    let paced_count = (added_count as usize).min(MAX_PACED_BLOCKS);
-                    self.builder_batch.record_added_pages(paced_count);
-                    self.pace_builder(relation, paced_count);
-                    return Ok(old_block_count);
-                }
+                Growth::Done { old_block_count } => return Ok(old_block_count),
                 Growth::NeedsGrant { block_count } => Request::GrantBlocks {
                     relation,
                     fork,

@@ -12,18 +12,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
+use pagestage_scheduler::RequestKind;
 use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
 pub use self::build::{Build, BuildWorker};
-use self::pacing::BuilderBatch;
 use self::remote::RemoteReader;
 use crate::cache::CachedRelation;
 use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
 use crate::node::{Node, WAIT_SLICE};
-use crate::pacing::RequestKind;
 use crate::staging::handles::HandleCache;
 use crate::state::State;
 use crate::statistics::Statistic;
@@ -62,7 +61,6 @@ struct Attachment {
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
-    builder_batch: BuilderBatch,
     interrupt: InterruptCheck,
 }
 
@@ -102,7 +100,6 @@ impl StorageManager {
             handles,
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
-            builder_batch: BuilderBatch::default(),
             interrupt,
             node,
         };

@@ -82,10 +82,7 @@ impl StorageManager {
         };
         match inner.route_read(relation, fork, first_block, page_count, read_staged)? {
             Some(min_lsn) => inner.read_permanent(relation, fork, first_block, min_lsn, pages),
-            None => {
-                inner.pace_builder(relation, page_count);
-                Ok(())
-            }
+            None => Ok(()),
         }
     }
 

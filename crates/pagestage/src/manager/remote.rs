@@ -7,13 +7,13 @@ use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
     PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError, StoreNodeId,
 };
+use pagestage_scheduler::RequestKind;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::Result;
 use crate::node::Node;
-use crate::pacing::RequestKind;
 use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
 

@@ -169,7 +169,7 @@ impl Core {
                 .set_gauge(Statistic::PinnedCacheEntries, u64::from(pin_count) + 1);
             node.catalog.initialize_entry(index, &descriptor, begin_lsn);
             node.catalog.link_entry(index);
-            let context = BuildContext::new(node, relation, index, options, caller.id, begin_lsn);
+            let context = BuildContext::new(self, relation, index, options, caller.id, begin_lsn);
             registry
                 .builds
                 .insert(relation.generation, BuildRecord::new(context));

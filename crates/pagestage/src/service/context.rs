@@ -10,9 +10,9 @@ use pagestage_proto::{
 use pagestage_shmem::ProcessId;
 use parking_lot::Mutex;
 
+use super::Core;
 use crate::catalog::CatalogIndex;
 use crate::node::Node;
-use crate::pacing::PublisherLimiter;
 use crate::staging::segment::convert_to_bytes;
 use crate::state::State;
 use crate::{BuildOptions, PublishMode, Result};
@@ -36,7 +36,6 @@ pub(crate) struct BuildContext {
 /// Echoed in the progress, so that an operator can see that a control has arrived.
 #[derive(Clone, Copy)]
 struct OperatorSettings {
-    is_paused: bool,
     priority: u8,
     rate_cap: Option<u64>,
 }
@@ -72,15 +71,15 @@ impl Activity {
 
 impl BuildContext {
     pub(super) fn new(
-        node: &Node,
+        core: &Core,
         relation: RelationId,
         index: CatalogIndex,
         options: BuildOptions,
         builder: ProcessId,
         begin_lsn: Lsn,
     ) -> Self {
-        let limiter = PublisherLimiter(node.pacing.clone());
-        let control = Arc::new(PublishControl::with_node_limiter(limiter));
+        let node = &core.node;
+        let control = Arc::new(PublishControl::new(core.scheduler.clone()));
         let rate_cap = node.config.publish.rate_cap.map(|cap| cap.0);
         control.set_rate_cap(rate_cap);
         Self {
@@ -93,7 +92,6 @@ impl BuildContext {
             control,
             begin_time: Instant::now(),
             settings: Mutex::new(OperatorSettings {
-                is_paused: false,
                 priority: 1,
                 rate_cap,
             }),
@@ -129,8 +127,7 @@ impl BuildContext {
     pub(super) fn apply_control(&self, control: BuildControl) {
         let mut settings = self.settings.lock();
         match control {
-            BuildControl::Abort => {}
-            BuildControl::SetPaused(is_paused) => settings.is_paused = is_paused,
+            BuildControl::Abort | BuildControl::SetPaused(_) => {}
             BuildControl::SetPriority(priority) => settings.priority = priority,
             BuildControl::SetRateCap(rate_cap) => settings.rate_cap = rate_cap,
         }
@@ -157,11 +154,7 @@ impl BuildContext {
         let control_wait_reason = self.control.get_wait_reason();
         let mut activity = self.activity.lock();
         let phase = activity.phase;
-        let OperatorSettings {
-            is_paused,
-            priority,
-            rate_cap,
-        } = *self.settings.lock();
+        let OperatorSettings { priority, rate_cap } = *self.settings.lock();
         BuildProgress {
             build: self.id,
             relation: self.relation.number,
@@ -175,7 +168,7 @@ impl BuildContext {
                 sent_bytes
             }),
             elapsed_ms: self.begin_time.elapsed().as_millis() as u64,
-            is_paused,
+            is_paused: self.control.is_paused(),
             priority,
             rate_cap,
         }

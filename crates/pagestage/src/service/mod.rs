@@ -30,17 +30,18 @@ use std::time::Duration;
 use pagestage_client::{LogAppender, StoreClient};
 use pagestage_fault::hit;
 use pagestage_proto::{AbortReason, Epoch, ReadPoint};
+use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex};
 
 pub(crate) use self::context::BuildContext;
 use self::directories::NodeDirectories;
 use self::late_records::LateRecordFilter;
+pub(crate) use self::pacing::ForegroundLoad;
 use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
 use crate::log::{LogClass, LogWriter, Reservation};
 use crate::node::Node;
-use crate::pacing::RateLimiter;
 use crate::{Error, NodeConfig, Result};
 
 /// How long [`Service::shutdown`] waits for the store to acknowledge the log.
@@ -61,8 +62,8 @@ pub(crate) struct Core {
     registry: Mutex<Registry>,
     registry_changed: Condvar,
     directories: NodeDirectories,
-    /// Limits the bytes that are freed from segment files (R6).
-    deletion_limiter: RateLimiter,
+    /// Admits all background work of the node (R6).
+    scheduler: Arc<Scheduler>,
     log_writer: LogWriter,
     /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
     client: Mutex<StoreClient>,
@@ -101,7 +102,7 @@ impl Service {
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
         service.spawn_thread("deletion", deletion::delete_segments)?;
         service.spawn_thread("writeback", writeback::write_back_segments)?;
-        service.spawn_thread("pacing", pacing::adapt_rates)?;
+        service.spawn_thread("scheduler", pacing::run_scheduler)?;
         tracing::info!(database = %config.database, %epoch, "the compute node admits processes");
         Ok(service)
     }
@@ -109,6 +110,16 @@ impl Service {
     /// Fails with [`Error::NodeStopped`] once the node must be reset.
     pub fn check_health(&self) -> Result<()> {
         self.core.node.check_not_stopped()
+    }
+
+    /// Replaces the `pacing` settings of the running node.
+    pub fn set_pacing(&self, pacing: PacingConfig) -> Result<()> {
+        pacing.validate().map_err(|detail| Error::InvalidConfig {
+            key: "pacing".into(),
+            detail,
+        })?;
+        self.core.scheduler.set_config(pacing);
+        Ok(())
     }
 
     /// Registers the node's [`crate::Statistics`] and the progress of its builds.
@@ -206,11 +217,11 @@ impl Core {
         let registry = Mutex::new(registry);
         Ok((
             Self {
+                scheduler: Arc::new(Scheduler::new(node.config.pacing)),
                 node,
                 process,
                 registry,
                 registry_changed: Condvar::new(),
-                deletion_limiter: RateLimiter::default(),
                 directories,
                 log_writer,
                 client: Mutex::new(client.clone()),

@@ -1,18 +1,18 @@
 //! Steady write-back of segment files (S4).
 //!
 //! Left alone, the kernel writes a large file's dirty pages all at once, which stalls other I/O
-//! on that disk. This thread sweeps the files at a bounded rate shortly before that happens. It gives
+//! on that disk. This thread sweeps the files in scheduled steps shortly before that happens. It gives
 //! no durability and evicts nothing, and a build that ends before its first sweep writes no disk block.
 
 use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::RelationId;
+use pagestage_scheduler::{TICK_INTERVAL, Work};
 use pagestage_shmem::{get_cache_state, start_writeback, wait_for_writeback};
 
 use super::Core;
 use crate::Result;
-use crate::node::Node;
 use crate::staging::file::is_on_tmpfs;
 use crate::staging::segment::Run;
 use crate::statistics::Statistic;
@@ -23,11 +23,6 @@ const DEFAULT_DIRTY_EXPIRE_CENTISECONDS: u64 = 3000;
 
 /// Fraction of the kernel's background threshold at which sweeps start before they are due.
 const START_DIRTY_FRACTION: f64 = 0.75;
-
-/// Multiples of `staging.writeback_rate` at that fraction and at the threshold. In between, the rate
-/// settles at that of the builders, which the node's query latency limits (R6).
-const MIN_RATE_FACTOR: f64 = 0.125;
-const MAX_RATE_FACTOR: f64 = 8.0;
 
 /// Age at which the number of dirty pages is read again.
 const SAMPLE_LIFETIME: Duration = Duration::from_millis(50);
@@ -40,13 +35,10 @@ pub(super) fn write_back_segments(core: &Core) -> Result<()> {
     while !node.wait_for_stop(interval.min(MAX_CHECK_INTERVAL)) {
         let candidates = core.registry.lock().space.schedule_writebacks(interval);
         for (files, is_due) in candidates {
-            let mut get_rate = || {
-                let factor = pressure.get_rate_factor().max(is_due.into());
-                (factor > 0.0).then_some(factor * node.config.staging.writeback_rate.0 as f64)
-            };
+            let mut is_needed = || is_due || pressure.is_high();
             for segment in files.list_runs(node, usize::MAX) {
-                if get_rate().is_some() {
-                    write_back_segment(node, files.relation, segment, &mut get_rate);
+                if is_needed() {
+                    write_back_segment(core, files.relation, segment, &mut is_needed);
                 }
             }
         }
@@ -54,13 +46,14 @@ pub(super) fn write_back_segments(core: &Core) -> Result<()> {
     Ok(())
 }
 
-/// Sweeps `segment` for as long as `get_rate` returns a rate in bytes per second.
+/// Sweeps `segment` for as long as `is_needed` returns true.
 fn write_back_segment(
-    node: &Node,
+    core: &Core,
     relation: RelationId,
     segment: Run,
-    mut get_rate: impl FnMut() -> Option<f64>,
+    mut is_needed: impl FnMut() -> bool,
 ) {
+    let node = &core.node;
     // No fence is needed, as nothing is read or written. A missing file was deleted.
     let Ok(file) = File::open(node.segments.get_path(relation, &segment)) else {
         return;
@@ -72,23 +65,29 @@ fn write_back_segment(
         .segments
         .split_blocks(segment.fork, segment.blocks, STEP_BLOCKS);
     for step in steps {
-        let Some(rate) = get_rate().filter(|_| !node.is_stopped()) else {
+        if !is_needed() || node.is_stopped() {
             return;
-        };
+        }
         let (offset, length) = (step.file_offset, step.count_bytes());
         // A kernel that cannot count them is paced as if every page were dirty.
         let dirty_bytes =
             get_cache_state(&file, offset, length).map_or(length, |state| state.dirty_bytes);
         if dirty_bytes > 0 {
-            let start_time = Instant::now();
+            while (core
+                .scheduler
+                .acquire(Work::Writeback, dirty_bytes, TICK_INTERVAL))
+            .is_none()
+            {
+                if node.is_stopped() {
+                    return;
+                }
+            }
             // Without the wait, steps would queue ahead of other I/O on a disk that is slower than
             // the rate. A failed write-back surfaces as a hash mismatch when the page is read (S5).
             let _ = start_writeback(&file, offset, length)
                 .and_then(|()| wait_for_writeback(&file, offset, length));
             node.statistics
                 .add_for_service(Statistic::WritebackBytes, dirty_bytes);
-            let step_time = Duration::from_secs_f64(dirty_bytes as f64 / rate);
-            node.wait_for_stop(step_time.saturating_sub(start_time.elapsed()));
         }
     }
 }
@@ -105,7 +104,7 @@ fn compute_default_interval() -> Duration {
 
 /// How near the machine's dirty pages are to the kernel's background threshold.
 struct DirtyPressure {
-    rate_factor: f64,
+    is_high: bool,
     sample_time: Instant,
 }
 
@@ -114,32 +113,26 @@ impl DirtyPressure {
     fn measure() -> Self {
         let vmstat = fs::read_to_string("/proc/vmstat").unwrap_or_default();
         Self {
-            rate_factor: compute_rate_factor(&vmstat).unwrap_or(1.0),
+            is_high: is_near_threshold(&vmstat).unwrap_or(true),
             sample_time: Instant::now(),
         }
     }
 
-    /// Returns the multiple of `staging.writeback_rate` that is needed, which may be zero.
-    fn get_rate_factor(&mut self) -> f64 {
+    fn is_high(&mut self) -> bool {
         if self.sample_time.elapsed() > SAMPLE_LIFETIME {
             *self = Self::measure();
         }
-        self.rate_factor
+        self.is_high
     }
 }
 
-fn compute_rate_factor(vmstat: &str) -> Option<f64> {
+fn is_near_threshold(vmstat: &str) -> Option<bool> {
     let get_counter = |prefix| {
         let value = vmstat.lines().find_map(|line| line.strip_prefix(prefix));
         value?.parse::<f64>().ok()
     };
     let dirty_fraction = get_counter("nr_dirty ")? / get_counter("nr_dirty_background_threshold ")?;
-    let excess = (dirty_fraction - START_DIRTY_FRACTION) / (1.0 - START_DIRTY_FRACTION);
-    Some(if excess > 0.0 {
-        (excess * MAX_RATE_FACTOR).clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR)
-    } else {
-        0.0
-    })
+    Some(dirty_fraction > START_DIRTY_FRACTION)
 }
 
 #[cfg(test)]
@@ -147,13 +140,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rate_rises_from_three_quarters_of_the_background_threshold() {
-        for (dirty_count, expected) in [(300, 0.0), (301, 0.125), (350, 4.0), (700, 8.0)] {
+    fn pressure_is_high_from_three_quarters_of_the_background_threshold() {
+        for (dirty_count, expected) in [(300, false), (301, true), (700, true)] {
             let vmstat = format!(
                 "nr_dirty_threshold 800\nnr_dirty_background_threshold 400\nnr_dirty {dirty_count}\n"
             );
-            assert_eq!(compute_rate_factor(&vmstat), Some(expected));
+            assert_eq!(is_near_threshold(&vmstat), Some(expected));
         }
-        assert_eq!(compute_rate_factor(""), None);
+        assert_eq!(is_near_threshold(""), None);
     }
 }

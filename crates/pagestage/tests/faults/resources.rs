@@ -37,9 +37,13 @@ fn small_builds_under_load_leave_a_bounded_backlog_and_do_not_hurry_a_large_one(
     for _ in 0..100 {
         node.stage_build(NUMBER, 1).finish(|_| Ok(())).unwrap();
     }
-    wait_until(|| match node.manager.get_statistics().pending_deletions {
-        16 => Ok(()),
-        count => Err(format!("{count} deletions are pending")),
+    // The last build's deletion is queued after `finish` has returned.
+    wait_until(|| {
+        let pending_count = node.manager.get_statistics().pending_deletions;
+        match (pending_count, node.list_staged_files().len()) {
+            (16, 16) => Ok(()),
+            counts => Err(format!("pending deletions and files: {counts:?}")),
+        }
     });
     let mut paths = node.list_staged_files();
     paths.retain(|path| *path != large_file);

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 
 use pagestage_fault::{DurableFile, Mutation, check_io, is_mutated};
 use pagestage_proto::BuildId;
+use pagestage_scheduler::{Scheduler, Truncation, truncate_step};
 use pagestage_shmem::{start_writeback, wait_for_writeback};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-use crate::bulk::admission::Admission;
 use crate::disk::sync_directory;
 
 const FILE_SUFFIX: &str = ".extents";
@@ -88,23 +88,20 @@ pub(super) fn punch_hole(path: &Path, offset: u64, byte_count: u64) -> io::Resul
     Ok(rustix::fs::fallocate(file, flags, offset, byte_count)?)
 }
 
-/// Frees up to `max_bytes` at the end of `path`, or unlinks it if it is empty. Returns the freed
-/// bytes, which are zero once the file is gone.
-pub(super) fn shrink_file(path: &Path, max_bytes: u64) -> io::Result<u64> {
+/// Frees one step at the end of `path`, or unlinks it if it is empty. Returns `None` once it is gone.
+pub(super) fn shrink_file(path: &Path) -> io::Result<Option<Truncation>> {
     let file = match File::options().write(true).open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(0),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let file_bytes = file.metadata()?.len();
     // Neither step is synced: a file that reappears after a crash is reclaimed again.
-    if file_bytes > 0 {
+    if file.metadata()?.len() > 0 {
         check_io("bulk.reclaim.truncate")?;
-        file.set_len(file_bytes.saturating_sub(max_bytes))?;
+        truncate_step(&file, 0).map(Some)
     } else {
         check_io("bulk.reclaim.unlink")?;
-        fs::remove_file(path)?;
+        fs::remove_file(path).map(|()| None)
     }
-    Ok(file_bytes.min(max_bytes))
 }
 
 /// The only writer of one file. It syncs each extent before it writes the next, and is not reused
@@ -140,9 +137,9 @@ impl FileAppender {
         mut self,
         extent: &[u8],
         mode: IoMode,
-        admission: &Admission,
+        scheduler: &Scheduler,
     ) -> io::Result<Self> {
-        if let Err(error) = self.write_and_sync(extent, mode, admission) {
+        if let Err(error) = self.write_and_sync(extent, mode, scheduler) {
             // A failed fsync is never retried (R7). If the truncation fails too, recovery reads the
             // last extent from the disk before it trusts it.
             let _ = self.file.set_len(self.length);
@@ -152,11 +149,11 @@ impl FileAppender {
         Ok(self)
     }
 
-    fn write_and_sync(&self, extent: &[u8], mode: IoMode, admission: &Admission) -> io::Result<()> {
+    fn write_and_sync(&self, extent: &[u8], mode: IoMode, scheduler: &Scheduler) -> io::Result<()> {
         check_io("bulk.extent.write")?;
         let file = self.file.as_file();
         set_io_mode(file, mode)?;
-        admission.write_paced(extent, |chunk, chunk_offset| {
+        scheduler.write_in_chunks(extent, |chunk, chunk_offset| {
             let (offset, byte_count) = (self.length + chunk_offset, chunk.len() as u64);
             self.file.write_all_at(chunk, offset)?;
             if mode == IoMode::Cached {
@@ -165,7 +162,7 @@ impl FileAppender {
                 start_writeback(file, offset, byte_count)?;
                 wait_for_writeback(file, offset, byte_count)?;
             }
-            Ok(())
+            io::Result::Ok(())
         })?;
         check_io("bulk.extent.fsync")?;
         if is_mutated(Mutation::CommitBeforeExtentsDurable) {

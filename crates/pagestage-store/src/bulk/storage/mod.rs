@@ -16,10 +16,10 @@ use std::sync::{Arc, Once};
 
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex};
 use pagestage_proto::{BuildId, ExtentId};
+use pagestage_scheduler::Scheduler;
 use parking_lot::{Mutex, RwLock};
 
 use super::BulkConfig;
-use super::admission::Admission;
 use super::buffer::ExtentBuffer;
 use super::metrics::BulkMetrics;
 pub(super) use file::IoMode;
@@ -167,7 +167,7 @@ impl ExtentStorage {
         index: ExtentIndex,
         extent: &[u8],
         mode: IoMode,
-        admission: &Admission,
+        scheduler: &Scheduler,
     ) -> io::Result<()> {
         let build_id = index.header.id.build;
         let build = self.find_build(build_id).unwrap_or_else(|| {
@@ -186,7 +186,7 @@ impl ExtentStorage {
         let appender = self.take_appender(build_id, &build)?;
         let stored_extent = StoredExtent::new(index, appender.id, appender.length);
         let path = appender.id.to_path(&self.directory);
-        let appender = (appender.append(extent, mode, admission)).map_err(|error| {
+        let appender = (appender.append(extent, mode, scheduler)).map_err(|error| {
             if stored_extent.offset == 0 {
                 self.discard_file(&build, stored_extent.file);
             }
@@ -235,15 +235,15 @@ impl ExtentStorage {
         (files.into_iter()).for_each(|file| self.discard_file(&build, file));
     }
 
-    /// Frees up to `max_bytes` of one obsolete file, and returns the freed bytes, or `None` if no
+    /// Frees one step of one obsolete file, and returns the freed bytes, or `None` if no
     /// such file remains. After an error the file is retried after the others.
-    pub fn shrink_obsolete_files(&self, max_bytes: u64) -> Option<io::Result<u64>> {
+    pub fn shrink_obsolete_files(&self) -> Option<io::Result<u64>> {
         let (path, file_bytes) = self.obsolete_files.lock().pop()?;
-        let result = file::shrink_file(&path, max_bytes).map_err(describe_error("delete", &path));
+        let result = file::shrink_file(&path).map_err(describe_error("delete", &path));
         let remaining_bytes = match result {
-            Ok(0) => 0,
-            Ok(freed_bytes) => {
-                let remaining_bytes = file_bytes.saturating_sub(freed_bytes);
+            Ok(None) => 0,
+            Ok(Some(step)) => {
+                let remaining_bytes = file_bytes.min(step.remaining_bytes);
                 self.obsolete_files.lock().push((path, remaining_bytes));
                 remaining_bytes
             }
@@ -253,7 +253,7 @@ impl ExtentStorage {
             }
         };
         (self.metrics.reclaim_backlog_bytes).dec_by((file_bytes - remaining_bytes) as i64);
-        Some(result)
+        Some(result.map(|step| step.unwrap_or_default().freed_bytes))
     }
 
     fn find_build(&self, id: BuildId) -> Option<Arc<StoredBuild>> {

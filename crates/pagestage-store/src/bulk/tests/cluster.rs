@@ -11,10 +11,12 @@ use bytesize::ByteSize;
 use pagestage_client::bulk::{
     PageSource, PublishControl, Replication, SourceError, UploadConfig, Uploader,
 };
-use pagestage_client::rate_control::LatencySamples;
 use pagestage_client::{ClientConfig, StoreClient};
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentIndex};
 use pagestage_proto::*;
+use pagestage_scheduler::{
+    LatencyHistograms, PacingConfig, RequestKind, Scheduler, create_histograms, record_latency,
+};
 use pagestage_transport::{Channel, Connection, Connector, Role, Server, ServerConfig};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -79,6 +81,7 @@ pub struct ScriptedLog {
 
 struct NodeView {
     has_replica: bool,
+    latencies: Arc<LatencyHistograms>,
     log: Arc<Mutex<ScriptedLog>>,
 }
 
@@ -110,12 +113,8 @@ impl ClusterView for NodeView {
         self.log.lock().map.version
     }
 
-    fn count_pending_log_writes(&self) -> u32 {
-        0
-    }
-
-    fn take_log_write_latencies(&self) -> LatencySamples {
-        LatencySamples::default()
+    fn advance_scheduler(&self, scheduler: &Scheduler) -> u64 {
+        scheduler.advance(&self.latencies)
     }
 
     fn relocate_extents(
@@ -136,6 +135,7 @@ impl ClusterView for NodeView {
 
 struct TestNode {
     store: Arc<Mutex<Option<Arc<BulkStore>>>>,
+    latencies: Arc<LatencyHistograms>,
     _server: Server,
 }
 
@@ -172,6 +172,33 @@ impl TestCluster {
         (cluster.log.lock().map.placements).insert(BUILD.database, vec![StoreNodeId(0)]);
         (0..node_count).for_each(|_| cluster.add_node());
         cluster
+    }
+
+    /// Starts nodes that grant one byte per second.
+    pub fn start_throttled(node_count: usize) -> Self {
+        let cluster = Self::start(node_count);
+        (0..node_count).for_each(|index| cluster.set_max_rate(index, Some(ByteSize(1))));
+        cluster
+    }
+
+    pub fn set_max_rate(&self, index: usize, max_rate: Option<ByteSize>) {
+        let scheduler = self.get_store(index).node.scheduler.clone();
+        scheduler.set_config(PacingConfig {
+            max_rate,
+            ..PacingConfig::default()
+        });
+        wait_until(|| scheduler.get_rate().is_some() == max_rate.is_some());
+    }
+
+    /// Reports one foreground read to each node.
+    pub fn record_reads(&self) {
+        for node in &self.nodes {
+            record_latency(
+                &node.latencies,
+                RequestKind::PageRead,
+                Duration::from_millis(1),
+            );
+        }
     }
 
     pub fn add_node(&mut self) {
@@ -226,6 +253,7 @@ impl TestCluster {
         map.members.insert(index, member);
         TestNode {
             store,
+            latencies: Arc::new(create_histograms()),
             _server: server,
         }
     }
@@ -238,6 +266,7 @@ impl TestCluster {
     pub fn start_node(&mut self, index: usize) -> std::io::Result<()> {
         let view = NodeView {
             has_replica: index == 0,
+            latencies: self.nodes[index].latencies.clone(),
             log: self.log.clone(),
         };
         *self.nodes[index].store.lock() = Some(BulkStore::open(
@@ -246,6 +275,7 @@ impl TestCluster {
             self.config.clone(),
             Connector::new(self.get_cluster_id(), None).unwrap(),
             Arc::new(view),
+            Arc::default(),
         )?);
         Ok(())
     }

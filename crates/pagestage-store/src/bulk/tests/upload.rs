@@ -13,7 +13,6 @@ use pagestage_proto::*;
 use pagestage_transport::Role;
 
 use super::cluster::*;
-use crate::bulk::ForegroundKind;
 
 /// On this file system, every file is in the page cache.
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
@@ -182,7 +181,7 @@ fn full_store_fails_the_upload_and_serves_reads() {
 
 #[test]
 fn cancel_ends_a_paused_capped_or_throttled_upload() {
-    let cluster = TestCluster::start_with_config(3, |config| config.max_rate = Some(ByteSize(1)));
+    let cluster = TestCluster::start_throttled(3);
     let cases = [
         (BuildControl::SetPaused(true), WaitReason::Paused),
         (BuildControl::SetRateCap(Some(1)), WaitReason::RateCap),
@@ -203,9 +202,29 @@ fn cancel_ends_a_paused_capped_or_throttled_upload() {
 }
 
 #[test]
+fn upload_that_is_shown_as_paused_sends_nothing() {
+    let cluster = TestCluster::start_throttled(3);
+    let (mut uploader, control) = cluster.create_uploader();
+    let upload =
+        thread::spawn(move || uploader.upload_pass(&[(Fork::MAIN, 0..64)], &GeneratedPages(0)));
+    wait_until(|| control.get_wait_reason() == Some(WaitReason::Credits));
+    control.apply_control(BuildControl::SetPaused(true));
+    wait_until(|| control.is_paused());
+
+    let count_stored_bytes = || [0, 1, 2].map(|index| cluster.get_store(index).get_stored_bytes());
+    let stored_bytes = count_stored_bytes();
+    (0..3).for_each(|index| cluster.set_max_rate(index, None));
+    thread::sleep(Duration::from_millis(300));
+    assert_eq!(count_stored_bytes(), stored_bytes);
+
+    control.apply_control(BuildControl::SetPaused(false));
+    upload.join().unwrap().unwrap();
+    assert_ne!(count_stored_bytes(), stored_bytes);
+}
+
+#[test]
 fn log_credits_wait_for_a_throttling_replica_and_not_for_a_dead_one() {
-    let mut cluster =
-        TestCluster::start_with_config(2, |config| config.max_rate = Some(ByteSize(1)));
+    let mut cluster = TestCluster::start_throttled(2);
     let control = Arc::<PublishControl>::default();
     let mut pacer = CreditPacer::new(
         cluster.create_client(),
@@ -285,14 +304,12 @@ fn only_a_leader_with_foreground_load_caches_new_extents() {
     cluster = TestCluster::start(3);
     let stores = [0, 1, 2].map(|index| cluster.get_store(index));
     let add_load = || {
-        for store in &stores {
-            store.record_foreground_latency(ForegroundKind::Read, Duration::from_millis(1));
-        }
+        cluster.record_reads();
         thread::sleep(Duration::from_millis(1));
     };
     wait_until(|| {
         add_load();
-        (stores.iter()).all(|store| store.node.admission.has_foreground_load())
+        (stores.iter()).all(|store| store.node.scheduler.has_foreground_load())
     });
     let extents = thread::scope(|scope| {
         let upload = scope.spawn(|| cluster.upload_pages(2048).get_extents());

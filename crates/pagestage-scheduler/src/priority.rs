@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{getpriority_process, setpriority_process};
 
+const BULK_NICE: i32 = 5;
+
 /// Time that a bulk thread runs between two yields while the CPU is not contended.
 const MIN_RUN_TIME: Duration = Duration::from_micros(100);
 
@@ -29,16 +31,16 @@ pub fn yield_cpu_if_due() {
     }
 }
 
-/// Raises the calling thread's nice value to at least `nice`. Without privileges this cannot be
+/// Raises the calling thread's nice value to at least 5. Without privileges this cannot be
 /// undone, so the thread must do only bulk work afterwards.
 ///
 /// `SCHED_IDLE` is not used: on a saturated machine it would stop the build, and would stall a
 /// thread while it holds a lock that a query needs.
-pub fn lower_thread_priority(nice: i32) {
+pub fn lower_thread_priority() {
     let thread = Some(rustix::thread::gettid());
     let result = getpriority_process(thread)
-        .and_then(|current_nice| setpriority_process(thread, nice.max(current_nice)));
+        .and_then(|current_nice| setpriority_process(thread, BULK_NICE.max(current_nice)));
     if let Err(error) = result {
-        tracing::debug!(%error, nice, "cannot lower the priority of a bulk thread");
+        tracing::debug!(%error, "cannot lower the priority of a bulk thread");
     }
 }

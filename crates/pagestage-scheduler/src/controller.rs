@@ -1,0 +1,203 @@
+//! The feedback loop: it finds the highest rate at which latency stays near its baseline.
+//!
+//! The baseline is the latency of *quiet* ticks, in which the node has no background work or runs it
+//! at the floor. If latency rises for another reason, the rate falls to the floor, the baseline
+//! follows, and the rate recovers. The controller reads no clock.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use crate::latency::LatencySamples;
+use crate::queue::Usage;
+use crate::{PacingConfig, RequestKind, TICK_INTERVAL};
+
+const TICKS_PER_SECOND: usize = 1000 / TICK_INTERVAL.as_millis() as usize;
+
+/// A kind of request with fewer arrivals than this in the last second sets no limit.
+const MIN_REQUESTS_PER_SECOND: u32 = 10;
+
+/// A window ends when it has both minimums.
+const MIN_WINDOW_TICKS: u32 = 4;
+const MIN_WINDOW_SAMPLES: u32 = 8;
+
+/// The baseline is the median of this many quiet windows, and at most the slowest of the latest few.
+const BASELINE_WINDOW_COUNT: usize = 31;
+const LATEST_WINDOW_COUNT: usize = 4;
+
+/// After this many windows without a quiet one, the rate stays at the floor until it has one.
+const PROBE_PERIOD_WINDOWS: u32 = 100;
+
+/// Ticks at the floor in which the work in progress ends.
+const DRAIN_TICKS: u32 = 8;
+
+/// Rate of the first work under load. Later work starts where the last one ended.
+const INITIAL_RATE: f64 = (256 << 20) as f64;
+
+/// A window multiplies the rate by (threshold / latency) to this power, within the bounds below.
+const GAIN: f64 = 0.5;
+const MIN_RATE_FACTOR: f64 = 0.7;
+const MAX_RATE_FACTOR: f64 = 1.2;
+
+/// Each window also adds this. Nodes that share a resource get the same factors, and would otherwise
+/// keep any difference between their rates.
+const RATE_INCREMENT: f64 = (1 << 20) as f64;
+
+/// The rate grows only up to this multiple of what is used, so that a decrease has effect.
+const MAX_UNUSED_RATE_FACTOR: f64 = 1.5;
+
+/// A write of the log is one part of a commit, and may slow down by this multiple of the allowance.
+const LOG_WRITE_ALLOWANCE_FACTOR: f64 = 3.0;
+
+#[derive(Debug, Default)]
+struct Window {
+    samples: LatencySamples,
+    tick_count: u32,
+    cost_bytes: u64,
+}
+
+impl Window {
+    /// Adds one tick. If that ends the window, returns its latency in seconds and its used rate.
+    fn add_tick(&mut self, samples: &LatencySamples, usage: Usage) -> Option<(f64, f64)> {
+        self.samples.add_samples(samples);
+        self.tick_count += 1;
+        self.cost_bytes += usage.cost_bytes;
+        if self.tick_count < MIN_WINDOW_TICKS || self.samples.count_samples() < MIN_WINDOW_SAMPLES {
+            return None;
+        }
+        let window = std::mem::take(self);
+        let seconds = (TICK_INTERVAL * window.tick_count).as_secs_f64();
+        let used_rate = window.cost_bytes as f64 / seconds;
+        Some((window.samples.compute_rms_seconds(), used_rate))
+    }
+}
+
+/// The state of the loop for one kind of request.
+#[derive(Debug)]
+struct Signal {
+    kind: RequestKind,
+    /// The request count of each tick of the last second, newest first.
+    request_counts: VecDeque<u32>,
+    quiet_window: Window,
+    work_window: Window,
+    /// Newest first.
+    quiet_latencies: VecDeque<f64>,
+    windows_since_quiet: u32,
+    rate: f64,
+}
+
+impl Signal {
+    fn new(kind: RequestKind) -> Self {
+        Self {
+            kind,
+            request_counts: VecDeque::new(),
+            quiet_window: Window::default(),
+            work_window: Window::default(),
+            quiet_latencies: VecDeque::new(),
+            windows_since_quiet: 0,
+            rate: INITIAL_RATE,
+        }
+    }
+
+    /// Processes one tick, and returns the limit for the next.
+    fn advance(
+        &mut self,
+        config: &PacingConfig,
+        samples: &LatencySamples,
+        usage: Usage,
+        is_quiet: bool,
+    ) -> Option<f64> {
+        self.request_counts.truncate(TICKS_PER_SECOND - 1);
+        self.request_counts.push_front(samples.count_samples());
+        if self.request_counts.iter().sum::<u32>() < MIN_REQUESTS_PER_SECOND {
+            return None;
+        }
+        if is_quiet {
+            if let Some((latency, _)) = self.quiet_window.add_tick(samples, usage) {
+                self.quiet_latencies.truncate(BASELINE_WINDOW_COUNT - 1);
+                self.quiet_latencies.push_front(latency);
+                self.windows_since_quiet = 0;
+            }
+        } else {
+            self.quiet_window = Window::default();
+        }
+        let needs_probe = usage.is_active
+            && (self.quiet_latencies.is_empty()
+                || self.windows_since_quiet >= PROBE_PERIOD_WINDOWS);
+        if needs_probe {
+            return Some(0.0);
+        }
+        if usage.is_active
+            && let Some((latency, used_rate)) = self.work_window.add_tick(samples, usage)
+        {
+            self.windows_since_quiet += 1;
+            self.adjust_rate(config, latency, used_rate);
+        }
+        Some(self.rate)
+    }
+
+    fn compute_baseline(&self) -> f64 {
+        let mut latencies = Vec::from(self.quiet_latencies.clone());
+        let latest = latencies.iter().take(LATEST_WINDOW_COUNT);
+        let slowest_latest = latest.copied().fold(0.0, f64::max);
+        latencies.sort_unstable_by(f64::total_cmp);
+        latencies[latencies.len() / 2].min(slowest_latest)
+    }
+
+    fn adjust_rate(&mut self, config: &PacingConfig, latency: f64, used_rate: f64) {
+        let baseline = self.compute_baseline();
+        let mut allowance =
+            (baseline * (config.latency_ratio - 1.0)).max(config.latency_slack.as_secs_f64());
+        if self.kind == RequestKind::LogWrite {
+            allowance *= LOG_WRITE_ALLOWANCE_FACTOR;
+        }
+        let factor = ((baseline + allowance) / latency).powf(GAIN);
+        let max_rate = (self.rate.max(INITIAL_RATE)).max(MAX_UNUSED_RATE_FACTOR * used_rate);
+        self.rate = (self.rate * factor.clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR) + RATE_INCREMENT)
+            .min(max_rate)
+            .max(config.min_rate.0 as f64);
+        tracing::trace!(kind = ?self.kind, baseline, latency, used_rate, self.rate, "measured a window");
+    }
+}
+
+/// Turns foreground latencies into the rate of all background work.
+#[derive(Debug)]
+pub(crate) struct Controller {
+    signals: [Signal; RequestKind::ALL.len()],
+    floor_tick_count: u32,
+}
+
+impl Default for Controller {
+    fn default() -> Self {
+        Self {
+            signals: RequestKind::ALL.map(Signal::new),
+            floor_tick_count: 0,
+        }
+    }
+}
+
+impl Controller {
+    /// Processes the tick that has just ended. Returns the rate for the next one, or `None` if there
+    /// are no foreground requests to protect.
+    pub fn advance(
+        &mut self,
+        config: &PacingConfig,
+        take_samples: impl Fn(RequestKind) -> LatencySamples,
+        usage: Usage,
+    ) -> Option<f64> {
+        let min_rate = config.min_rate.0 as f64;
+        let is_quiet = !usage.is_active || self.floor_tick_count > DRAIN_TICKS;
+        let rate = (self.signals.iter_mut())
+            .filter_map(|signal| {
+                signal.advance(config, &take_samples(signal.kind), usage, is_quiet)
+            })
+            .reduce(f64::min)
+            .map(|rate| rate.max(min_rate));
+        self.floor_tick_count = match rate == Some(min_rate) {
+            true => self.floor_tick_count.saturating_add(1),
+            false => 0,
+        };
+        rate
+    }
+}
