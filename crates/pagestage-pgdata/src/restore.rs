@@ -3,6 +3,7 @@
 //! The result is a data directory that has crashed at its base copy and lost its WAL. Its first
 //! start fetches the WAL from the store, like that of any directory that is behind.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Component, Path, PathBuf};
@@ -139,6 +140,7 @@ fn unpack_archive(options: &RestoreOptions, input: impl Read) -> Result<()> {
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
     archive.set_preserve_mtime(false);
+    let mut locations = BTreeSet::new();
     for entry in archive.entries().with_path("unpack into", directory)? {
         let mut entry = entry.with_path("unpack into", directory)?;
         let name = entry
@@ -162,7 +164,10 @@ fn unpack_archive(options: &RestoreOptions, input: impl Read) -> Result<()> {
         });
         match entry.link_name().with_path("unpack", &path)? {
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
-                options.tablespace_mapping.check_unused(&location)?;
+                // Redo keeps the link of a dropped tablespace if a later one has its location.
+                if locations.insert(location.to_path_buf()) {
+                    options.tablespace_mapping.check_unused(&location)?;
+                }
                 options.tablespace_mapping.create_link(&location, &path)?;
             }
             _ => {
@@ -233,30 +238,26 @@ fn complete_directory(directory: &Path) -> Result<()> {
 
 /// Removes what the restore has created in `directory` and in its tablespaces.
 fn empty_directory(directory: &Path) -> Result<()> {
-    let mut paths = Vec::new();
     for tablespace in list_tablespaces(directory)? {
         // A link exists only if its target had no such entry.
-        let names = state_file::list_directory(&tablespace)?;
-        paths.extend(
-            names
-                .iter()
-                .filter(|name| name.starts_with("PG_"))
-                .map(|name| tablespace.join(name)),
-        );
+        remove_entries(&tablespace, "PG_")?;
     }
-    paths.extend(
-        state_file::list_directory(directory)?
-            .iter()
-            .map(|name| directory.join(name)),
-    );
-    paths.iter().try_for_each(|path| {
+    remove_entries(directory, "")
+}
+
+/// Removes the entries of `directory` whose names start with `prefix`.
+fn remove_entries(directory: &Path, prefix: &str) -> Result<()> {
+    let names = state_file::list_directory(directory)?;
+    for name in names.iter().filter(|name| name.starts_with(prefix)) {
+        let path = directory.join(name);
         if path.is_dir() {
-            fs::remove_dir_all(path)
+            fs::remove_dir_all(&path)
         } else {
-            fs::remove_file(path)
+            fs::remove_file(&path)
         }
-        .with_path("remove", path)
-    })
+        .with_path("remove", &path)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pagestage_cluster::LocalCluster;
@@ -27,7 +28,8 @@ pub struct Relation {
     is_valid: bool,
     /// A transaction older than the index prevents its use.
     has_xmin_limit: bool,
-    /// `None` if a prepared transaction has an exclusive lock on its table or any of its indexes.
+    /// `None` if a prepared transaction has an exclusive lock on its table, or an index or TOAST
+    /// relation of that table.
     block_count: Option<i64>,
     is_user_defined: bool,
 }
@@ -35,11 +37,12 @@ pub struct Relation {
 /// Shared catalogs, and temporary relations that a crash has left in the catalog, are omitted.
 pub fn list_relations(session: &mut Session) -> Result<Vec<Relation>> {
     let rows = session.query_rows(&format!(
-        "WITH locked AS MATERIALIZED (
+        "WITH owners AS MATERIALIZED (
              SELECT coalesce(indrelid, relation) AS oid
              FROM pg_locks LEFT JOIN pg_index ON indexrelid = relation
              WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL
-             AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+         locked AS (TABLE owners UNION SELECT oid FROM pg_class WHERE reltoastrelid IN (TABLE owners))
          SELECT class.oid::regclass::text, relkind::text, relpersistence::text, spcname::text,
                 pg_database.oid::bigint << 32 | pg_relation_filenode(class.oid)::bigint,
                 pg_relation_filepath(class.oid), indrelid::regclass::text,
@@ -235,28 +238,49 @@ pub fn remove_orphaned_files(
     session.run_statement("CHECKPOINT")?;
     let directories: Vec<String> = session.query_column(&format!(
         "SELECT CASE spcname WHEN 'pg_default' THEN 'base'
-                ELSE format('pg_tblspc/%s/PG_17_%s', pg_tablespace.oid, catalog_version_no) END
-                || '/' || pg_database.oid
-         FROM pg_tablespace, pg_database, pg_control_system()
-         WHERE NOT datistemplate AND spcname NOT IN ('pg_global', '{}')",
+                ELSE format('pg_tblspc/%s/PG_17_%s', oid, catalog_version_no) END
+         FROM pg_tablespace, pg_control_system() WHERE spcname NOT IN ('pg_global', '{}')",
         skipped_tablespace.unwrap_or_default()
     ))?;
+    let is_template: BTreeMap<String, bool> = (session
+        .query_rows("SELECT oid::text, datistemplate FROM pg_database")?)
+    .into_iter()
+    .map(|row| (row.get(0), row.get(1)))
+    .collect();
     let paths: BTreeSet<_> = relations.iter().map(|relation| &relation.path).collect();
+    let root = server.get_data_directory();
     for directory in directories {
-        let path = server.get_data_directory().join(&directory);
-        if !path.exists() {
-            continue;
-        }
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            let stem = name.split(['_', '.']).next().unwrap_or_default();
-            if stem.parse::<u32>().is_ok() && !paths.contains(&format!("{directory}/{stem}")) {
-                fs::remove_file(entry.path())?;
+        for (_, database) in list_numbered_files(&root.join(&directory))? {
+            let directory = format!("{directory}/{database}");
+            match is_template.get(&database) {
+                // Redo repeats the copy of a failed CREATE DATABASE, but not its removal.
+                None => fs::remove_dir_all(root.join(directory))?,
+                Some(true) => {}
+                Some(false) => {
+                    for (path, number) in list_numbered_files(&root.join(&directory))? {
+                        if !paths.contains(&format!("{directory}/{number}")) {
+                            fs::remove_file(path)?;
+                        }
+                    }
+                }
             }
         }
     }
     Ok(())
+}
+
+/// Returns each entry of `directory` whose name starts with a number, and that number.
+fn list_numbered_files(directory: &Path) -> Result<Vec<(PathBuf, String)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let stem = name.split(['_', '.']).next().unwrap_or_default();
+        if stem.parse::<u32>().is_ok() {
+            files.push((entry.path(), stem.to_owned()));
+        }
+    }
+    Ok(files)
 }
 
 /// Fails if a process crashed, or if one that serves no client logged an error.

@@ -22,7 +22,8 @@ pub struct IndexMethod {
     pub maintenance: &'static str,
 }
 
-pub const DISTANCE: &str = "ARRAY[key + {number}, id % 1009, id / 7]::vector(3) <-> '[0,0,0]'";
+pub const DISTANCE: &str =
+    "ARRAY[key + {number}, id * 389 % 1009, id / 7]::vector(3) <-> '[0,0,0]'";
 
 const VACUUM: &str = "VACUUM {table}";
 const IN_BOX: Scan = Scan::Predicate("point(key + {number}, id) <@ box '(0,0),(1e9,1e9)'");
@@ -98,7 +99,7 @@ pub const INDEX_METHODS: &[IndexMethod] = &[
     },
     IndexMethod {
         name: "hnsw",
-        definition: "hnsw ((ARRAY[key + {number}, id % 1009, id / 7]::vector(3)) vector_l2_ops) \
+        definition: "hnsw ((ARRAY[key + {number}, id * 389 % 1009, id / 7]::vector(3)) vector_l2_ops) \
                      WITH (m = 8, ef_construction = 16)",
         // Some elements of the graph can be unreachable.
         scan: Scan::Distance(1),
@@ -106,7 +107,7 @@ pub const INDEX_METHODS: &[IndexMethod] = &[
     },
     IndexMethod {
         name: "ivfflat",
-        definition: "ivfflat ((ARRAY[key + {number}, id % 1009, id / 7]::vector(3)) vector_l2_ops) \
+        definition: "ivfflat ((ARRAY[key + {number}, id * 389 % 1009, id / 7]::vector(3)) vector_l2_ops) \
                      WITH (lists = 4)",
         scan: Scan::Distance(100),
         maintenance: VACUUM,

@@ -252,8 +252,6 @@ impl<'a> Runner<'a> {
             if OLD_DISK_REFUSALS.iter().any(|text| log.contains(text)) {
                 return Ok(false);
             }
-            subject.check_failed_start()?;
-            subject.server.start()?;
         }
         Ok(true)
     }
@@ -341,7 +339,7 @@ fn crash_after_redo(subject: &mut Instance) -> Result<()> {
         has_ended.then_some(()).context("redo does not end")
     })?;
     if pause.count_hits() == 0 {
-        return subject.check_failed_start();
+        return subject.check_failed_start().map(drop);
     }
     subject.kill_server()
 }

@@ -1,6 +1,6 @@
-//! A short differential run. `postgres/run-tests --schedules` runs longer ones.
+//! A short differential run, and reduced failures. `postgres/run-tests --schedules` runs longer ones.
 
-use pagestage_postgres_harness::differential::{ScheduleOptions, run_schedules};
+use pagestage_postgres_harness::differential::{ScheduleOptions, replay_script, run_schedules};
 
 use super::*;
 
@@ -11,4 +11,47 @@ fn seeded_schedules_agree_with_a_server_without_the_extension() -> Result<()> {
         seed: 1,
         jobs: 2,
     })
+}
+
+#[test]
+fn interrupted_redo_does_not_repeat_a_file_copy() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: CREATE DATABASE moved
+          0@moved: CREATE TABLE table_1 AS SELECT 1
+          \renew-base-copy
+          \restart
+          0@postgres: CREATE DATABASE copy TEMPLATE moved STRATEGY FILE_COPY
+          0@postgres: ALTER DATABASE moved SET TABLESPACE local_a
+          0@moved: INSERT INTO table_1 VALUES (2)
+          \restore-and-crash",
+    )
+}
+
+#[test]
+fn redo_moves_a_database_to_where_an_orphaned_file_was_removed() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: CREATE DATABASE moved
+          0@moved: BEGIN
+          0@moved: CREATE TABLE table_1 TABLESPACE local_a AS SELECT 1
+          0@postgres: CHECKPOINT
+          \crash
+          0@postgres: ALTER DATABASE moved SET TABLESPACE local_a
+          \restore",
+    )
+}
+
+#[test]
+fn restore_accepts_the_link_of_a_dropped_tablespace_whose_location_is_reused() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: DROP TABLESPACE local_a
+          0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: CREATE TABLE table_1 TABLESPACE local_a AS SELECT 1
+          \crash
+          \renew-base-copy
+          \renew-base-copy
+          \moved-restore",
+    )
 }
