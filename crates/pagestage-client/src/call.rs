@@ -26,8 +26,25 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Returns true to end a wait with [`ClientError::Interrupted`].
 pub(crate) type InterruptCheck = dyn Fn() -> bool + Send;
 
+/// The durations of the last two requests that a leader answered. While it is overloaded, each hedge
+/// would only be redirected to it, and add to the load. See journal/overload.md.
+#[derive(Default)]
+pub(crate) struct LeaderLatency([Duration; 2]);
+
+impl LeaderLatency {
+    fn record_latency(&mut self, latency: Duration) {
+        self.0 = [self.0[1], latency];
+    }
+
+    /// Returns what to add to [`HEDGE_DELAY`]. One slow answer delays no failover.
+    fn get_hedge_delay(&self) -> Duration {
+        (2 * self.0[0].min(self.0[1])).min(MAX_RETRY_DELAY)
+    }
+}
+
 struct Attempt {
     ticket: Ticket,
+    start_time: Instant,
     deadline: Instant,
 }
 
@@ -111,6 +128,9 @@ impl<'a> Call<'a> {
             Request::WaitForLsn { timeout_ms, .. } => {
                 Duration::from_millis(timeout_ms.into()).min(FALLBACK_DELAY)
             }
+            _ if matches!(self.route, Route::Leader(_)) => {
+                self.pool.leader_latency.get_hedge_delay()
+            }
             _ => Duration::ZERO,
         };
         self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration;
@@ -121,6 +141,7 @@ impl<'a> Call<'a> {
         self.postpone_hedge();
         self.attempts.push(Attempt {
             ticket,
+            start_time: now,
             deadline: now + self.attempt_timeout,
         });
     }
@@ -184,7 +205,11 @@ impl<'a> Call<'a> {
             return Some(Err(ClientError::Setup(error.into())));
         }
         for index in (0..self.attempts.len()).rev() {
-            let Attempt { ticket, deadline } = self.attempts[index];
+            let Attempt {
+                ticket,
+                start_time,
+                deadline,
+            } = self.attempts[index];
             let received_bytes = self.pool.count_received_bytes(ticket.node);
             let result = match self.pool.poll_response(ticket).transpose() {
                 Some(result) => result,
@@ -205,6 +230,11 @@ impl<'a> Call<'a> {
             match result {
                 Err(error) => self.handle_transport_error(ticket.node, error),
                 Ok(response) => {
+                    if response.is_ok() && matches!(self.route, Route::Leader(_)) {
+                        self.pool
+                            .leader_latency
+                            .record_latency(start_time.elapsed());
+                    }
                     if let outcome @ Some(_) = self.handle_response(ticket.node, response) {
                         return outcome;
                     }

@@ -8,6 +8,7 @@ use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 use rustix::io::Errno;
 
+use crate::call::LeaderLatency;
 use crate::read_credit::ReadDebts;
 use crate::routing::RoutingTable;
 
@@ -53,6 +54,7 @@ pub(crate) struct ConnectionPool {
     pub(crate) reclaim_descriptor: Box<dyn Fn() -> bool + Send>,
     /// `None` unless reads are paced.
     pub(crate) read_debts: Option<ReadDebts>,
+    pub(crate) leader_latency: LeaderLatency,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
     prefetches: VecDeque<Prefetch>,
@@ -77,6 +79,7 @@ impl ConnectionPool {
             routing,
             reclaim_descriptor: Box::new(|| false),
             read_debts: None,
+            leader_latency: LeaderLatency::default(),
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),
             prefetches: VecDeque::new(),

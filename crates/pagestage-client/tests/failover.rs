@@ -29,6 +29,7 @@ fn start_nodes(
             listen_address,
             tls: None,
             max_connections: 64,
+            reserved_connections: 0,
         };
         let mut server = Server::bind(config).unwrap();
         let handler = handler.clone();

@@ -26,6 +26,7 @@ pub fn create_frames_target() -> Target {
         listen_address,
         tls: None,
         max_connections: 64,
+        reserved_connections: 0,
     };
     let mut server = Server::bind(config).unwrap();
     server

@@ -100,6 +100,7 @@ pub(crate) struct Metrics {
     pub(crate) peer_suspicions: Counter,
     pub(crate) snapshots_sent: Counter,
     pub(crate) expired_reader_leases: Counter,
+    pub(crate) refused_connections: Counter,
     pub(crate) corrupt_images: Gauge,
     /// The input of the scheduler, which empties them (R6).
     pub(crate) foreground_latencies: Arc<LatencyHistograms>,
@@ -118,6 +119,7 @@ impl Default for Metrics {
             peer_suspicions: Counter::default(),
             snapshots_sent: Counter::default(),
             expired_reader_leases: Counter::default(),
+            refused_connections: Counter::default(),
             corrupt_images: Gauge::default(),
             foreground_latencies: Arc::new(create_histograms()),
             status_gauges: Default::default(),
@@ -172,6 +174,11 @@ impl Metrics {
             "expired_reader_leases",
             "Reader leases that this node ended for silence or size",
             metrics.expired_reader_leases,
+        );
+        registry.register(
+            "refused_connections",
+            "Connections above max_connections whose request was refused",
+            metrics.refused_connections,
         );
         registry.register(
             "corrupt_images",

@@ -19,6 +19,9 @@ use crate::{NodeError, StoreConfig, maintenance};
 /// Time between the steps of a clean shutdown. Each step repeats its message.
 const SHUTDOWN_STEP_INTERVAL: Duration = Duration::from_millis(5);
 
+/// Connections above `max_connections`, for peers, logs and operators.
+const RESERVED_CONNECTIONS: usize = 512;
+
 /// A running store node. Dropping it shuts it down.
 pub struct StoreNode {
     service: Arc<Service>,
@@ -33,6 +36,7 @@ pub(crate) fn bind_server(config: &StoreConfig) -> Result<Server, NodeError> {
         listen_address: config.listen_address,
         tls: config.tls.clone(),
         max_connections: config.max_connections,
+        reserved_connections: RESERVED_CONNECTIONS,
     })?)
 }
 

@@ -38,8 +38,9 @@ pub struct ServerConfig {
     pub listen_address: SocketAddr,
     /// Required unless `listen_address` is a loopback address (R9).
     pub tls: Option<TlsConfig>,
-    /// Further connections are closed at once.
     pub max_connections: usize,
+    /// Further connections that are accepted with [`Peer::is_reserved`]. Any more are closed at once.
+    pub reserved_connections: usize,
 }
 
 /// The authenticated other end of an accepted connection.
@@ -48,6 +49,8 @@ pub struct Peer {
     pub address: SocketAddr,
     pub role: Role,
     pub channel: Channel,
+    /// The connection is above `max_connections`, so the handler should close it unless it is urgent.
+    pub is_reserved: bool,
 }
 
 struct Shared {
@@ -155,7 +158,8 @@ fn accept_connections(shared: &Arc<Shared>, handler: Arc<dyn Fn(Connection, Peer
                 continue;
             }
         };
-        if shared.sockets.lock().len() >= shared.config.max_connections {
+        let excess_count = (shared.sockets.lock().len()).checked_sub(shared.config.max_connections);
+        if excess_count >= Some(shared.config.reserved_connections) {
             tracing::debug!(%address, "closed a connection above max_connections");
             continue;
         }
@@ -166,7 +170,12 @@ fn accept_connections(shared: &Arc<Shared>, handler: Arc<dyn Fn(Connection, Peer
         };
         let handler = handler.clone();
         let serve = move || {
-            match open_connection(&registration.shared, socket, address) {
+            match open_connection(
+                &registration.shared,
+                socket,
+                address,
+                excess_count.is_some(),
+            ) {
                 Ok((connection, peer)) => handler(connection, peer),
                 Err(error) => tracing::debug!(%address, %error, "handshake failed"),
             }
@@ -187,6 +196,7 @@ fn open_connection(
     shared: &Shared,
     socket: Arc<TcpStream>,
     address: SocketAddr,
+    is_reserved: bool,
 ) -> Result<(Connection, Peer), TransportError> {
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let tls = shared
@@ -219,6 +229,7 @@ fn open_connection(
             address,
             role,
             channel: hello.channel,
+            is_reserved,
         },
     ))
 }

@@ -57,6 +57,7 @@ fn create_config(tls: Option<TlsConfig>) -> ServerConfig {
         listen_address: "127.0.0.1:0".parse().unwrap(),
         tls,
         max_connections: 16,
+        reserved_connections: 0,
     }
 }
 

@@ -239,7 +239,11 @@ impl ClusterStatus {
         else {
             return;
         };
-        if !is_leader(newest) {
+        // A leader that did not answer this command can still be serving its followers.
+        let has_answered = |leader: &StoreNodeId| replicas.iter().any(|(node, _)| node == leader);
+        let leader = (is_leader(newest).then_some(node))
+            .or(newest.leader.filter(|leader| !has_answered(leader)));
+        if leader.is_none() {
             let mut problem = format!("{group} has no leader");
             for (node, replica) in replicas
                 .iter()
@@ -261,7 +265,7 @@ impl ClusterStatus {
         voters.sort();
         self.groups.push(GroupRow {
             name: group.to_string(),
-            leader: is_leader(newest).then_some(node),
+            leader,
             replicas: voters,
             lagging_replicas: newest.lagging_peers.clone(),
         });
@@ -379,6 +383,31 @@ fn format_nodes(nodes: &[StoreNodeId]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn leader_that_only_its_followers_reach_is_reported() {
+        for (leader, problem_count) in [(Some(StoreNodeId(0)), 0), (None, 1)] {
+            let follower = ReplicaStatus {
+                group: GroupId::Metadata,
+                role: ReplicaRole::Follower,
+                leader,
+                term: 1,
+                first_index: 1,
+                last_index: 1,
+                commit_index: 1,
+                applied_index: 1,
+                voters: [0, 1, 2].map(StoreNodeId).to_vec(),
+                missing_peers: Vec::new(),
+                lagging_peers: Vec::new(),
+            };
+            let mut status = ClusterStatus::default();
+            status.add_group(GroupId::Metadata, &[(StoreNodeId(1), &follower)]);
+            assert_eq!(
+                (status.groups[0].leader, status.problems.len()),
+                (leader, problem_count)
+            );
+        }
+    }
 
     #[test]
     fn removed_voter_is_a_problem() {

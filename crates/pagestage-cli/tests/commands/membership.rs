@@ -1,6 +1,11 @@
 //! Changes of the store's membership.
 
+use std::time::{Duration, Instant};
+
+use pagestage_client::StoreClient;
 use pagestage_cluster::Node;
+use pagestage_proto::DatabaseId;
+use pagestage_transport::Channel;
 
 use crate::harness::{TestCluster, generate_pages, wait_until};
 
@@ -97,4 +102,37 @@ fn store_node_restarts_beside_a_dead_one_without_an_operator() {
         cluster.start_node(node).unwrap();
         cluster.assert_contents(7, &pages);
     }
+}
+
+#[test]
+fn operators_and_peers_connect_at_max_connections() {
+    let cluster = TestCluster::start_with(|options| {
+        options.store_overrides = toml::toml! { max_connections = 32 }
+    });
+    let config = pagestage_cluster::load_client_config(cluster.get_directory()).unwrap();
+    let mut client = StoreClient::new(&config).unwrap();
+    let map = client.get_cluster_map().unwrap();
+    let mut connections = Vec::new();
+    for member in map.members.iter().flat_map(|member| [member; 32]) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let connector = client.connector();
+        connections.push(
+            connector
+                .connect(member.id, &member.address, Channel::Log, deadline)
+                .unwrap(),
+        );
+    }
+    let mut reader = client.clone();
+    reader.set_timeout(Some(Duration::from_millis(200)));
+    crate::harness::wait_until("a reader is told of the limit", || {
+        let error = reader.get_latest_lsn(DatabaseId(0)).unwrap_err();
+        error.to_string().contains("max_connections of 32")
+    });
+
+    cluster.stop_node(Node::Store(2)).unwrap();
+    cluster.start_node(Node::Store(2)).unwrap();
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    cluster.run_json("build list");
+    drop(connections);
+    client.get_latest_lsn(DatabaseId(0)).unwrap();
 }

@@ -17,6 +17,7 @@ use super::catch_up::WriteThrottle;
 use super::log_store::{LogWrite, Removal, StoredReplica};
 use super::peer_link::send_after;
 use super::quarantine::Quarantine;
+use super::read_batch::ReadBatcher;
 use super::recovery::{Origin, apply_entry, recover_log};
 use super::replica::{ApplyBatch, Replica};
 use super::{Context, GroupMessage, LeaderReport, StateMachine, Target};
@@ -44,6 +45,7 @@ pub(crate) struct Group {
     pub(crate) throttle: Arc<WriteThrottle>,
     /// Signals a change of the applied index, the confirmed read or the leader.
     progress: Condvar,
+    read_batcher: ReadBatcher,
     /// Lets reads check the quarantine without the mutex.
     is_serving: AtomicBool,
 }
@@ -73,6 +75,7 @@ impl Group {
             throttle: replica.throttle.clone(),
             replica: Mutex::new(replica),
             progress: Condvar::new(),
+            read_batcher: ReadBatcher::default(),
             is_serving: AtomicBool::new(false),
         });
         let applier = group.clone();
@@ -254,6 +257,10 @@ impl Group {
     /// Waits until the state machine includes every command that was committed before this call
     /// (R4). A quorum confirms the leader, so the result does not depend on clocks.
     pub(crate) fn wait_for_read_barrier(&self, deadline: Instant) -> Result<(), StoreError> {
+        (self.read_batcher).join_batch(|| self.confirm_read_index(deadline))
+    }
+
+    fn confirm_read_index(&self, deadline: Instant) -> Result<(), StoreError> {
         let mut first_sequence = None;
         let mut read_index = None;
         let replica = self.wait_until(deadline, "a quorum", |replica| {

@@ -19,6 +19,7 @@ mod message;
 mod network;
 mod peer_link;
 mod quarantine;
+mod read_batch;
 mod ready;
 mod recovery;
 mod replica;

@@ -208,6 +208,7 @@ mod tests {
             listen_address: "127.0.0.1:0".parse().unwrap(),
             tls: None,
             max_connections: 8,
+            reserved_connections: 0,
         })
         .unwrap();
         let (sender, connections) = crossbeam_channel::unbounded();

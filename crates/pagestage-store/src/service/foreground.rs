@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{BuildId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult};
 use pagestage_scheduler::RequestKind;
-use pagestage_transport::{Connection, Role, TransportError};
+use pagestage_transport::{Connection, Peer, Role, TransportError};
 
 use super::{
     IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
@@ -20,26 +20,53 @@ const PREPARE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A longer read is a scan, whose duration says little about the node's load.
 const MAX_POINT_READ_BLOCKS: u32 = 32;
 
+/// Returns whether `request` is served above `max_connections`: it is an operator's, or keeps a lease
+/// or a writer alive.
+fn is_urgent(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::GetClusterMap
+            | Request::Admin(_)
+            | Request::ListBuilds { .. }
+            | Request::GetBuildStatus { .. }
+            | Request::ControlBuild { .. }
+            | Request::Heartbeat { .. }
+            | Request::RenewReaderLease(_)
+    )
+}
+
 impl Service {
     pub(super) fn serve_requests(
         &self,
         mut connection: Connection,
-        role: Role,
+        peer: Peer,
     ) -> Result<(), NodeError> {
+        let idle_timeout = if peer.is_reserved {
+            REQUEST_TIMEOUT
+        } else {
+            IDLE_TIMEOUT
+        };
         loop {
-            let request = match refuse_malformed(connection.receive(Instant::now() + IDLE_TIMEOUT))
-            {
-                _ if self.is_stopping() => return Ok(()),
-                Err(TransportError::Timeout) => continue,
-                result => result?,
-            };
-            let is_malformed = request.is_err();
-            let response = request.and_then(|request| self.handle_request(request, role));
+            let mut request =
+                match refuse_malformed(connection.receive(Instant::now() + idle_timeout)) {
+                    _ if self.is_stopping() => return Ok(()),
+                    Err(TransportError::Timeout) if !peer.is_reserved => continue,
+                    result => result?,
+                };
+            if peer.is_reserved && request.as_ref().is_ok_and(|request| !is_urgent(request)) {
+                self.groups.context.metrics.refused_connections.inc();
+                request = Err(build_unavailable_error(format!(
+                    "it has its max_connections of {}",
+                    self.groups.config.max_connections
+                )));
+            }
+            let is_refused = request.is_err();
+            let response = request.and_then(|request| self.handle_request(request, peer.role));
             if pagestage_fault::is_triggered("store.request.reply") {
                 return Ok(());
             }
             connection.send(&response, Instant::now() + SEND_TIMEOUT)?;
-            if is_malformed {
+            if is_refused {
                 return Ok(());
             }
         }

@@ -40,9 +40,10 @@ impl Service {
     pub(crate) fn serve_connection(&self, connection: Connection, peer: Peer) {
         let result = match peer.channel {
             _ if self.is_stopping() => return,
-            Channel::Foreground => self.serve_requests(connection, peer.role),
+            Channel::Foreground => self.serve_requests(connection, peer),
             Channel::Log => self.serve_appends(connection, peer.role),
             Channel::Peer => self.serve_peer(connection, peer.role),
+            Channel::Bulk if peer.is_reserved => return,
             Channel::Bulk => return self.bulk.serve_connection(connection, peer.role),
         };
         match result {

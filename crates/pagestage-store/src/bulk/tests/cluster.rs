@@ -226,6 +226,7 @@ impl TestCluster {
             listen_address: "127.0.0.1:0".parse().unwrap(),
             tls: None,
             max_connections: 256,
+            reserved_connections: 0,
         })
         .unwrap();
         let store = Arc::new(Mutex::new(None::<Arc<BulkStore>>));
