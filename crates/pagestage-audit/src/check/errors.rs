@@ -6,7 +6,7 @@ use pagestage::Error;
 use pagestage_proto::{AbortReason, ReadPoint, StoreError};
 
 use super::builds::Builds;
-use super::timeline::get_reported_lsn;
+use super::timeline::{Timeline, get_reported_lsn};
 use super::{CheckReport, Property};
 use crate::history::{Event, Operation, Timestamp};
 
@@ -67,6 +67,31 @@ pub fn check_retention(events: &[&Event], retention: Duration, report: &mut Chec
     }
 }
 
+/// Checks that no replica had reclaimed the LSN of a lease before a successful renewal of it (R12).
+/// `events` are sorted by start time.
+pub fn check_leases(events: &[&Event], timeline: &Timeline<'_>, report: &mut CheckReport) {
+    let refusals = Vec::from_iter(events.iter().filter_map(|event| match event.get_error()? {
+        Error::Store(StoreError::HistoryReclaimed { horizon_lsn, .. }) => {
+            Some((event, horizon_lsn))
+        }
+        _ => None,
+    }));
+    for event in events.iter().filter(|event| event.get_output().is_some()) {
+        let Operation::RenewLease(lsn) = &event.operation else {
+            continue;
+        };
+        report.add_count("lease_renewals", 1);
+        if let Some((read, _)) = (refusals.iter())
+            .find(|(read, horizon_lsn)| *horizon_lsn > lsn && timeline.is_before(read, event))
+        {
+            report.add_violation(
+                Property::P5,
+                format!("{read} lacks history that is leased in {event}"),
+            );
+        }
+    }
+}
+
 fn find_violated_property(
     operation: &Operation,
     error: &Error,
@@ -81,6 +106,14 @@ fn find_violated_property(
         Operation::Lookup(_, at, replica) | Operation::Read(_, at, replica) => (
             Property::P5,
             is_permitted_in_store_read(error, *at, replica.is_some()),
+        ),
+        Operation::RenewLease(_) => (
+            Property::P5,
+            matches!(
+                error,
+                Error::StoreUnavailable { .. }
+                    | Error::Store(StoreError::ReaderLeaseExpired { .. })
+            ),
         ),
         Operation::GetBuildStatus(_) => (
             Property::BuildStatus,

@@ -190,6 +190,7 @@ fn check_events<'a>(
         model::check_reads(&events, &timeline, &builds, report);
         errors::check_errors(&events, &builds, report);
         errors::check_retention(&events, options.retention, report);
+        errors::check_leases(&events, &timeline, report);
         (database, builds)
     };
     databases.into_iter().map(check_database).collect()

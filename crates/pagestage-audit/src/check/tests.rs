@@ -323,6 +323,19 @@ fn history_is_reclaimed_only_after_the_retention_period() {
 }
 
 #[test]
+fn history_is_not_reclaimed_under_a_lease() {
+    let error = StoreError::HistoryReclaimed {
+        lsn: Lsn(10),
+        horizon_lsn: Lsn(20),
+    };
+    let history = (History::create_table().add_write(2).add_flush(20))
+        .add_error(Operation::Read(BLOCK, ReadPoint::At(Lsn(10)), None), error);
+    let renew_lease = |lsn| history.add_call(Operation::RenewLease(Lsn(lsn)), Output::Done);
+    assert_eq!(renew_lease(20).list_violations(), []);
+    assert_eq!(renew_lease(19).list_violations(), [Property::P5]);
+}
+
+#[test]
 fn staging_error_needs_a_fault_and_never_reaches_an_evictor() {
     let error = Error::LocalRelationFailed {
         relation: RELATION,

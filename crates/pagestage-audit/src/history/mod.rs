@@ -75,6 +75,8 @@ pub enum Operation {
     /// A read from the store, optionally on one given replica.
     Read(Blocks, ReadPoint, Option<StoreNodeId>),
     GetBuildStatus(RelationId),
+    /// Renews a reader lease, and advances it to this LSN.
+    RenewLease(Lsn),
     /// An injected fault after which staged data may be unwritable or damaged.
     DamageStaging,
 }
@@ -90,6 +92,7 @@ impl Operation {
                 | Self::Lookup(..)
                 | Self::Read(..)
                 | Self::GetBuildStatus(_)
+                | Self::RenewLease(_)
         )
     }
 }

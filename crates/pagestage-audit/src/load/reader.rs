@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use pagestage::{Error, Result};
 use pagestage_client::{ClientError, Route, StoreClient};
 use pagestage_proto::{
     BlockNumber, BuildId, BuildOutcome, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE,
-    PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, Request, Response, StoreError,
-    StoreNodeId,
+    PageRange, ReadPoint, ReaderLease, RelationId, RelationInfo, RelationNumber, Request, Response,
+    StoreError, StoreNodeId,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -20,6 +21,9 @@ use crate::history::{Blocks, Operation, Output, Recorder};
 
 /// Reads that a [`RandomReader`] remembers in order to repeat them.
 const REMEMBERED_READ_COUNT: usize = 256;
+
+/// The time between two advances of a lease, and its timeout. It exceeds the short retention of a fault run.
+const LEASE_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns a non-empty range of at most `max_length` blocks below `block_count`.
 pub(super) fn choose_range(rng: &mut StdRng, block_count: u32, max_length: u32) -> Range<u32> {
@@ -196,6 +200,8 @@ impl StoreReader {
 #[derive(Default)]
 pub(super) struct RandomReader {
     earlier_reads: VecDeque<(DatabaseId, RelationNumber, Lsn)>,
+    /// With the time at which it took its LSN.
+    lease: Option<(ReaderLease, Instant)>,
 }
 
 impl RandomReader {
@@ -204,6 +210,9 @@ impl RandomReader {
         store: &mut StoreReader,
         rng: &mut StdRng,
     ) -> Result<()> {
+        if rng.random_ratio(1, 4) {
+            return self.read_under_lease(store, rng);
+        }
         let (database, number, at) = match self.earlier_reads.iter().choose(rng) {
             Some(&(database, number, lsn)) if rng.random() => {
                 let distance = if rng.random() {
@@ -234,5 +243,40 @@ impl RandomReader {
             self.earlier_reads.truncate(REMEMBERED_READ_COUNT);
         }
         Ok(())
+    }
+
+    /// Reads from any replica at the LSN of a lease, and then renews or advances the lease (R12).
+    fn read_under_lease(&mut self, store: &mut StoreReader, rng: &mut StdRng) -> Result<()> {
+        let (database, number) = store.choose_relation(rng)?;
+        let (lease, lsn_time) = match &mut self.lease {
+            Some(held) => held,
+            // The other databases reclaim their history without a lease.
+            None if database.0 % 2 == 1 => return Ok(()),
+            empty => {
+                let lease = (store.client).acquire_reader_lease(
+                    database,
+                    None,
+                    "fault load",
+                    LEASE_DURATION,
+                )?;
+                empty.insert((lease, Instant::now()))
+            }
+        };
+        let replica = store.list_replicas(lease.database)?.choose(rng).copied();
+        let read_result =
+            store.read_relation(lease.database, number, ReadPoint::At(lease.lsn), replica);
+        if read_result.is_ok() && lsn_time.elapsed() >= LEASE_DURATION {
+            (lease.lsn, *lsn_time) = (store.client.get_latest_lsn(lease.database)?, Instant::now());
+        }
+        let renewal = store.recorder.record_call(
+            lease.database,
+            Operation::RenewLease(lease.lsn),
+            || (store.client.renew_reader_lease(*lease)).map_err(convert_error),
+            |_| Output::Done,
+        );
+        if let Err(Error::Store(StoreError::ReaderLeaseExpired { .. })) = renewal {
+            self.lease = None;
+        }
+        renewal.and(read_result).map(drop)
     }
 }
