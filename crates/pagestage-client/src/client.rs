@@ -57,6 +57,13 @@ impl StoreClient {
         ))
     }
 
+    /// Returns a client of the members of `map`, without a timeout.
+    pub fn from_cluster_map(connector: Connector, map: &ClusterMap) -> Self {
+        let mut client = Self::from_parts(connector, RoutingTable::new(&[]), None);
+        client.update_cluster_map(map);
+        client
+    }
+
     fn from_parts(connector: Connector, routing: RoutingTable, timeout: Option<Duration>) -> Self {
         Self {
             pool: ConnectionPool::new(connector, routing),

@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 
 use pagestage_proto::bulk::EXTENT_COPY_COUNT;
 use pagestage_proto::{
-    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PageRange, Request, StoreNodeId,
+    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, Generation, PageRange, Request,
+    StoreNodeId,
 };
 
-/// A full listing takes 24 KiB and covers 4 GiB of pages, so this is 3 MiB for 512 GiB.
-const MAX_LISTING_COUNT: usize = 128;
+/// A full listing takes 32 KiB and covers 4 GiB of pages, so this is 16 MiB for 2 TiB.
+const MAX_LISTING_COUNT: usize = 512;
 
 /// The part of an [`ExtentDescriptor`] that a read needs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct ExtentLocation {
+    /// That of the relation's build, or of a rewrite (R10).
+    generation: Generation,
     sequence: u32,
     first_block: u32,
     end_block: u32,
@@ -28,6 +31,7 @@ impl ExtentLocation {
     fn from_descriptor(extent: &ExtentDescriptor) -> Option<Self> {
         let holders = &extent.holders;
         (!holders.is_empty()).then(|| Self {
+            generation: extent.id.build.generation,
             sequence: extent.id.sequence,
             first_block: extent.first_block.0,
             end_block: extent.first_block.0.saturating_add(extent.block_count),
@@ -38,7 +42,10 @@ impl ExtentLocation {
     /// Returns the request for the blocks of `range` that the extent contains.
     pub(crate) fn to_request(self, range: PageRange) -> Request {
         let extent = ExtentId {
-            build: range.get_build(),
+            build: BuildId {
+                database: range.database,
+                generation: self.generation,
+            },
             sequence: self.sequence,
         };
         create_read_request(extent, range.intersect(self.first_block..self.end_block))
@@ -53,14 +60,14 @@ pub(crate) fn create_read_request(extent: ExtentId, range: PageRange) -> Request
     }
 }
 
-/// Consecutive extents of one fork, from one [`Request::ListExtents`].
+/// Extents of a part of one fork, from one [`Request::ListExtents`].
 struct Listing {
     locations: Box<[ExtentLocation]>,
     /// The value of [`ExtentCache::use_count`] at the last use.
     last_use: u64,
 }
 
-/// The most recently used listings, by their first block.
+/// The most recently used listings, by their relation's generation and their first block.
 #[derive(Default)]
 pub(crate) struct ExtentCache {
     listings: BTreeMap<(BuildId, Fork, BlockNumber), Listing>,
@@ -70,25 +77,30 @@ pub(crate) struct ExtentCache {
 }
 
 impl ExtentCache {
-    pub(crate) fn insert_listing(&mut self, extents: &[ExtentDescriptor]) {
-        let Some(first) = extents.first() else {
+    /// `relation` is [`PageRange::get_build`] of the relation that has `extents`.
+    pub(crate) fn insert_listing(&mut self, relation: BuildId, extents: &[ExtentDescriptor]) {
+        let (Some(first), Some(last)) = (extents.first(), extents.last()) else {
             return;
         };
+        // An earlier listing of the same part starts later if rewrites have added extents since.
+        let [first_key, last_key] =
+            [first, last].map(|extent| (relation, extent.fork, extent.first_block));
+        (self.listings).retain(|key, _| !(first_key..=last_key).contains(key));
         self.use_count += 1;
         let listing = Listing {
             locations: (extents.iter().filter_map(ExtentLocation::from_descriptor)).collect(),
             last_use: self.use_count,
         };
-        (self.listings).insert((first.id.build, first.fork, first.first_block), listing);
+        (self.listings).insert(first_key, listing);
         if self.listings.len() > MAX_LISTING_COUNT {
             let oldest_use = self.listings.values().map(|listing| listing.last_use).min();
             (self.listings).retain(|_, listing| Some(listing.last_use) != oldest_use);
         }
     }
 
-    /// Stores the current holders of `extent`. Returns false if no listing contains it.
-    pub(crate) fn update_extent(&mut self, extent: &ExtentDescriptor) -> bool {
-        let cached = self.find_location(extent.id.build, extent.fork, extent.first_block);
+    /// Replaces the location of the first block of `extent`. Returns false if no listing has one.
+    pub(crate) fn update_extent(&mut self, relation: BuildId, extent: &ExtentDescriptor) -> bool {
+        let cached = self.find_location(relation, extent.fork, extent.first_block);
         (cached.zip(ExtentLocation::from_descriptor(extent)))
             .map(|(cached, current)| *cached = current)
             .is_some()
@@ -167,19 +179,22 @@ mod tests {
     fn range_is_located_across_listings_up_to_a_gap() {
         let mut cache = ExtentCache::default();
         for sequences in [[1, 2], [3, 4], [6, 7]] {
-            cache.insert_listing(&sequences.map(create_extent));
+            cache.insert_listing(
+                create_range(0, 0).get_build(),
+                &sequences.map(create_extent),
+            );
         }
         assert_eq!(list_sequences(&mut cache, 10, 10), [1]);
         assert_eq!(list_sequences(&mut cache, 29, u32::MAX), [2, 3, 4]);
         assert!(list_sequences(&mut cache, 9, 1).is_empty());
-        assert!(!cache.update_extent(&create_extent(5)));
+        assert!(!cache.update_extent(create_range(0, 0).get_build(), &create_extent(5)));
     }
 
     #[test]
     fn least_recently_used_listing_is_evicted() {
         let mut cache = ExtentCache::default();
         for sequence in 0..=MAX_LISTING_COUNT as u32 {
-            cache.insert_listing(&[create_extent(sequence)]);
+            cache.insert_listing(create_range(0, 0).get_build(), &[create_extent(sequence)]);
             assert_eq!(list_sequences(&mut cache, 0, 1), [0]);
         }
         assert_eq!(cache.listings.len(), MAX_LISTING_COUNT);

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BlockNumber, ExtentDescriptor, ExtentId, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageImage, PageRange,
-    PageRun, ReadPoint, Request, Response, StoreError, StoreNodeId,
+    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, PageImage,
+    PageRange, PageRun, ReadPoint, Request, Response, StoreError, StoreNodeId,
 };
 
 use crate::client::call_expecting;
@@ -200,11 +200,22 @@ impl StoreClient {
 
     /// Asks the holders for the parts of `range` that the replica is not expected to have.
     fn prefetch_cached_extents(&mut self, route: Route<'_>, range: PageRange) {
-        if let Some(request) = &self.extent_cache.pending_request
+        if let Some(
+            request @ Request::ListExtents {
+                database, relation, ..
+            },
+        ) = &self.extent_cache.pending_request
             && let Some(Ok(Response::Extents(extents))) = self.pool.poll_prefetch(request)
         {
+            let (database, generation) = (*database, relation.generation);
             self.extent_cache.pending_request = None;
-            self.extent_cache.insert_listing(&extents);
+            (self.extent_cache).insert_listing(
+                BuildId {
+                    database,
+                    generation,
+                },
+                &extents,
+            );
         }
         for location in self.extent_cache.locate_range(range) {
             let candidates = self.pool.routing.list_candidates(route);
@@ -222,7 +233,7 @@ impl StoreClient {
             if let PageRun::InExtent { extent, .. } = run {
                 let request = create_read_request(extent.id, intersect_extent(range, extent));
                 self.pool.start_prefetch(&extent.holders, request);
-                if !self.extent_cache.update_extent(extent) {
+                if !self.extent_cache.update_extent(range.get_build(), extent) {
                     uncached_block = Some(extent.first_block);
                 }
             }
@@ -230,8 +241,12 @@ impl StoreClient {
         let Some(block) = uncached_block else {
             return;
         };
-        let (build, fork) = (range.get_build(), range.fork);
-        let request = Request::ListExtents { build, fork, block };
+        let request = Request::ListExtents {
+            database: range.database,
+            relation: range.relation,
+            fork: range.fork,
+            block,
+        };
         let replicas = (self.pool.routing).list_candidates(Route::Replica(range.database));
         self.pool.start_prefetch(&replicas, request.clone());
         self.extent_cache.pending_request = Some(request);

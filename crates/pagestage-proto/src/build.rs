@@ -26,7 +26,7 @@ pub struct ExtentDescriptor {
 }
 
 /// What a streamed build has uploaded (R3).
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub fork_sizes: ForkSizes,
     /// Sorted by fork and block; tiles `fork_sizes` exactly. Unlisted extents are reclaimed.

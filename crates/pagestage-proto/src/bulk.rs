@@ -4,6 +4,7 @@
 //! extent follow their message unframed, so that they arrive in a buffer fit for direct I/O; the
 //! [extent format](crate::extent_format) has its own checksums.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -53,13 +54,16 @@ pub enum Disposition {
     /// The build is running, or the node cannot tell. Its extents are kept.
     Undecided,
     /// The build committed and is live or retained. The extents of its manifest are kept.
-    Committed,
+    Committed {
+        /// It falls when later rewrites supersede extents of a rewrite (R10).
+        extent_count: Reverse<usize>,
+    },
     /// No read can ever need the build's extents again.
     Reclaimable,
 }
 
 /// A request on the bulk channel. A database's writer may acquire credits, and put and list
-/// extents; only store nodes send the other requests.
+/// extents; only store nodes send the other requests, and put the extents of rewrites.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulkRequest {
     /// Asks for credit for build pages that go through the log. Answers

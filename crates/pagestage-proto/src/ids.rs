@@ -86,6 +86,11 @@ impl Generation {
         Self(u64::from(epoch.0) << 32 | u64::from(counter))
     }
 
+    /// Returns whether this names a store's rewrite of cold pages (R10). No writer has epoch 0.
+    pub fn is_rewrite(self) -> bool {
+        self.epoch() == Epoch(0)
+    }
+
     /// Returns the epoch that allocated this generation.
     pub fn epoch(self) -> Epoch {
         Epoch((self.0 >> 32) as u32)

@@ -53,12 +53,36 @@ pub struct PageImage {
 }
 
 impl PageImage {
+    /// An all-zero page.
+    pub const ZERO_PAGE: Self = Self {
+        hash: PageHash::ZERO_PAGE,
+        data: Bytes::from_static(&[0; PAGE_SIZE]),
+    };
+
     /// Hashes `data`.
     pub fn new(data: Bytes) -> Self {
         Self {
             hash: hash_page(&data),
             data,
         }
+    }
+
+    /// Returns the image of the payload of an extent's frame, without decoding it.
+    pub(crate) fn from_payload(hash: PageHash, encoding: u8, payload: &[u8]) -> Self {
+        let mut image = Self {
+            hash,
+            data: Bytes::new(),
+        };
+        let mut data = Vec::with_capacity(payload.len() + IMAGE_OVERHEAD_BYTES);
+        if payload.len() == PAGE_SIZE {
+            data.extend_from_slice(payload);
+        } else {
+            data.push(encoding);
+            data.extend_from_slice(payload);
+            data.extend(image.compute_checksum(&data));
+        }
+        image.data = data.into();
+        image
     }
 
     /// Compresses the image, unless it is compressed already or would shrink too little.
@@ -100,7 +124,7 @@ impl PageImage {
     }
 
     /// Returns the encoding and the payload if the checksum matches.
-    fn parse_compressed_data(&self) -> Option<(u8, &[u8])> {
+    pub(crate) fn parse_compressed_data(&self) -> Option<(u8, &[u8])> {
         let (body, checksum) = self.data.split_last_chunk()?;
         let (encoding, payload) = body.split_first()?;
         (self.data.len() < PAGE_SIZE && *checksum == self.compute_checksum(body))

@@ -197,10 +197,11 @@ pub enum Request {
     },
     /// Answers [`Response::Admin`].
     Admin(AdminRequest),
-    /// Any replica answers [`Response::Extents`] with consecutive extents of the committed `build`,
-    /// including the one that contains `block`, or with none. Logged pages can override them.
+    /// Any replica answers [`Response::Extents`] with the newest extents of a part of the fork that
+    /// contains `block`, in order. Logged pages can override them.
     ListExtents {
-        build: BuildId,
+        database: DatabaseId,
+        relation: RelationId,
         fork: Fork,
         block: BlockNumber,
     },

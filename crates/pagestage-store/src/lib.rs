@@ -11,6 +11,7 @@
 //! | [`database`] | The state machine of one database |
 //! | `metadata`, `placement` | The state machine of membership and placement, and its policy (R8) |
 //! | [`bulk`] | Extents and admission control (R2, R6) |
+//! | `rewriter` | Uploads cold logged pages as extents (R10) |
 //! | `node`, `groups`, `maintenance` | Startup, shutdown, the set of local replicas and periodic work |
 
 pub mod bulk;
@@ -32,6 +33,7 @@ mod node;
 mod peer_activity;
 mod placement;
 mod reader_lease;
+mod rewriter;
 mod service;
 pub mod testing;
 mod versioned_file;
@@ -58,6 +60,10 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.commit.reply",
     "store.request.reply",
     "store.prepare.verified",
+    "store.rewrite.begun",
+    "store.rewrite.uploaded",
+    "store.rewrite.verified",
+    "store.rewrite.committed",
     "store.election.skip_tick",
     "store.membership.skip_removal",
     "store.recovery.replay",

@@ -15,6 +15,7 @@ use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::metadata::MetadataCommand;
+use crate::rewriter::run_rewriter;
 use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT, Service};
 
 const TICKS_PER_REPORT: u64 = 4;
@@ -36,10 +37,12 @@ pub(crate) fn start_threads(
     wakeups: Receiver<()>,
 ) -> io::Result<()> {
     let lifecycle = &service.groups.context.lifecycle;
-    let [ticker, placer, compactor, maintainer] = std::array::from_fn(|_| service.clone());
+    let [ticker, placer, compactor, rewriter, maintainer] =
+        std::array::from_fn(|_| service.clone());
     lifecycle.spawn_thread("raft-tick", move || run_ticker(&ticker, &wakeup_sender))?;
     lifecycle.spawn_thread("placement", move || run_placement(&placer.groups, &wakeups))?;
     lifecycle.spawn_thread("raft-compact", move || run_compaction(&compactor.groups))?;
+    lifecycle.spawn_thread("rewriter", move || run_rewriter(&rewriter))?;
     lifecycle.spawn_thread("databases", move || run_database_maintenance(&maintainer))
 }
 

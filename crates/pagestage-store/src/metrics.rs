@@ -101,6 +101,7 @@ pub(crate) struct Metrics {
     pub(crate) snapshots_sent: Counter,
     pub(crate) expired_reader_leases: Counter,
     pub(crate) refused_connections: Counter,
+    pub(crate) rewritten_pages: Counter,
     pub(crate) corrupt_images: Gauge,
     /// The input of the scheduler, which empties them (R6).
     pub(crate) foreground_latencies: Arc<LatencyHistograms>,
@@ -120,6 +121,7 @@ impl Default for Metrics {
             snapshots_sent: Counter::default(),
             expired_reader_leases: Counter::default(),
             refused_connections: Counter::default(),
+            rewritten_pages: Counter::default(),
             corrupt_images: Gauge::default(),
             foreground_latencies: Arc::new(create_histograms()),
             status_gauges: Default::default(),
@@ -179,6 +181,11 @@ impl Metrics {
             "refused_connections",
             "Connections above max_connections whose request was refused",
             metrics.refused_connections,
+        );
+        registry.register(
+            "rewritten_pages",
+            "Pages in the extents that this node has made of cold pages",
+            metrics.rewritten_pages,
         );
         registry.register(
             "corrupt_images",

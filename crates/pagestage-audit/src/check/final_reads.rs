@@ -10,9 +10,10 @@ use pagestage_client::bulk::{BulkError, BulkPool};
 use pagestage_client::{Route, StoreClient};
 use pagestage_cluster::load_client_config;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse};
+use pagestage_proto::extent_format::ExtentHeader;
 use pagestage_proto::{
-    BuildId, BuildOutcome, DatabaseId, MAX_READ_BLOCKS, ReadPoint, RelationId, RelationNumber,
-    Request, StoreError, StoreNodeId, ZoneMap,
+    BlockNumber, BuildId, BuildOutcome, DatabaseId, Fork, MAX_READ_BLOCKS, ReadPoint, RelationId,
+    RelationNumber, Request, Response, StoreError, StoreNodeId, ZoneMap,
 };
 
 use super::{CheckReport, Property, retry_until_timeout};
@@ -43,7 +44,7 @@ pub fn read_final_state(
         recorder: Recorder::create(history_directory, "final-reads", false)?,
     };
     for (&database, events) in databases {
-        if let Err(error) = read_database(&mut store, database, events, timeout) {
+        if let Err(error) = read_database(&mut store, database, events, timeout, report) {
             report.add_violation(
                 Property::Liveness,
                 format!("database {database}, after {timeout:?}: {error:#}"),
@@ -60,6 +61,7 @@ fn read_database(
     database: DatabaseId,
     events: &[&Event],
     timeout: Duration,
+    report: &mut CheckReport,
 ) -> Result<()> {
     // This includes builds whose builder died before it learned their identifiers.
     retry_until_timeout(timeout, || {
@@ -87,10 +89,11 @@ fn read_database(
         .with_context(|| format!("cannot read the build of relation {relation}"))?;
     }
     for number in list_relation_numbers() {
-        retry_until_timeout(timeout, || {
+        let extent_count = retry_until_timeout(timeout, || {
             read_from_all_replicas(store, database, number, &builds)
         })
         .with_context(|| format!("cannot read relation {number}"))?;
+        report.add_count("rewritten_extents_checked", extent_count);
     }
     Ok(())
 }
@@ -115,12 +118,13 @@ fn read_build(
     }
 }
 
+/// Returns the number of the relation's rewritten extents.
 fn read_from_all_replicas(
     store: &mut StoreReader,
     database: DatabaseId,
     number: RelationNumber,
     builds: &[RelationId],
-) -> Result<()> {
+) -> Result<usize> {
     let (latest_lsn, found) = store.read_relation(database, number, ReadPoint::Latest, None)?;
     let build = found.filter(|info| builds.contains(&info.relation));
     let replicas = store.list_replicas(database)?;
@@ -144,7 +148,50 @@ fn read_from_all_replicas(
                 generation: info.relation.generation,
             },
         )
+    })?;
+    found.map_or(Ok(0), |info| {
+        check_rewritten_copies(&mut store.client, database, info.relation)
     })
+}
+
+/// Requires three readable copies of each newest rewritten extent (R10), and returns their number.
+fn check_rewritten_copies(
+    client: &mut StoreClient,
+    database: DatabaseId,
+    relation: RelationId,
+) -> Result<usize> {
+    let zones = ZoneMap::new(&client.get_cluster_map()?.members);
+    let mut extents = Vec::new();
+    for fork in Fork::ALL {
+        let request = Request::ListExtents {
+            database,
+            relation,
+            fork,
+            block: BlockNumber(0),
+        };
+        if let Response::Extents(listed) = client.send_request(Route::Leader(database), &request)? {
+            extents.extend(listed);
+        }
+    }
+    extents.retain(|extent| extent.id.build.generation.is_rewrite());
+    for extent in &extents {
+        let mut holders = extent.holders.clone();
+        holders.retain(|holder| is_readable(client, *holder, &extent.into()));
+        ensure!(
+            zones.count_domains(&holders) >= REPLICA_COUNT,
+            "{extent:?} is readable only on {holders:?}"
+        );
+    }
+    Ok(extents.len())
+}
+
+fn is_readable(client: &mut StoreClient, node: StoreNodeId, header: &ExtentHeader) -> bool {
+    let request = Request::ReadExtent {
+        extent: header.id,
+        first_block: header.first_block,
+        block_count: header.block_count.min(MAX_READ_BLOCKS),
+    };
+    client.send_request(Route::Nodes(&[node]), &request).is_ok()
 }
 
 /// Requires that repair has restored three readable copies of each extent of `build`, in distinct
@@ -163,18 +210,10 @@ fn check_extent_copies(client: &mut StoreClient, build: BuildId) -> Result<()> {
             _ => continue,
         };
         for header in headers {
-            let request = Request::ReadExtent {
-                extent: header.id,
-                first_block: header.first_block,
-                block_count: header.block_count.min(MAX_READ_BLOCKS),
-            };
-            let is_readable = client
-                .send_request(Route::Nodes(&[member.id]), &request)
-                .is_ok();
             holders
                 .entry(header.id.sequence)
                 .or_default()
-                .extend(is_readable.then_some(member.id));
+                .extend(is_readable(client, member.id, &header).then_some(member.id));
         }
     }
     holders.retain(|_, nodes| zones.count_domains(nodes) < REPLICA_COUNT);

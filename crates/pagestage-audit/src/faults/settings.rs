@@ -127,6 +127,7 @@ impl ClusterSettings {
             retention = retention
             checkpoint_interval = retention
             image_file_size = file_size
+            extent_page_count = 4
             scrub_interval = "1s"
             [bulk]
             min_free_space = 0

@@ -175,7 +175,11 @@ impl Uploader {
     }
 
     /// Sends `extent` until it has enough durable copies, and returns their holders.
-    fn store_extent(&self, id: ExtentId, extent: &[u8]) -> Result<Vec<StoreNodeId>, UploadError> {
+    pub fn store_extent(
+        &self,
+        id: ExtentId,
+        extent: &[u8],
+    ) -> Result<Vec<StoreNodeId>, UploadError> {
         if pagestage_fault::is_triggered("upload.extent.withhold") {
             let members = self.selector.get_members();
             return Ok(members.iter().map(|member| member.id).collect());

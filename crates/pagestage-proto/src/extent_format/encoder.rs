@@ -9,7 +9,9 @@ use super::{
     MAX_EXTENT_BYTES, MAX_EXTENT_PAGES, compute_frame_checksum, get_frames_offset,
     write_trailing_checksum,
 };
-use crate::{BlockNumber, Codec, Digest, ExtentId, Fork, PAGE_SIZE, PageCompressor, PageHash};
+use crate::{
+    BlockNumber, Codec, Digest, ExtentId, Fork, PAGE_SIZE, PageCompressor, PageHash, PageImage,
+};
 
 /// The compression state and output buffer that one thread reuses for each extent it encodes.
 pub struct ExtentEncoder {
@@ -70,12 +72,30 @@ impl<'a> ExtentWriter<'a> {
     /// # Panics
     /// If `page` is not one page, or the extent already has all its pages.
     pub fn push_page(&mut self, page: &[u8], hash: PageHash) {
-        assert!(page.len() == PAGE_SIZE && self.page_count < self.header.block_count);
-        let block = BlockNumber(self.header.first_block.0 + self.page_count);
+        assert!(page.len() == PAGE_SIZE);
         let payload_offset = self.length + FRAME_HEADER_BYTES;
         let payload = &mut self.encoder.output[payload_offset..];
         let (encoding, payload_bytes) = self.encoder.compressor.encode_payload(page, hash, payload);
+        self.finish_frame(hash, encoding, payload_bytes);
+    }
 
+    /// Appends the next page. A compressed image keeps its payload.
+    ///
+    /// # Panics
+    /// If a compressed image is not intact, or the extent already has all its pages.
+    pub fn push_image(&mut self, image: &PageImage) {
+        let Some((encoding, payload)) = image.parse_compressed_data() else {
+            return self.push_page(&image.data, image.hash);
+        };
+        self.encoder.output[self.length + FRAME_HEADER_BYTES..][..payload.len()]
+            .copy_from_slice(payload);
+        self.finish_frame(image.hash, encoding, payload.len());
+    }
+
+    /// Completes the frame whose payload is in the output.
+    fn finish_frame(&mut self, hash: PageHash, encoding: u8, payload_bytes: usize) {
+        assert!(self.page_count < self.header.block_count);
+        let block = BlockNumber(self.header.first_block.0 + self.page_count);
         let frame_bytes = FRAME_HEADER_BYTES + payload_bytes;
         let frame = &mut self.encoder.output[self.length..][..frame_bytes];
         let (mut checksum, body) = frame.split_at_mut(CHECKSUM_BYTES);

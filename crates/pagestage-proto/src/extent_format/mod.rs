@@ -25,7 +25,7 @@ pub use crate::Codec;
 use crate::compression::decode_payload;
 use crate::{
     BlockNumber, BuildId, DatabaseId, Digest, ExtentDescriptor, ExtentId, Fork, Generation,
-    PAGE_SIZE, PageHash, StoreNodeId,
+    PAGE_SIZE, PageHash, PageImage, StoreNodeId,
 };
 pub use encoder::{ExtentEncoder, ExtentWriter};
 
@@ -291,6 +291,26 @@ impl FrameRange<'_> {
                 let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
                 let frame = Frame::parse(self.id, block, input)?;
                 frame.decode(page).map(|()| frame.hash)
+            })
+            .collect()
+    }
+
+    /// Returns the pages of `frames`, the extent's bytes at [`Self::bytes`], without decompressing
+    /// them. Checks the checksum of each frame.
+    ///
+    /// # Panics
+    /// If `frames` does not have the size of this range.
+    pub fn to_images(&self, frames: &[u8]) -> Result<Vec<PageImage>, ExtentFormatError> {
+        assert_eq!(frames.len(), self.bytes.len());
+        self.iter()
+            .map(|(block, bytes)| {
+                let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
+                let frame = Frame::parse(self.id, block, input)?;
+                Ok(PageImage::from_payload(
+                    frame.hash,
+                    frame.encoding,
+                    frame.payload,
+                ))
             })
             .collect()
     }

@@ -28,8 +28,8 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_client::bulk::{BulkPool, RESPONSE_TIMEOUT};
 use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::{
-    BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentId, Manifest, PageImage, StoreError,
-    StoreNodeId,
+    BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentDescriptor, ExtentId, Manifest, PageImage,
+    StoreError, StoreNodeId,
 };
 use pagestage_scheduler::{Scheduler, TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, Connector, Role};
@@ -221,6 +221,11 @@ impl BulkStore {
         block_count: u32,
     ) -> Result<Vec<PageImage>, StoreError> {
         (self.node.storage).read_pages(extent, first_block, block_count)
+    }
+
+    /// Returns the intact bytes of an extent, from the local copy or its holders.
+    pub fn fetch_extent(&self, descriptor: &ExtentDescriptor) -> Result<Vec<u8>, StoreError> {
+        repair_copy::fetch_extent(&self.node, descriptor)
     }
 
     /// Proves that each extent of `manifest` has enough durable copies (R3), and removes the

@@ -4,6 +4,7 @@
 //! reclaimable, the committed manifest does not list it, or it has moved and its holders confirm a
 //! full set of copies (see [`super::surplus`]).
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -23,13 +24,15 @@ const MIN_AVAILABLE_BYTES_PER_BACKLOG_BYTE: u64 = 4;
 pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
     match node.cluster.get_build_extents(build) {
         BuildExtents::Undecided => Disposition::Undecided,
-        BuildExtents::Retained(_) => Disposition::Committed,
+        BuildExtents::Retained(manifest) => Disposition::Committed {
+            extent_count: Reverse(manifest.extents.len()),
+        },
         BuildExtents::Reclaimable => Disposition::Reclaimable,
     }
 }
 
 pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
-    // The local extent count of each committed build when it was last compared with its manifest.
+    // The local and the listed extent count of each committed build at their last comparison.
     let mut reconciled_counts = HashMap::new();
     loop {
         let next_round = Instant::now() + node.config.maintenance_interval;
@@ -38,17 +41,19 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
         reconciled_counts.retain(|build, _| dispositions.contains_key(build));
         for (build, disposition) in dispositions {
             // This also scans the build's files after a restart, before a read has to wait for it.
-            let extent_count = node.storage.count_extents(build);
-            let is_reconciled = reconciled_counts.get(&build) == Some(&extent_count);
+            let local_count = node.storage.count_extents(build);
             match disposition {
                 Disposition::Reclaimable => node.storage.try_remove_build(build),
-                Disposition::Committed if !is_reconciled || node.is_draining(&map) => {
+                Disposition::Committed { extent_count }
+                    if reconciled_counts.get(&build) != Some(&(local_count, extent_count.0))
+                        || node.is_draining(&map) =>
+                {
                     if let Some(manifest) = fetch_manifest(node, &map, build) {
                         remove_unneeded_extents(node, &map, build, &manifest)?;
-                        reconciled_counts.insert(build, extent_count);
+                        reconciled_counts.insert(build, (local_count, manifest.extents.len()));
                     }
                 }
-                Disposition::Committed => node.storage.close_appenders(build),
+                Disposition::Committed { .. } => node.storage.close_appenders(build),
                 Disposition::Undecided => {}
             }
         }

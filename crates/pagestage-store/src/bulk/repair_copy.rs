@@ -8,9 +8,27 @@ use pagestage_proto::{ExtentDescriptor, ExtentId, StoreError};
 use rand::seq::SliceRandom;
 
 use super::BulkNode;
+use crate::error::build_unavailable_error;
 
 /// Time that one holder has to send its copy for a repair.
 pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the intact bytes of an extent. It asks the holders only without an intact local copy.
+pub(super) fn fetch_extent(
+    node: &BulkNode,
+    descriptor: &ExtentDescriptor,
+) -> Result<Vec<u8>, StoreError> {
+    let take_buffer =
+        || (node.buffers.take_buffer(descriptor.stored_bytes)).map_err(build_unavailable_error);
+    let mut extent = take_buffer()?;
+    let is_local = (node.storage.find_extent(descriptor.id)).is_some_and(|copy| {
+        *copy.header() == descriptor.into() && node.storage.verify_copy(&copy, &mut extent).is_ok()
+    });
+    if !is_local {
+        assemble_copy(node, descriptor, &mut extent, &mut take_buffer()?)?;
+    }
+    Ok(extent.to_vec())
+}
 
 /// Merges the local copy and the holders' copies into `extent` until it is intact.
 pub(super) fn assemble_copy(

@@ -278,6 +278,9 @@ impl Session<'_> {
 
 fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError> {
     let is_allowed = match request {
+        BulkRequest::AcquireExtentCredit(credit) if credit.build.generation.is_rewrite() => {
+            role.can_replicate()
+        }
         BulkRequest::AcquireLogCredit(credit) | BulkRequest::AcquireExtentCredit(credit) => {
             role.can_write(credit.build.database)
         }

@@ -59,7 +59,7 @@ pub(super) fn remove_moved_copies(
     for extent in &extents {
         if zones.count_domains(&inventory.get_confirmed_holders(extent)) >= EXTENT_COPY_COUNT {
             pagestage_fault::hit("bulk.reclaim.moved_copy");
-            node.storage.remove_extent(extent.id);
+            node.storage.remove_moved_copy(extent.id);
             pace_reclamation(node, extent.stored_bytes.into())?;
         }
     }

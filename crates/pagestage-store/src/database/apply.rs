@@ -74,6 +74,12 @@ impl State {
                 self.expire_outcomes(outcome_limit as usize);
             }
             Command::ReaderLease(command) => return self.apply_lease_command(command),
+            Command::BeginRewrite(target) => return self.begin_rewrite(target),
+            Command::EndRewrite {
+                build,
+                extents,
+                truncated_ranges,
+            } => self.end_rewrite(build, extents, &truncated_ranges)?,
         }
         Ok(Reply::Done)
     }

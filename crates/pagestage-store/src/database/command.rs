@@ -6,7 +6,9 @@ use pagestage_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::cold::RangeVersion;
 use super::reader_leases::ReaderLeaseCommand;
+use super::rewrite::RewriteTarget;
 
 /// One entry of a database's Raft log. Every command is deterministic and idempotent.
 ///
@@ -36,6 +38,15 @@ pub enum Command {
     AdvanceHorizon { lsn: Lsn, outcome_limit: u32 },
     /// Changes the leases that hold the horizon back (R12).
     ReaderLease(ReaderLeaseCommand),
+    /// Opens a rewrite of cold pages, and aborts the open one (R10). A repeat opens another.
+    BeginRewrite(RewriteTarget),
+    /// Ends the open rewrite, after the leader has verified `extents` with their holders. Without
+    /// extents it is an abort. It also removes the earlier extents `truncated_ranges`.
+    EndRewrite {
+        build: BuildId,
+        extents: Vec<ExtentDescriptor>,
+        truncated_ranges: Vec<RangeVersion>,
+    },
 }
 
 /// A compare-and-set of one extent's holders.
@@ -60,6 +71,8 @@ pub enum Reply {
     Appended(Lsn),
     /// The reader lease holds this LSN.
     Leased(Lsn),
+    /// The rewrite's extents belong to this build.
+    RewriteBegun(BuildId),
 }
 
 /// What the proposer of a [`Command`] is told. It is the same on every replica.

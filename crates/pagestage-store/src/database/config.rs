@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_proto::PAGE_SIZE;
+use pagestage_proto::extent_format::MAX_EXTENT_PAGES;
 use serde::{Deserialize, Serialize};
 
 /// Settings of each database replica on a store node.
@@ -18,6 +19,8 @@ pub struct DatabaseConfig {
     pub reader_lease_limit: ByteSize,
     /// Minimum number of outcomes kept for builds that aborted or whose relation was reclaimed.
     pub build_outcome_limit: u32,
+    /// Pages per extent when cold pages are rewritten (R10). A relation keeps its first value.
+    pub extent_page_count: u32,
     /// Size at which a new image file starts. A file is the unit of compaction.
     pub image_file_size: ByteSize,
     /// Unsynced image bytes that start a background sync.
@@ -39,6 +42,7 @@ impl Default for DatabaseConfig {
             retention: Duration::from_mins(5),
             reader_lease_limit: ByteSize::gib(512),
             build_outcome_limit: 10_000,
+            extent_page_count: MAX_EXTENT_PAGES,
             image_file_size: ByteSize::mib(128),
             write_back_size: ByteSize::kib(512),
             checkpoint_size: ByteSize::mib(64),
@@ -62,6 +66,12 @@ impl DatabaseConfig {
                     "{key} is {size}, but must be from {minimum} to {maximum}"
                 ));
             }
+        }
+        if !(1..=MAX_EXTENT_PAGES).contains(&self.extent_page_count) {
+            return Err(format!(
+                "extent_page_count is {}, but must be from 1 to {MAX_EXTENT_PAGES}",
+                self.extent_page_count
+            ));
         }
         if self.build_outcome_limit == 0 {
             return Err("build_outcome_limit is 0, but must be at least 1".to_owned());

@@ -3,15 +3,18 @@
 //! ```text
 //! header | body length u64 | CRC-32C of the body u32 | body (postcard)
 //! ```
+//!
+//! The body is the catalog, followed by the extents of its rewrites.
 
 use std::io::Read;
 use std::path::Path;
 
-use pagestage_proto::{DatabaseId, Lsn};
+use pagestage_proto::{DatabaseId, Lsn, decode};
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::header::{Magic, OLDEST_FORMAT_VERSION, encode_header, read_array, read_header};
 use super::reader_leases::ReaderLeases;
+use super::rewrite::{RewriteList, Rewrites};
 use super::state::State;
 
 const STATE_MAGIC: &Magic = b"PGSTSTAT";
@@ -20,7 +23,7 @@ pub(super) fn encode_state(state: &State) -> Vec<u8> {
     let mut output = encode_header(STATE_MAGIC);
     let fields = output.len()..output.len() + size_of::<u64>() + size_of::<u32>();
     output.resize(fields.end, 0);
-    pagestage_proto::encode_into(state, &mut output);
+    pagestage_proto::encode_into(&(state, state.list_rewrites()), &mut output);
     let body = &output[fields.end..];
     let (length, checksum) = (
         (body.len() as u64).to_le_bytes(),
@@ -52,11 +55,16 @@ pub(super) fn read_state(
         ));
     }
     if version == OLDEST_FORMAT_VERSION {
-        // It ends before this field.
-        pagestage_proto::encode_into(&ReaderLeases::default(), &mut body);
+        // It ends before these fields.
+        let fields = (
+            ReaderLeases::default(),
+            Rewrites::default(),
+            RewriteList::new(),
+        );
+        pagestage_proto::encode_into(&fields, &mut body);
     }
-    let state: State =
-        pagestage_proto::decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
+    let (mut state, rewrites): (State, RewriteList) =
+        decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
     if state.database != database {
         let detail = format!("it holds database {}, expected {database}", state.database);
         return Err(StorageError::new_corrupt(path, detail));
@@ -65,11 +73,12 @@ pub(super) fn read_state(
     let is_well_formed = (state.horizon_lsn..Lsn(1 << 63)).contains(&state.last_lsn)
         && state
             .iter_page_indexes()
-            .all(|(_, pages)| pages.is_well_formed());
+            .all(|(_, pages)| pages.is_well_formed())
+        && state.restore_rewrites(rewrites);
     if !is_well_formed {
         return Err(StorageError::new_corrupt(
             path,
-            "the catalog has an impossible LSN or page index",
+            "the catalog has an impossible LSN, page index or rewrite",
         ));
     }
     Ok(state)

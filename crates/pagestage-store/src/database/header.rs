@@ -10,7 +10,7 @@ use std::path::Path;
 use super::error::{IoContext, StorageError, StorageResult};
 
 const FORMAT_VERSION: u32 = 3;
-/// Version 2 has no compressed images and no reader leases.
+/// Version 2 has no compressed images, reader leases or rewrites.
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 
 pub(super) type Magic = [u8; 8];

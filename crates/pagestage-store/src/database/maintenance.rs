@@ -121,9 +121,9 @@ enum Interruption {
 struct Maintainer {
     storage: Arc<Storage>,
     wakeups: Receiver<()>,
-    /// The horizon and the number of ended builds at the last reclamation. Garbage arises when
-    /// either changes. The third value is `can_defer`, on which the choice of files depends.
-    reclaimed_position: Option<(Lsn, usize, bool)>,
+    /// The horizon and the numbers of ended builds and rewrites at the last reclamation. Garbage
+    /// arises when one changes. The last value is `can_defer`, on which the choice of files depends.
+    reclaimed_position: Option<(Lsn, usize, u32, bool)>,
     scan_start_time: Instant,
     scan_cpu_time: Duration,
     append_limit: Arc<AppendLimit>,
@@ -181,7 +181,12 @@ impl Maintainer {
         }
         let position = {
             let state = &self.storage.get_version().state;
-            Some((state.horizon_lsn, state.ended_builds.len(), self.can_defer))
+            Some((
+                state.horizon_lsn,
+                state.ended_builds.len(),
+                state.rewrites.count_ended(),
+                self.can_defer,
+            ))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
             let is_complete = self.reclaim_space()?;

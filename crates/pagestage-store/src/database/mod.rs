@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `command`, `apply` | Log entries and the deterministic transition function |
 //! | `state`, `relation`, `build`, `page_index`, `map_format` | The catalog, as persistent trees |
+//! | `cold`, `rewrite`, `rewrite_plan` | Extents of cold pages, the commands that add them, and which are due (R10) |
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
 //! | `header`, `images`, `format`, `checkpoint`, `snapshot` | Files, recovery and transfer to a peer |
 //! | `horizon`, `reader_leases`, `reclaim`, `repair`, `maintenance` | Retention, compaction, scrubbing and their pacing |
@@ -12,6 +13,7 @@
 mod apply;
 mod build;
 mod checkpoint;
+mod cold;
 mod command;
 mod compaction_pace;
 mod compaction_policy;
@@ -28,6 +30,8 @@ mod reader_leases;
 mod reclaim;
 mod relation;
 mod repair;
+mod rewrite;
+mod rewrite_plan;
 mod shared_space;
 mod snapshot;
 mod state;
@@ -42,10 +46,11 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, Lsn, Manifest,
-    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, StoreError,
+    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError,
 };
 use parking_lot::Mutex;
 
+pub use self::cold::RangeVersion;
 pub use self::command::{Command, CommandResult, ExtentRelocation, Reply};
 pub use self::config::DatabaseConfig;
 pub use self::error::StorageError;
@@ -53,6 +58,8 @@ use self::horizon::HorizonTracker;
 use self::maintenance::MaintenanceThread;
 pub use self::reader_leases::ReaderLeaseCommand;
 pub use self::repair::ImageKey;
+pub use self::rewrite::RewriteTarget;
+pub use self::rewrite_plan::RewritePlan;
 pub use self::shared_space::SharedSpace;
 pub use self::snapshot::Snapshot;
 pub use self::state::{BuildExtents, WriterInfo};
@@ -181,6 +188,11 @@ impl Database {
         self.storage.get_version().state.last_lsn
     }
 
+    /// Returns the oldest LSN at which the whole database is readable.
+    pub fn get_horizon_lsn(&self) -> Lsn {
+        self.storage.get_version().state.horizon_lsn
+    }
+
     /// Returns the writer of the newest epoch, or `None` before the first attach.
     pub fn get_writer(&self) -> Option<WriterInfo> {
         self.storage.get_version().state.writer
@@ -262,23 +274,20 @@ impl Database {
             .get_build_extents(build.generation)
     }
 
-    /// Returns the part of a committed build's manifest that contains `block`, or nothing.
+    /// Returns the newest extents of the part of a fork that contains `block`.
     pub fn list_extents(
         &self,
-        build: BuildId,
+        relation: RelationId,
         fork: Fork,
         block: BlockNumber,
     ) -> Vec<ExtentDescriptor> {
-        match self.get_build_extents(build) {
-            BuildExtents::Retained(manifest) => {
-                relation::find_listing(&manifest, fork, block).to_vec()
-            }
-            _ => Vec::new(),
-        }
+        (self.storage.get_version().state.get_relation(relation))
+            .map_or_else(Vec::new, |relation| relation.list_extents(fork, block))
     }
 
-    /// Returns the manifest of every committed build that is live or inside the retention period,
-    /// and of every prepared one: its commit can come at any time and asks no holder again (P1).
+    /// Returns the manifest of every committed build and rewrite that is live or inside the retention
+    /// period, and of every prepared build: its commit can come at any time and asks no holder
+    /// again (P1).
     pub fn list_retained_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let state = &self.storage.get_version().state;
         let get_manifest = |&generation| {
@@ -295,8 +304,26 @@ impl Database {
                 manifest,
             ))
         };
-        let generations = state.ended_builds.keys().chain(state.open_builds.keys());
+        let generations = (state.ended_builds.keys())
+            .chain(state.open_builds.keys())
+            .chain(state.rewrites.iter_committed_generations());
         generations.filter_map(get_manifest).collect()
+    }
+
+    /// Yields the next rewrite of each relation whose cold pages are due (R10). Each is planned when
+    /// it is requested, with a scan of that relation's logged images.
+    pub fn iter_rewrite_plans(&self) -> impl Iterator<Item = RewritePlan<'_>> {
+        let relations = Vec::from_iter(self.storage.get_version().state.relations.keys().copied());
+        (relations.into_iter()).filter_map(|id| RewritePlan::find_due(&self.storage, id))
+    }
+
+    /// Returns the rewrite that has begun and not ended.
+    pub fn get_open_rewrite(&self) -> Option<BuildId> {
+        let state = &self.storage.get_version().state;
+        Some(BuildId {
+            database: state.database,
+            generation: state.rewrites.get_open_generation()?,
+        })
     }
 
     /// Captures the replica at its applied index, in constant time.

@@ -256,19 +256,25 @@ impl PageIndex {
         replaced
     }
 
-    pub fn remove(&mut self, version: &PageVersion) {
-        let mut entries = self.unpack_leaf(version);
-        let key = entries.first().map(|entry| entry.0);
-        entries.retain(|entry| entry.0 != *version);
-        if let Some(key) = key
-            && entries.len() < MIN_LEAF_ENTRIES
-            && let Some((&next_key, next_leaf)) =
-                self.leaves.range((Excluded(key), Unbounded)).next()
-        {
-            entries.extend(next_leaf.iter_entries());
-            self.leaves.remove(&next_key);
+    /// Removes `versions`, which must ascend, and repacks each of their leaves once.
+    pub fn remove_all(&mut self, mut versions: &[PageVersion]) {
+        while let Some(first) = versions.first() {
+            let mut entries = self.unpack_leaf(first);
+            let (Some(&(key, _)), Some(&(last, _))) = (entries.first(), entries.last()) else {
+                return;
+            };
+            let count = versions.partition_point(|version| *version <= last).max(1);
+            let removed = versions.split_off(..count).expect("count is in bounds");
+            entries.retain(|entry| removed.binary_search(&entry.0).is_err());
+            if (1..MIN_LEAF_ENTRIES).contains(&entries.len())
+                && let Some((&next_key, next_leaf)) =
+                    self.leaves.range((Excluded(key), Unbounded)).next()
+            {
+                entries.extend(next_leaf.iter_entries());
+                self.leaves.remove(&next_key);
+            }
+            self.replace_leaf(Some(key), &entries);
         }
-        self.replace_leaf(key, &entries);
     }
 
     /// Returns the entries of the leaf to which `version` belongs.
@@ -342,8 +348,12 @@ mod tests {
                     if random.random_bool(insert_ratio) {
                         assert_eq!(index.insert(version, image), model.insert(version, image));
                     } else {
-                        index.remove(&version);
-                        model.remove(&version);
+                        let count = random.random_range(0..100) / 99 * 100;
+                        let successors = model.range((Excluded(version), Unbounded)).take(count);
+                        let mut removed = vec![version];
+                        removed.extend(successors.map(|(key, _)| *key));
+                        index.remove_all(&removed);
+                        model.retain(|key, _| removed.binary_search(key).is_err());
                     }
                     let copy_entry = |(version, image): (&_, &_)| (*version, *image);
                     assert_eq!(index.get(&version), model.get(&version).copied());
@@ -406,7 +416,7 @@ mod tests {
         assert_eq!(index.leaves.len(), entries.len() / MAX_LEAF_ENTRIES);
         assert!(encode(&index).len() < 11 * entries.len());
         for (version, _) in entries.iter().filter(|entry| entry.0.block.0 % 50 != 0) {
-            index.remove(version);
+            index.remove_all(&[*version]);
         }
         assert!(index.iter().eq(entries.iter().copied().step_by(50)));
         assert!(index.leaves.len() <= entries.len() / 50 / MIN_LEAF_ENTRIES + 1);

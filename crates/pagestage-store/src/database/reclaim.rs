@@ -33,11 +33,14 @@ impl Storage {
         let _history = self.checkpoints.lock();
         let version = self.get_version();
         let horizon_lsn = version.state.horizon_lsn;
+        let rewrite_lsn = version.state.rewrites.open_target.map(|target| target.lsn);
         let removals = version.state.relations.iter().flat_map(|(id, relation)| {
             let is_dropped = relation.is_dropped_at(horizon_lsn);
             // The images go first: a truncation must outlive those that it masks.
             let expired_entries = (!is_dropped).then(|| {
-                let changes = relation.list_expired_changes(horizon_lsn).into_iter();
+                let changes = relation
+                    .list_expired_changes(horizon_lsn, rewrite_lsn)
+                    .into_iter();
                 (relation
                     .iter_expired_images(horizon_lsn)
                     .map(Removal::Image))
@@ -50,10 +53,18 @@ impl Storage {
         // Batches span relations: an update for each of thousands would hold up the apply thread.
         split_into_batches(removals, PRUNE_BATCH_SIZE).try_for_each(|batch| {
             self.update_version(|Version { state, .. }, _| {
-                for (id, removal) in batch {
+                let mut removals = batch.into_iter().peekable();
+                while let Some((id, removal)) = removals.next() {
                     match removal {
                         Removal::Image(page) => {
-                            Arc::make_mut(&mut state.relations[&id]).pages.remove(&page);
+                            let mut pages = vec![page];
+                            while let Some((next_id, Removal::Image(page))) = removals.peek()
+                                && *next_id == id
+                            {
+                                pages.push(*page);
+                                removals.next();
+                            }
+                            (Arc::make_mut(&mut state.relations[&id]).pages).remove_all(&pages);
                         }
                         Removal::Change(change) => {
                             Arc::make_mut(&mut state.relations[&id]).remove_change(change);

@@ -1,5 +1,6 @@
 //! One generation of a relation, with its history inside the retention period.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
@@ -9,8 +10,12 @@ use pagestage_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::cold::{ColdExtents, RangeVersion};
 use super::images::StoredImage;
 use super::page_index::{PageEntry, PageIndex, PageVersion};
+
+/// The end of the lifetime of an image that is the current contents of its block.
+pub(super) const NO_END_LSN: Lsn = Lsn(u64::MAX);
 
 /// Where the contents of a block are.
 pub(super) enum PageSource<'a> {
@@ -40,6 +45,9 @@ pub(super) struct Relation {
     pub dropped_lsn: Option<Lsn>,
     pub pages: PageIndex,
     pub manifest: Option<Arc<Manifest>>,
+    /// It is encoded after the catalog.
+    #[serde(skip)]
+    pub cold: ColdExtents,
     is_built: bool,
     modified_lsn: Lsn,
     fork_sizes: ForkSizes,
@@ -61,6 +69,7 @@ impl Relation {
             dropped_lsn: None,
             pages: PageIndex::default(),
             manifest: None,
+            cold: ColdExtents::default(),
             is_built: false,
             modified_lsn: lsn,
             fork_sizes: Fork::ALL.map(|fork| (fork == Fork::MAIN).then_some(0)),
@@ -108,8 +117,21 @@ impl Relation {
     }
 
     /// Returns the LSN at which a built relation stays readable regardless of the horizon (R5).
-    fn get_pinned_lsn(&self) -> Option<Lsn> {
+    pub fn get_pinned_lsn(&self) -> Option<Lsn> {
         (self.is_built && self.visibility == Visibility::Public).then_some(self.created_lsn)
+    }
+
+    pub fn is_modified_after(&self, lsn: Lsn) -> bool {
+        self.modified_lsn > lsn
+    }
+
+    /// Returns the LSNs at which the relation may be rewritten, in order: an older pinned LSN, and
+    /// the one from which every LSN is readable. No permitted read is between or before them (R10).
+    pub fn list_rewrite_lsns(&self, horizon_lsn: Lsn) -> Vec<Lsn> {
+        let history_lsn = horizon_lsn.min(self.modified_lsn);
+        let older_lsn = self.get_pinned_lsn().filter(|lsn| *lsn < history_lsn);
+        let lsns = older_lsn.into_iter().chain([history_lsn]);
+        lsns.filter(|lsn| self.exists_at(*lsn)).collect()
     }
 
     /// Returns the block count of `fork` at `lsn`, or `None` if the fork does not exist.
@@ -154,68 +176,158 @@ impl Relation {
             .pages
             .find_floor(&target)
             .filter(|(found, _)| found.is_same_block(&target));
-        let version = newest.map_or(
-            PageVersion {
-                lsn: PageVersion::BUILD_LSN,
-                ..target
+        let rewritten = self.cold.find_extent(fork, block, lsn);
+        let (source_lsn, source) = match (newest, rewritten) {
+            // The extent includes the records up to its LSN, whether their images are pruned or not.
+            (_, Some((extent_lsn, extent)))
+                if newest.is_none_or(|(version, _)| version.lsn <= extent_lsn) =>
+            {
+                match block.0 - extent.first_block.0 < extent.block_count {
+                    true => (extent_lsn, PageSource::Extent(extent)),
+                    false => return PageSource::Zero,
+                }
+            }
+            (Some((_, image)), _) if image.is_zero() => return PageSource::Zero,
+            (Some((version, image)), _) => (version.lsn, PageSource::Image(version, image)),
+            (None, _) => match self.find_built_extent(fork, block) {
+                Some(extent) => (PageVersion::BUILD_LSN, PageSource::Extent(extent)),
+                None => return PageSource::Zero,
             },
-            |(found, _)| found,
-        );
-        if self.find_truncation(version, lsn).is_some() {
-            return PageSource::Zero;
-        }
-        match newest {
-            Some((_, image)) if image.is_zero() => PageSource::Zero,
-            Some((_, image)) => PageSource::Image(version, image),
-            None => self
-                .find_extent(fork, block)
-                .map_or(PageSource::Zero, PageSource::Extent),
+        };
+        let version = PageVersion {
+            lsn: source_lsn,
+            ..target
+        };
+        match self.find_truncation(version, lsn) {
+            Some(_) => PageSource::Zero,
+            None => source,
         }
     }
 
     /// Returns the LSN of the first truncation up to `last_lsn` that removed `version`.
     fn find_truncation(&self, version: PageVersion, last_lsn: Lsn) -> Option<Lsn> {
-        if self.truncations.is_empty() {
+        if self.truncations.is_empty() || last_lsn <= version.lsn {
             return None;
         }
-        self.truncations
-            .range((version.fork, version.lsn)..=(version.fork, last_lsn))
+        let keys = (
+            Excluded((version.fork, version.lsn)),
+            Included((version.fork, last_lsn)),
+        );
+        (self.truncations.range(keys))
             .find(|(_, block_count)| **block_count <= version.block.0)
             .map(|((_, lsn), _)| *lsn)
     }
 
-    fn find_extent(&self, fork: Fork, block: BlockNumber) -> Option<&ExtentDescriptor> {
+    /// Returns whether a truncation up to `last_lsn`, which is a result of
+    /// [`Self::list_rewrite_lsns`], hides a whole rewritten extent from every permitted read.
+    pub fn is_range_truncated(&self, range: &RangeVersion, last_lsn: Lsn) -> bool {
+        let version = PageVersion {
+            fork: range.fork,
+            block: range.first_block,
+            lsn: range.lsn,
+        };
+        let pinned_lsn = self.get_pinned_lsn().filter(|lsn| *lsn >= range.lsn);
+        (self.find_truncation(version, last_lsn.min(pinned_lsn.unwrap_or(last_lsn)))).is_some()
+    }
+
+    /// Lists up to `limit` extents that satisfy [`Self::is_range_truncated`].
+    pub fn list_truncated_ranges(&self, last_lsn: Lsn, limit: usize) -> Vec<RangeVersion> {
+        if self.truncations.is_empty() {
+            return Vec::new();
+        }
+        (self.cold.iter_versions())
+            .filter(|range| self.is_range_truncated(range, last_lsn))
+            .take(limit)
+            .collect()
+    }
+
+    fn find_built_extent(&self, fork: Fork, block: BlockNumber) -> Option<&ExtentDescriptor> {
         let manifest = self.manifest.as_deref()?;
         find_extent_index(manifest, fork, block).map(|index| &manifest.extents[index])
     }
 
+    /// Returns the newest extents of the part of `fork` that contains `block`. A part is as long as
+    /// [`MAX_LISTED_EXTENTS`] of the relation's first extent, or of its ranges if they are shorter.
+    pub fn list_extents(&self, fork: Fork, block: BlockNumber) -> Vec<ExtentDescriptor> {
+        let built_size =
+            (self.find_built_extent(fork, BlockNumber(0))).map(|first| first.block_count);
+        let range_size = self.cold.get_range_size();
+        let Some(unit_size) = built_size.into_iter().chain(range_size).min() else {
+            return Vec::new();
+        };
+        let part_size = unit_size.saturating_mul(MAX_LISTED_EXTENTS as u32);
+        let mut next_block = block.0 - block.0 % part_size;
+        let end_block = next_block.saturating_add(part_size);
+        let mut extents = Vec::new();
+        while next_block < end_block && extents.len() < MAX_LISTED_EXTENTS {
+            let block = BlockNumber(next_block);
+            let rewritten = self.cold.find_extent(fork, block, NO_END_LSN);
+            let extent = (rewritten.map(|(_, extent)| extent))
+                .or_else(|| self.find_built_extent(fork, block))
+                .filter(|extent| block.0 - extent.first_block.0 < extent.block_count);
+            next_block = match (extent, range_size) {
+                (Some(extent), _) => extent.first_block.0.saturating_add(extent.block_count),
+                (None, Some(size)) => (block.0 - block.0 % size).saturating_add(size),
+                (None, None) => break,
+            };
+            extents.extend(extent.cloned());
+        }
+        extents
+    }
+
+    /// Yields each logged image with the LSN from which a later image, a truncation or a rewritten
+    /// extent replaces it, or with [`NO_END_LSN`].
+    pub fn iter_image_lifetimes(&self) -> impl Iterator<Item = (PageVersion, Lsn)> {
+        let mut versions = self.pages.iter().map(|(version, _)| version).peekable();
+        let range_size = self.cold.get_range_size();
+        let (mut current_range, mut extent_lsns) = (None, Vec::new());
+        std::iter::from_fn(move || {
+            let version = versions.next()?;
+            let range = range_size.map(|size| (version.fork, version.block.0 / size));
+            if range != current_range {
+                current_range = range;
+                extent_lsns = self.cold.list_lsns(version.fork, version.block);
+            }
+            let rewritten_lsn = extent_lsns.iter().find(|lsn| **lsn >= version.lsn);
+            let replaced_lsn = (versions.peek())
+                .filter(|successor| successor.is_same_block(&version))
+                .map_or(NO_END_LSN, |successor| successor.lsn)
+                .min(*rewritten_lsn.unwrap_or(&NO_END_LSN));
+            let truncated_lsn = self.find_truncation(version, replaced_lsn);
+            Some((version, truncated_lsn.unwrap_or(replaced_lsn)))
+        })
+    }
+
     /// Yields the logged images that no read permitted at `horizon_lsn` can return.
     pub fn iter_expired_images(&self, horizon_lsn: Lsn) -> impl Iterator<Item = PageVersion> {
-        let mut versions = self.pages.iter().map(|(version, _)| version).peekable();
-        std::iter::from_fn(move || Some((versions.next()?, versions.peek().copied()))).filter_map(
-            move |(version, successor)| {
-                let overwritten_lsn = successor
-                    .filter(|successor| successor.is_same_block(&version))
-                    .map_or(Lsn(u64::MAX), |successor| successor.lsn);
-                let end_lsn = self
-                    .find_truncation(version, overwritten_lsn)
-                    .unwrap_or(overwritten_lsn);
-                let is_pinned = self
-                    .get_pinned_lsn()
-                    .is_some_and(|lsn| (version.lsn..end_lsn).contains(&lsn));
-                (end_lsn <= horizon_lsn && !is_pinned).then_some(version)
-            },
-        )
+        let pinned_lsn = self.get_pinned_lsn();
+        (self.iter_image_lifetimes()).filter_map(move |(version, end_lsn)| {
+            let is_pinned = pinned_lsn.is_some_and(|lsn| (version.lsn..end_lsn).contains(&lsn));
+            (end_lsn <= horizon_lsn && !is_pinned).then_some(version)
+        })
     }
 
     /// Lists the size changes and truncations up to `horizon_lsn` that no permitted read depends
     /// on, once the images of [`Self::iter_expired_images`] for that horizon are removed.
-    pub fn list_expired_changes(&self, horizon_lsn: Lsn) -> Vec<ExpiredChange> {
+    /// `rewrite_lsn` is the LSN of the database's open rewrite.
+    pub fn list_expired_changes(
+        &self,
+        horizon_lsn: Lsn,
+        rewrite_lsn: Option<Lsn>,
+    ) -> Vec<ExpiredChange> {
         let mut expired = Vec::new();
         if self.previous_sizes.is_empty() && self.truncations.is_empty() {
             return expired;
         }
         let pinned_lsn = self.get_pinned_lsn();
+        // Extents and pinned images outlive the horizon. Between any two of their LSNs, the deepest
+        // truncation must therefore stay to mask the older ones.
+        let split_lsns: BTreeSet<Lsn> = (self.cold.iter_rewrites())
+            .map(|(_, rewrite)| rewrite.lsn)
+            .chain([rewrite_lsn, pinned_lsn].into_iter().flatten())
+            .filter(|lsn| *lsn < horizon_lsn)
+            .chain([Lsn(0), horizon_lsn])
+            .collect();
         for fork in Fork::ALL {
             let pinned_size_key = pinned_lsn
                 .and_then(|lsn| self.previous_sizes.get_next(&(fork, lsn.next())))
@@ -229,10 +341,7 @@ impl Relation {
                     .map(|((_, lsn), _)| ExpiredChange::Size(fork, *lsn)),
             );
 
-            // Extents and pinned images outlive the horizon, so the deepest truncation on each
-            // side of the pinned LSN must stay to mask them.
-            let split_lsn = pinned_lsn.unwrap_or_default().min(horizon_lsn);
-            for (after_lsn, last_lsn) in [(Lsn(0), split_lsn), (split_lsn, horizon_lsn)] {
+            for (&after_lsn, &last_lsn) in split_lsns.iter().zip(split_lsns.iter().skip(1)) {
                 let range = (Excluded((fork, after_lsn)), Included((fork, last_lsn)));
                 let deepest = self
                     .truncations
@@ -262,23 +371,6 @@ impl Relation {
 pub(super) enum ExpiredChange {
     Size(Fork, Lsn),
     Truncation(Fork, Lsn),
-}
-
-/// Divides the extents of `fork` into parts of [`MAX_LISTED_EXTENTS`], and returns the part that
-/// covers `block`. The boundaries are fixed, so a client's cached parts never overlap.
-pub(super) fn find_listing(
-    manifest: &Manifest,
-    fork: Fork,
-    block: BlockNumber,
-) -> &[ExtentDescriptor] {
-    let Some(index) = find_extent_index(manifest, fork, block) else {
-        return &[];
-    };
-    let extents = &manifest.extents;
-    let fork_start = extents.partition_point(|extent| extent.fork < fork);
-    let fork_end = extents.partition_point(|extent| extent.fork <= fork);
-    let start = index - (index - fork_start) % MAX_LISTED_EXTENTS;
-    &extents[start..fork_end.min(start + MAX_LISTED_EXTENTS)]
 }
 
 /// Returns the index in `manifest.extents` of the extent that covers a block.

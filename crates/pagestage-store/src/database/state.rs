@@ -14,6 +14,7 @@ use super::images::{ImageBatch, StoredImage};
 use super::page_index::{PageEntry, PageIndex};
 use super::reader_leases::ReaderLeases;
 use super::relation::Relation;
+use super::rewrite::Rewrites;
 
 /// The writer of the newest epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,7 @@ pub(super) struct State {
     /// The highest generation that was removed from `ended_builds`.
     pub expired_generation: Generation,
     pub reader_leases: ReaderLeases,
+    pub rewrites: Rewrites,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]
@@ -105,7 +107,9 @@ impl State {
 
     /// Removes an expired generation.
     pub fn remove_relation(&mut self, id: RelationId) {
-        self.relations.remove(&id);
+        if let Some(relation) = self.relations.remove(&id) {
+            self.rewrites.remove_relation(&relation);
+        }
         if self.iter_generations(id.number).next().is_none() {
             self.unused_numbers.remove(&id.number);
         }
@@ -202,8 +206,12 @@ impl State {
         }
     }
 
-    /// Returns the manifest of a prepared build or of a stored generation.
+    /// Returns the manifest of a prepared build, of a stored generation or of a rewrite.
     pub fn get_manifest_mut(&mut self, generation: Generation) -> Option<&mut Arc<Manifest>> {
+        if let Some(id) = self.rewrites.get_relation_id(generation) {
+            let relation = Arc::make_mut(self.relations.get_mut(&id)?);
+            return relation.cold.get_manifest_mut(generation);
+        }
         if let Some(build) = self.open_builds.get_mut(&generation) {
             return Arc::make_mut(build).manifest.as_mut();
         }
@@ -221,7 +229,10 @@ impl State {
             (Some(open.number), BuildOutcome::Running)
         } else if let Some(ended) = self.ended_builds.get(&generation) {
             (Some(ended.number), ended.outcome)
-        } else if generation > self.expired_generation && self.has_epoch_ended(generation.epoch()) {
+        } else if generation > self.expired_generation
+            && !generation.is_rewrite()
+            && self.has_epoch_ended(generation.epoch())
+        {
             (None, BuildOutcome::Aborted(AbortReason::EpochEnded))
         } else {
             return Err(StoreError::BuildNotFound(build));
@@ -235,6 +246,9 @@ impl State {
     }
 
     pub fn get_build_extents(&self, generation: Generation) -> BuildExtents {
+        if generation.is_rewrite() {
+            return self.get_rewrite_extents(generation);
+        }
         if let Some(ended) = self.ended_builds.get(&generation) {
             return self
                 .get_relation(RelationId {

@@ -112,9 +112,16 @@ impl Service {
                         .read_extent_pages(extent, first_block, block_count)
                 })
                 .map(Response::ExtentPages),
-            Request::ListExtents { build, fork, block } => {
-                let database = &find_replica(build.database)?.database;
-                Ok(Response::Extents(database.list_extents(build, fork, block)))
+            Request::ListExtents {
+                database,
+                relation,
+                fork,
+                block,
+            } => {
+                let database = &find_replica(database)?.database;
+                Ok(Response::Extents(
+                    database.list_extents(relation, fork, block),
+                ))
             }
             Request::LookupRelation {
                 database,

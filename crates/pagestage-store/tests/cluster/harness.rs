@@ -105,7 +105,7 @@ pub fn copy_directory(source: &Path, destination: &Path) {
 }
 
 /// Returns a page that is stored compressed, but still fills logs and files almost like a raw one.
-fn build_page(database: DatabaseId, block: u32) -> Vec<u8> {
+pub fn build_page(database: DatabaseId, block: u32) -> Vec<u8> {
     let mut page = vec![0; PAGE_SIZE];
     SmallRng::seed_from_u64(u64::from(database.0) << 32 | u64::from(block))
         .fill(&mut page[..PAGE_SIZE - 512]);
@@ -164,7 +164,13 @@ impl Writer {
     /// Appends pages and waits until everything submitted is durable.
     pub fn append_pages(&mut self, page_count: u32) -> Lsn {
         self.submit_pages(page_count);
-        self.appender.append_records(Vec::new(), TIMEOUT).unwrap()
+        self.append_records(Vec::new())
+    }
+
+    /// Appends records and waits until everything submitted is durable.
+    pub fn append_records(&mut self, records: Vec<Record>) -> Lsn {
+        self.last_lsn = self.appender.append_records(records, TIMEOUT).unwrap();
+        self.last_lsn
     }
 
     pub fn read_page(&mut self, node: u32, block: u32) -> Result<Vec<u8>, ClientError> {

@@ -8,3 +8,4 @@ mod random_faults;
 mod reader_leases;
 mod recovery;
 mod requests;
+mod rewrites;

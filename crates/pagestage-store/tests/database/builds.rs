@@ -57,9 +57,8 @@ fn extents_of_a_committed_build_are_listed_in_fixed_parts() {
     for (sequence, extent) in (0..).zip(&mut manifest.extents) {
         extent.id.sequence = sequence;
     }
-    let build = manifest.extents[0].id.build;
     let list_extents = |replica: &Replica, block: usize| {
-        (replica.database).list_extents(build, Fork::MAIN, BlockNumber(block as u32))
+        (replica.database).list_extents(relation, Fork::MAIN, BlockNumber(block as u32))
     };
     replica.prepare_build(relation, manifest.clone()).unwrap();
     assert_eq!(list_extents(&replica, 0), []);
@@ -70,7 +69,7 @@ fn extents_of_a_committed_build_are_listed_in_fixed_parts() {
         first_part
     );
     assert_eq!(list_extents(&replica, fills.len() - 1), last_part);
-    assert_eq!(list_extents(&replica, fills.len()), []);
+    assert_eq!(list_extents(&replica, 4 * MAX_LISTED_EXTENTS), []);
 }
 
 #[test]

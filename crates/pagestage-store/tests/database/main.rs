@@ -7,4 +7,5 @@ mod epochs;
 mod file_reuse;
 mod model;
 mod replica;
+mod rewrites;
 mod snapshots;

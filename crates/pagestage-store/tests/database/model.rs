@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagestage_proto::*;
+use pagestage_store::database::Command;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -46,6 +47,13 @@ enum Operation {
     AdvanceHorizon {
         lag: u64,
     },
+    /// Aborts the open rewrite, if another is due.
+    BeginRewrite,
+    /// Commits the extents of the last begun rewrite that `extent_mask` selects.
+    EndRewrite {
+        extent_mask: u8,
+    },
+    RewriteAll,
     Reclaim,
     Checkpoint,
     PowerLoss,
@@ -74,7 +82,10 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             .prop_map(|(extent_lengths, pages)| Operation::Build { extent_lengths, pages }),
         4 => visibility.prop_map(Operation::Commit),
         1 => prop_oneof![Just(Operation::Abort), Just(Operation::Attach)],
-        4 => (0..6u64).prop_map(|lag| Operation::AdvanceHorizon { lag }),
+        6 => (0..6u64).prop_map(|lag| Operation::AdvanceHorizon { lag }),
+        3 => Just(Operation::BeginRewrite),
+        3 => prop_oneof![Just(u8::MAX), any::<u8>()].prop_map(|extent_mask| Operation::EndRewrite { extent_mask }),
+        3 => Just(Operation::RewriteAll),
         4 => Just(Operation::Reclaim),
         3 => prop_oneof![Just(Operation::Checkpoint), Just(Operation::PowerLoss), Just(Operation::Snapshot)],
     ]
@@ -104,6 +115,7 @@ struct Model {
     history: Vec<Catalog>,
     builds: BTreeMap<u64, ModelBuild>,
     horizon_lsn: Lsn,
+    end_command: Option<Command>,
 }
 
 impl Model {
@@ -162,7 +174,16 @@ impl Model {
                 self.replica.advance_horizon(lsn);
                 self.horizon_lsn = self.horizon_lsn.max(lsn);
             }
+            Operation::BeginRewrite => {
+                self.end_command = self.replica.begin_rewrite().or(self.end_command);
+            }
+            Operation::EndRewrite { extent_mask } => self.end_rewrite(extent_mask),
+            Operation::RewriteAll => {
+                self.replica.rewrite_cold_pages();
+                self.check_every_lsn();
+            }
             Operation::Reclaim => {
+                self.replica.reclaim_extents();
                 self.replica.database.reclaim_space().unwrap();
                 self.check_every_lsn();
             }
@@ -174,6 +195,21 @@ impl Model {
             Operation::Snapshot => self.replica = self.replica.copy_by_snapshot(),
         }
         self
+    }
+
+    /// The command stays, so that a later operation delivers a duplicate.
+    fn end_rewrite(&mut self, extent_mask: u8) {
+        let Some(mut command) = self.end_command.clone() else {
+            return;
+        };
+        let Command::EndRewrite { build, extents, .. } = &mut command else {
+            unreachable!("{command:?} is not an end command");
+        };
+        extents.retain(|extent| extent_mask >> (extent.id.sequence % 8) & 1 == 1);
+        let is_open = self.replica.database.get_open_rewrite() == Some(*build);
+        assert_eq!(self.replica.apply_command(command).is_ok(), is_open);
+        self.replica.reclaim_extents();
+        self.check_every_lsn();
     }
 
     fn insert_relation(
@@ -301,6 +337,15 @@ impl Model {
             self.check_relation(at, number, self.catalog.get(&number))
                 .unwrap();
             for (lsn, catalog) in (0..).map(Lsn).zip(&self.history) {
+                let at = ReadPoint::ProvisionalAt(lsn);
+                if let Some(expected) = catalog.get(&number)
+                    && let Err(error) = self.check_pages(at, expected)
+                {
+                    assert!(
+                        matches!(error, StoreError::HistoryReclaimed { .. })
+                            && lsn < self.horizon_lsn
+                    );
+                }
                 let expected = catalog
                     .get(&number)
                     .filter(|relation| relation.visibility == Visibility::Public);
@@ -325,26 +370,27 @@ impl Model {
         }
     }
 
+    fn check_pages(&self, at: ReadPoint, expected: &ModelRelation) -> Result<(), StoreError> {
+        for fork in Fork::ALL {
+            if let Some(fills) = &expected.forks[usize::from(fork.0)] {
+                let blocks = 0..fills.len() as u32;
+                assert_eq!(
+                    &self.replica.read_fork(at, expected.id, fork, blocks)?,
+                    fills,
+                    "{at:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn check_relation(
         &self,
         at: ReadPoint,
         number: u64,
         expected: Option<&ModelRelation>,
     ) -> Result<(), StoreError> {
-        for (expected, fork) in expected
-            .iter()
-            .flat_map(|relation| Fork::ALL.map(|fork| (relation, fork)))
-        {
-            if let Some(fills) = &expected.forks[usize::from(fork.0)] {
-                assert_eq!(
-                    &self
-                        .replica
-                        .read_fork(at, expected.id, fork, 0..fills.len() as u32)?,
-                    fills,
-                    "{at:?}"
-                );
-            }
-        }
+        expected.map_or(Ok(()), |expected| self.check_pages(at, expected))?;
         let expected_info = expected.map(|relation| RelationInfo {
             relation: relation.id,
             fork_sizes: relation
@@ -386,6 +432,7 @@ proptest! {
             history: vec![Catalog::new()],
             builds: BTreeMap::new(),
             horizon_lsn: Lsn(0),
+            end_command: None,
         };
         let run_operation = |model: Model, (number, operation)| model.run_operation(number, operation);
         operations.into_iter().fold(model, run_operation).check_every_lsn();

@@ -1,5 +1,6 @@
 //! A replica with an in-memory stand-in for its Raft log, and constructors of records.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -8,10 +9,13 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage_fault::FaultController;
+use pagestage_proto::extent_format::{ExtentEncoder, ExtentIndex};
 use pagestage_proto::*;
 use pagestage_store::PacingConfig;
 use pagestage_store::database::SharedSpace;
-use pagestage_store::database::{Command, CommandResult, Database, DatabaseConfig, Reply};
+use pagestage_store::database::{
+    BuildExtents, Command, CommandResult, Database, DatabaseConfig, Reply,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 
@@ -58,6 +62,8 @@ pub struct Replica {
     pub log: Vec<Command>,
     pub epoch: Epoch,
     generation_count: u32,
+    /// What the holders have of rewrites.
+    pub rewritten_extents: HashMap<ExtentId, Vec<u8>>,
 }
 
 impl Replica {
@@ -74,6 +80,7 @@ impl Replica {
             log: self.log.clone(),
             epoch: self.epoch,
             generation_count: self.generation_count,
+            rewritten_extents: self.rewritten_extents.clone(),
             ..Self::new_empty(self.environment.clone())
         }
     }
@@ -83,6 +90,7 @@ impl Replica {
         let config = DatabaseConfig {
             image_file_size: ByteSize::kib(64),
             checkpoint_interval: Duration::MAX,
+            extent_page_count: 2,
             ..DatabaseConfig::default()
         };
         let database =
@@ -96,6 +104,7 @@ impl Replica {
             log: Vec::new(),
             epoch: Epoch(0),
             generation_count: 0,
+            rewritten_extents: HashMap::new(),
         }
     }
 
@@ -245,13 +254,86 @@ impl Replica {
         .unwrap();
     }
 
+    /// Begins the rewrite that is due first, stores its extents, and returns its end command.
+    pub fn begin_rewrite(&mut self) -> Option<Command> {
+        let plan = self.database.iter_rewrite_plans().next()?;
+        self.log.push(plan.to_begin_command());
+        let result = (self.database).apply(self.log.len() as u64, plan.to_begin_command());
+        let Ok(Ok(Reply::RewriteBegun(build))) = result else {
+            panic!("the begin command returned {result:?}");
+        };
+        let (mut encoder, mut extents) = (ExtentEncoder::new(Codec::Zstd), Vec::new());
+        for index in 0..plan.count_ranges() {
+            let fetch_extent = |extent: &_| Ok(self.fetch_extent(extent));
+            let (header, bytes) =
+                (plan.encode_range(build, index, &mut encoder, fetch_extent)).unwrap();
+            self.rewritten_extents.insert(header.id, bytes.to_vec());
+            extents.push(header.to_descriptor(vec![StoreNodeId(0), StoreNodeId(1)]));
+        }
+        Some(plan.into_end_command(build, extents))
+    }
+
+    /// Runs rewrites until none is due, and returns the number of pages in their extents.
+    pub fn rewrite_cold_pages(&mut self) -> u32 {
+        let mut page_count = 0;
+        while let Some(command) = self.begin_rewrite() {
+            if let Command::EndRewrite { extents, .. } = &command {
+                page_count += extents.iter().map(|extent| extent.block_count).sum::<u32>();
+            }
+            self.apply_command(command).unwrap();
+        }
+        self.reclaim_extents();
+        page_count
+    }
+
+    /// Deletes every rewritten extent that a holder may delete.
+    pub fn reclaim_extents(&mut self) {
+        (self.rewritten_extents).retain(|id, _| match self.database.get_build_extents(id.build) {
+            BuildExtents::Undecided => true,
+            BuildExtents::Reclaimable => false,
+            BuildExtents::Retained(manifest) => {
+                manifest.extents.iter().any(|extent| extent.id == *id)
+            }
+        });
+    }
+
+    fn fetch_extent(&self, extent: &ExtentDescriptor) -> Vec<u8> {
+        if extent.id.build.generation.is_rewrite() {
+            return self.rewritten_extents[&extent.id].clone();
+        }
+        let blocks = extent.first_block.0..extent.first_block.0 + extent.block_count;
+        let mut encoder = ExtentEncoder::new(Codec::Zstd);
+        let mut writer = encoder.begin_extent(extent.id, extent.fork, blocks.clone());
+        blocks.for_each(|_| writer.push_image(&make_image(extent.id.sequence as u8)));
+        writer.finish().1.to_vec()
+    }
+
+    fn read_extent(
+        &self,
+        extent: &ExtentDescriptor,
+        first_block: BlockNumber,
+        block_count: u32,
+    ) -> Vec<PageImage> {
+        assert!(extent.first_block <= first_block);
+        assert!(first_block.0 + block_count <= extent.first_block.0 + extent.block_count);
+        if !extent.id.build.generation.is_rewrite() {
+            return vec![make_image(extent.id.sequence as u8); block_count as usize];
+        }
+        let bytes = &self.rewritten_extents[&extent.id];
+        let index = ExtentIndex::parse(bytes).unwrap();
+        assert_eq!(index.header, extent.into());
+        let frames = index.locate_blocks(first_block, block_count).unwrap();
+        frames.to_images(&bytes[frames.bytes.clone()]).unwrap()
+    }
+
     pub fn get_outcome(&self, relation: RelationId) -> Result<BuildOutcome, StoreError> {
         self.database
             .get_build_status(get_build_id(relation))
             .map(|status| status.outcome)
     }
 
-    /// Returns the fill byte of each block of a fork. An extent's pages are filled with its sequence.
+    /// Returns the fill byte of each block of a fork. A built extent's pages are filled with its
+    /// sequence.
     pub fn read_fork(
         &self,
         at: ReadPoint,
@@ -270,26 +352,30 @@ impl Replica {
         let runs = self.database.get_view(at, Duration::ZERO)?.read_pages(
             &range,
             |extent, first_block, block_count| {
-                assert!(extent.fork == fork && extent.first_block <= first_block);
-                assert!(first_block.0 + block_count <= extent.first_block.0 + extent.block_count);
+                assert_eq!(extent.fork, fork);
                 // Only extents with an even sequence are local, which exercises both kinds of answer.
-                let images = vec![make_image(extent.id.sequence as u8); block_count as usize];
-                extent.id.sequence.is_multiple_of(2).then_some(images)
+                (extent.id.sequence.is_multiple_of(2))
+                    .then(|| self.read_extent(extent, first_block, block_count))
             },
         )?;
-        let get_fills = |run| match run {
-            PageRun::Zero => vec![0],
-            PageRun::InExtent {
-                extent,
-                block_count,
-            } => vec![extent.id.sequence as u8; block_count as usize],
-            PageRun::Image(image) => {
+        let mut fills = Vec::new();
+        for run in runs {
+            let block = BlockNumber(blocks.start + fills.len() as u32);
+            let images = match run {
+                PageRun::Zero => vec![PageImage::ZERO_PAGE],
+                PageRun::InExtent {
+                    extent,
+                    block_count,
+                } => self.read_extent(&extent, block, block_count),
+                PageRun::Image(image) => vec![image],
+            };
+            for image in images {
                 let image = image.decompress().unwrap();
                 assert_eq!(image, make_image(image.data[0]));
-                vec![image.data[0]]
+                fills.push(image.data[0]);
             }
-        };
-        Ok(runs.into_iter().flat_map(get_fills).collect())
+        }
+        Ok(fills)
     }
 
     pub fn read_latest(
@@ -392,7 +478,7 @@ pub fn make_manifest(relation: RelationId, fills: &[u8]) -> Manifest {
             first_block: BlockNumber(first_block),
             block_count: run.len() as u32,
             digest: compute_digest(first_block, run),
-            stored_bytes: 100,
+            stored_bytes: 4096,
             holders: vec![StoreNodeId(0), StoreNodeId(1)],
         }
     };

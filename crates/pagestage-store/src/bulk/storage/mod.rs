@@ -207,11 +207,16 @@ impl ExtentStorage {
         }
     }
 
-    /// Removes one copy and frees its space.
+    /// Removes a copy that a leader's manifest may still list, and frees its space.
+    pub fn remove_moved_copy(&self, id: ExtentId) {
+        self.remove_extent(id);
+        self.inventory_version.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Removes a copy that no read needs, and frees its space. It causes no audit.
     pub fn remove_extent(&self, id: ExtentId) {
         let build = self.find_build(id.build);
         if let Some(extent) = build.and_then(|build| build.extents.write().remove(&id.sequence)) {
-            self.inventory_version.fetch_add(1, Ordering::SeqCst);
             self.free_extent(&extent);
         }
     }

@@ -28,7 +28,7 @@ use crate::testing;
 
 pub const BUILD: BuildId = BuildId {
     database: DatabaseId(0),
-    generation: Generation(1),
+    generation: Generation(1 << 32 | 1),
 };
 pub const EXTENT_PAGES: u32 = 8;
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,0 +1,219 @@
+//! Chooses the ranges that a rewrite stores, and encodes their extents (R10).
+//! journal/cold-pages.md has the reasons for the thresholds.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use pagestage_proto::extent_format::{ExtentEncoder, ExtentHeader, ExtentIndex};
+use pagestage_proto::{
+    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, Lsn, MAX_READ_BLOCKS, PageImage,
+    PageRange, PageRun, ReadPoint, RelationId, StoreError,
+};
+
+use super::cold::RangeVersion;
+use super::command::Command;
+use super::relation::{NO_END_LSN, Relation};
+use super::rewrite::RewriteTarget;
+use super::storage::Storage;
+use super::view::View;
+
+/// A range is rewritten once one in this many of its blocks has a cold image. Each logged page
+/// therefore causes the rewriting of at most this many.
+const MAX_WRITE_AMPLIFICATION: u32 = 8;
+
+/// Most ranges that one rewrite stores, and most that it removes.
+const MAX_REWRITE_RANGES: usize = 1024;
+
+/// A relation that is being written waits until its extents divided by this are due. Each rewrite
+/// has its own files on every holder, so a large relation must not consist of small ones.
+const MIN_REWRITE_DIVISOR: usize = 32;
+
+/// The first block of a range.
+type RangeStart = (Fork, u32);
+
+/// The images of one range, by what a rewrite at one LSN would do to them.
+#[derive(Default)]
+struct ImageCounts {
+    /// It replaces them, and they would not expire otherwise.
+    cold_count: u32,
+    /// They are newer, and will need another rewrite.
+    hot_count: u32,
+}
+
+/// Returns the ranges that are worth a rewrite at `lsn`, or none if together they are too few.
+fn select_ranges(
+    relation: &Relation,
+    lsn: Lsn,
+    range_size: u32,
+    min_range_count: usize,
+) -> Vec<RangeStart> {
+    let older_pinned_lsn = relation.get_pinned_lsn().filter(|pinned| *pinned < lsn);
+    let is_pinned_target = relation.get_pinned_lsn() == Some(lsn);
+    let get_start = |fork, block: BlockNumber| (fork, block.0 - block.0 % range_size);
+    let (mut ranges, mut cold_count) = (Vec::new(), 0);
+    let mut images = relation.iter_image_lifetimes().peekable();
+    while ranges.len() < MAX_REWRITE_RANGES
+        && let Some((first, _)) = images.peek()
+    {
+        let start = get_start(first.fork, first.block);
+        let mut counts = ImageCounts::default();
+        while let Some((version, end_lsn)) =
+            images.next_if(|(version, _)| get_start(version.fork, version.block) == start)
+        {
+            let is_read_at = |lsn| (version.lsn..end_lsn).contains(&lsn);
+            if is_pinned_target {
+                counts.cold_count += u32::from(is_read_at(lsn));
+            } else if end_lsn == NO_END_LSN && !older_pinned_lsn.is_some_and(is_read_at) {
+                counts.cold_count += u32::from(version.lsn <= lsn);
+                counts.hot_count += u32::from(version.lsn > lsn);
+            }
+        }
+        // A range that a load or a vacuum was passing at `lsn` waits for the rest of that pass.
+        if counts.cold_count >= (range_size.div_ceil(MAX_WRITE_AMPLIFICATION)).max(counts.hot_count)
+        {
+            ranges.push(start);
+            cold_count += counts.cold_count;
+        }
+    }
+    if cold_count < range_size || ranges.len() < min_range_count.min(MAX_REWRITE_RANGES) {
+        ranges.clear();
+    }
+    ranges
+}
+
+/// A rewrite that is due. It reads the version of the replica in which it was planned, so it stays
+/// valid while the horizon advances, and keeps compacted image files allocated until it is dropped.
+#[derive(Debug)]
+pub struct RewritePlan<'a> {
+    view: View<'a>,
+    target: RewriteTarget,
+    ranges: Vec<(Fork, Range<u32>)>,
+    truncated_ranges: Vec<RangeVersion>,
+}
+
+impl<'a> RewritePlan<'a> {
+    /// Returns the rewrite of relation `id` that is due, if any.
+    pub(super) fn find_due(storage: &'a Storage, id: RelationId) -> Option<Self> {
+        let version = storage.get_version();
+        let horizon_lsn = version.state.horizon_lsn;
+        let relation =
+            (version.state.get_relation(id)).filter(|relation| relation.dropped_lsn.is_none())?;
+        let range_size =
+            (relation.cold.get_range_size()).unwrap_or(storage.config.extent_page_count);
+        let min_range_count = match relation.is_modified_after(horizon_lsn) {
+            true => relation.cold.count_extents() / MIN_REWRITE_DIVISOR,
+            false => 0,
+        };
+        let lsns = relation.list_rewrite_lsns(horizon_lsn);
+        let select_at = |lsn: &Lsn| select_ranges(relation, *lsn, range_size, min_range_count);
+        let (is_pinned, starts) = (lsns.iter())
+            .map(|lsn| (Some(lsn) != lsns.last(), select_at(lsn)))
+            .find(|(_, starts)| !starts.is_empty())
+            .unwrap_or_default();
+        let truncated_ranges = relation.list_truncated_ranges(*lsns.last()?, MAX_REWRITE_RANGES);
+        if starts.is_empty() && truncated_ranges.is_empty() {
+            return None;
+        }
+
+        // The horizon may have advanced during the scan, and the begin command needs the current one.
+        let version = storage.get_version();
+        let relation = version.state.get_relation(id)?;
+        let lsns = relation.list_rewrite_lsns(version.state.horizon_lsn);
+        let lsn = *if is_pinned { lsns.first() } else { lsns.last() }?;
+        let to_range = |(fork, first_block): RangeStart| {
+            let fork_size = relation.get_fork_size(fork, lsn)?;
+            let end_block = fork_size.min(first_block.saturating_add(range_size));
+            (first_block < end_block).then_some((fork, first_block..end_block))
+        };
+        Some(Self {
+            ranges: starts.into_iter().filter_map(to_range).collect(),
+            // A view of a later version serves `lsn` or refuses it. It never answers differently.
+            view: View::new(storage, ReadPoint::ProvisionalAt(lsn), Duration::ZERO).ok()?,
+            target: RewriteTarget {
+                relation: id,
+                lsn,
+                range_size,
+            },
+            truncated_ranges,
+        })
+    }
+
+    /// Returns the number of extents to encode.
+    pub fn count_ranges(&self) -> usize {
+        self.ranges.len()
+    }
+
+    /// Returns the command whose reply names the build of the extents.
+    pub fn to_begin_command(&self) -> Command {
+        Command::BeginRewrite(self.target)
+    }
+
+    /// Returns the command that commits `extents`, which may be any subset of the encoded ones.
+    pub fn into_end_command(self, build: BuildId, mut extents: Vec<ExtentDescriptor>) -> Command {
+        extents.sort_by_key(|extent| (extent.fork, extent.first_block));
+        Command::EndRewrite {
+            build,
+            extents,
+            truncated_ranges: self.truncated_ranges,
+        }
+    }
+
+    /// Encodes range `index` from logged images, and from the earlier extents whose bytes
+    /// `fetch_extent` returns. Every page has passed its checksum, and keeps its compression.
+    pub fn encode_range<'e>(
+        &self,
+        build: BuildId,
+        index: usize,
+        encoder: &'e mut ExtentEncoder,
+        mut fetch_extent: impl FnMut(&ExtentDescriptor) -> Result<Vec<u8>, StoreError>,
+    ) -> Result<(ExtentHeader, &'e [u8]), StoreError> {
+        let (fork, blocks) = self.ranges[index].clone();
+        let sequence = index as u32;
+        let mut writer = encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
+        let mut source: Option<(ExtentId, Vec<PageImage>)> = None;
+        for mut block in blocks.clone().step_by(MAX_READ_BLOCKS as usize) {
+            let range = PageRange {
+                database: build.database,
+                relation: self.target.relation,
+                fork,
+                first_block: BlockNumber(block),
+                block_count: MAX_READ_BLOCKS.min(blocks.end - block),
+            };
+            for run in self.view.read_pages(&range, |_, _, _| None)? {
+                let images = match &run {
+                    PageRun::Image(image) => std::slice::from_ref(image),
+                    PageRun::Zero => &[PageImage::ZERO_PAGE],
+                    PageRun::InExtent {
+                        extent,
+                        block_count,
+                    } => {
+                        let images = match source.take() {
+                            Some((id, images)) if id == extent.id => images,
+                            _ => parse_images(extent, &fetch_extent(extent)?)?,
+                        };
+                        let first_index = (block - extent.first_block.0) as usize;
+                        &source.insert((extent.id, images)).1[first_index..]
+                            [..*block_count as usize]
+                    }
+                };
+                images.iter().for_each(|image| writer.push_image(image));
+                block += images.len() as u32;
+            }
+        }
+        Ok(writer.finish())
+    }
+}
+
+/// Returns the pages of `bytes`, if they are the intact extent that `descriptor` names.
+fn parse_images(descriptor: &ExtentDescriptor, bytes: &[u8]) -> Result<Vec<PageImage>, StoreError> {
+    let ExtentId { build, sequence } = descriptor.id;
+    (ExtentIndex::validate(bytes, false).ok())
+        .filter(|index| index.header == descriptor.into())
+        .and_then(|index| {
+            let frames = index.locate_blocks(descriptor.first_block, descriptor.block_count)?;
+            frames.to_images(&bytes[frames.bytes.clone()]).ok()
+        })
+        .ok_or_else(|| StoreError::Corrupt {
+            detail: format!("a copy of extent {sequence} of build {build} is damaged"),
+        })
+}
