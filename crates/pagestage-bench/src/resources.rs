@@ -51,17 +51,21 @@ pub fn read_process_usage(pids: impl IntoIterator<Item = u32>) -> ProcessUsage {
     usage
 }
 
-/// Lists the regular files under `directory`, skipping those that are deleted meanwhile.
+/// Lists the regular files under `directory`, skipping those that are deleted meanwhile, and the
+/// page cache that a configured staging directory contains.
 pub fn list_files(directory: &Path) -> impl Iterator<Item = (PathBuf, Metadata)> + use<> {
-    WalkDir::new(directory).into_iter().filter_map(|entry| {
-        let entry = entry.ok()?;
-        let metadata = entry
-            .path()
-            .symlink_metadata()
-            .ok()
-            .filter(Metadata::is_file)?;
-        Some((entry.into_path(), metadata))
-    })
+    let entries = WalkDir::new(directory).into_iter();
+    entries
+        .filter_entry(|entry| entry.file_name() != "page-cache")
+        .filter_map(|entry| {
+            let entry = entry.ok()?;
+            let metadata = entry
+                .path()
+                .symlink_metadata()
+                .ok()
+                .filter(Metadata::is_file)?;
+            Some((entry.into_path(), metadata))
+        })
 }
 
 /// Returns the bytes allocated to the files under `directories`.

@@ -37,6 +37,9 @@ fn seeded_schedules_keep_every_promise() {
         "latest_reads",
         "pages_read",
         "pages_on_store_disks",
+        "page_cache_hits",
+        "page_cache_adopted_pages",
+        "page_cache_evictions",
     ] {
         assert!(
             report["counts"][name].as_u64() > Some(0),
@@ -185,6 +188,21 @@ fn checker_detects_a_missing_epoch_check() {
         Mutation::SkipEpochCheck,
         &[Property::BuildStatus, Property::P5],
     );
+}
+
+#[test]
+fn checker_detects_a_write_that_bypasses_the_page_cache() {
+    assert_detected(Mutation::SkipWriteInvalidation, &[Property::L2]);
+}
+
+#[test]
+fn checker_detects_a_truncation_that_bypasses_the_page_cache() {
+    assert_detected(Mutation::SkipTruncateInvalidation, &[Property::L2]);
+}
+
+#[test]
+fn checker_detects_a_stale_fill() {
+    assert_detected(Mutation::SkipFillCheck, &[Property::L2]);
 }
 
 #[test]

@@ -235,6 +235,12 @@ impl ClusterLayout {
             .join("staging")
     }
 
+    /// Returns the directory with the page cache of the compute node with `index`.
+    pub fn get_page_cache_directory(&self, index: usize) -> PathBuf {
+        self.get_node_directory(Node::Compute(index))
+            .join("page-cache")
+    }
+
     /// Returns the configuration file of `node`. It survives the loss of the node's directory.
     pub fn get_config_path(&self, node: Node) -> PathBuf {
         self.directory.join(node.get_config_file_name())

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pagestage::{
-    ClientConfig, DatabaseId, LimitsConfig, LogConfig, NodeConfig, PacingConfig, PublishConfig,
-    StagingConfig, UploadConfig,
+    ClientConfig, DatabaseId, LimitsConfig, LogConfig, NodeConfig, PacingConfig, PageCacheConfig,
+    PublishConfig, StagingConfig, UploadConfig,
 };
 use pagestage_buffer::BufferConfig;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub struct ComputeConfig {
     /// Local files of builds and local-only relations.
     #[serde(default)]
     pub staging: StagingConfig,
+    /// Local copies of permanent pages.
+    #[serde(default)]
+    pub page_cache: PageCacheConfig,
     /// The finish protocol.
     #[serde(default)]
     pub publish: PublishConfig,
@@ -66,6 +69,7 @@ impl ComputeConfig {
             store,
             limits: LimitsConfig::default(),
             staging: StagingConfig::default(),
+            page_cache: PageCacheConfig::default(),
             publish: PublishConfig::default(),
             upload: UploadConfig::default(),
             pacing: PacingConfig::default(),
@@ -82,6 +86,7 @@ impl ComputeConfig {
             store: self.store.clone(),
             limits: self.limits.clone(),
             staging: self.staging.clone(),
+            page_cache: self.page_cache.clone(),
             publish: self.publish.clone(),
             upload: self.upload.clone(),
             pacing: self.pacing,

@@ -13,6 +13,9 @@ pub enum Mutation {
     CommitBeforeExtentsDurable,
     SkipEpochCheck,
     VoteFromOldDisk,
+    SkipWriteInvalidation,
+    SkipTruncateInvalidation,
+    SkipFillCheck,
 }
 
 impl std::fmt::Display for Mutation {

@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use pagestage_proto::{BlockNumber, PAGE_SIZE, RelationNumber};
 
+/// The hidden relations have the numbers below this.
+pub const HIDDEN_RELATION_COUNT: u64 = 1 << 32;
+
 /// Its only page is the [`crate::Control`].
 pub const CONTROL_RELATION: RelationNumber = RelationNumber(0);
 
@@ -22,7 +25,7 @@ pub const MAX_WAL_BATCH_PAGES: usize = 32;
 
 /// Returns whether `number` is a hidden relation.
 pub fn is_hidden(number: RelationNumber) -> bool {
-    number.0 >> 32 == 0
+    number.0 < HIDDEN_RELATION_COUNT
 }
 
 /// Returns the relation and the block that hold the WAL byte at `position`.

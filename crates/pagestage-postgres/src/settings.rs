@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use pagestage::{NodeConfig, PublishMode};
 use pagestage_client::ClientConfig;
 use pagestage_pgdata::archive::ServerPaths;
-use pagestage_pgdata::state_file;
+use pagestage_pgdata::{layout, state_file};
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
@@ -44,6 +44,7 @@ static MAX_BUILDS: IntegerSetting = IntegerSetting::new(64);
 static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
 static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
 static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
+static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(64 * 1024);
 static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 /// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
@@ -120,6 +121,8 @@ fn define_integer_settings() {
         c"Limit on staged builds and on unlogged and temporary relations.");
     define_integer(c"pagestage.staging_min_free_space", &MIN_FREE_SPACE_MIB, 0, GucFlags::UNIT_MB,
         c"Space that staging leaves free on each file system.");
+    define_integer(c"pagestage.page_cache_size", &PAGE_CACHE_SIZE_MIB, 0, GucFlags::UNIT_MB,
+        c"Limit on local copies of the tablespace's pages; 0 disables the cache.");
     define_integer(c"pagestage.log_capacity", &LOG_CAPACITY_KIB, 32, GucFlags::UNIT_KB,
         c"Shared memory for page writes that the store has not yet acknowledged.");
     define_integer(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, 0, GucFlags::UNIT_KB,
@@ -160,6 +163,7 @@ pub fn get_server_paths() -> ServerPaths {
         .map(|text| Path::new(OsStr::from_bytes(CStr::from_ptr(text).to_bytes())).to_owned())
     };
     let mut emptied_directories = node::get_node().config.get_staging_directories();
+    emptied_directories.extend(node::get_node().config.get_page_cache_directories());
     emptied_directories.extend(std::path::absolute(log_directory));
     ServerPaths {
         config_file,
@@ -203,6 +207,9 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         ByteSize(u64::from(get_integer(&SEGMENT_BLOCKS)) * PAGE_SIZE as u64);
     config.staging.quota = ByteSize::mib(get_integer(&STAGING_QUOTA_MIB).into());
     config.staging.min_free_space = ByteSize::mib(get_integer(&MIN_FREE_SPACE_MIB).into());
+    config.page_cache.max_size = ByteSize::mib(get_integer(&PAGE_CACHE_SIZE_MIB).into());
+    // This server never reads the WAL and the base copies back while it runs.
+    config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
         + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
     config.publish.rate_cap =

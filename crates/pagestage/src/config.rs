@@ -29,6 +29,8 @@ pub struct NodeConfig {
     #[serde(default)]
     pub staging: StagingConfig,
     #[serde(default)]
+    pub page_cache: PageCacheConfig,
+    #[serde(default)]
     pub publish: PublishConfig,
     #[serde(default)]
     pub upload: UploadConfig,
@@ -50,7 +52,7 @@ pub struct LimitsConfig {
     pub cache_entries: u32,
     /// Cap on pinned cache entries, and so on concurrent builds (C2).
     pub max_builds: u32,
-    /// Segment files that one process keeps open (S2).
+    /// Staged files that one process keeps open (S2), and also its page cache files.
     pub max_open_segments: u32,
     /// Buckets of the table that bounds each page's last-written LSN.
     pub page_lsn_buckets: u32,
@@ -76,6 +78,18 @@ pub struct StagingConfig {
     /// `None` is two thirds of the kernel's `vm.dirty_expire_centisecs`.
     #[serde(with = "humantime_serde")]
     pub writeback_interval: Option<Duration>,
+}
+
+/// The local page cache, which holds clean copies of permanent pages (L1-L6).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct PageCacheConfig {
+    /// Limit on the cache's disk space; zero disables the cache. It also takes at most half of the
+    /// space that is free without it. Its index takes 0.5% of this in lazily touched shared memory.
+    pub max_size: ByteSize,
+    /// Relations with a lower number bypass the cache. A host gives such numbers to data that it
+    /// does not read back.
+    pub min_relation_number: u64,
 }
 
 /// How a finished build reaches the store.
@@ -138,6 +152,15 @@ impl Default for StagingConfig {
     }
 }
 
+impl Default for PageCacheConfig {
+    fn default() -> Self {
+        Self {
+            max_size: ByteSize::gib(64),
+            min_relation_number: 0,
+        }
+    }
+}
+
 impl Default for PublishConfig {
     fn default() -> Self {
         Self {
@@ -172,6 +195,7 @@ impl NodeConfig {
             store,
             limits: LimitsConfig::default(),
             staging: StagingConfig::default(),
+            page_cache: PageCacheConfig::default(),
             publish: PublishConfig::default(),
             upload: UploadConfig::default(),
             pacing: PacingConfig::default(),
@@ -185,6 +209,16 @@ impl NodeConfig {
             return vec![self.data_directory.join("staging")];
         }
         self.staging.directories.clone()
+    }
+
+    /// Returns the page cache's directory for each staging directory. Adoption renames files from
+    /// one to the other, so the two must be on one file system (L4).
+    pub fn get_page_cache_directories(&self) -> Vec<PathBuf> {
+        let parents = match self.staging.directories.as_slice() {
+            [] => std::slice::from_ref(&self.data_directory),
+            directories => directories,
+        };
+        Vec::from_iter(parents.iter().map(|parent| parent.join("page-cache")))
     }
 
     /// Fails with [`Error::InvalidConfig`], which names the key, if a value is impossible.
@@ -229,6 +263,11 @@ impl NodeConfig {
                 PAGE_BYTES..=1 << 40,
             ),
             ("staging.quota", staging.quota.0, PAGE_BYTES..=1 << 46),
+            (
+                "page_cache.max_size",
+                self.page_cache.max_size.0,
+                0..=1 << 46,
+            ),
             (
                 "staging.max_write_size",
                 staging.max_write_size.0,

@@ -5,7 +5,7 @@
 //! 3. Upload every page as extents, and log late writes until few are left.
 //! 4. Prepare: the store verifies the extents.
 //! 5. Take the fence exclusive, log the remainder and the commit record, and flip the state.
-//! 6. Wait until the commit record is durable.
+//! 6. Wait until the commit record is durable, and hand the files to the page cache.
 //!
 //! Fenced mode skips steps 3 and 4, so its remainder is the whole relation. Streamed mode runs
 //! step 5 the same way when late writes arrive as fast as they are sent.
@@ -62,6 +62,7 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
         detail: error.to_string(),
     })?;
     hit("manager.finish.durable");
+    core.adopt_build(build, commit_lsn);
     Ok(BuildReport {
         build_id: build.id,
         relation: build.relation,

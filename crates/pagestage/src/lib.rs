@@ -47,6 +47,7 @@ mod log;
 mod mailbox;
 mod manager;
 mod node;
+mod page_cache;
 mod page_lsn;
 mod read_ahead;
 mod service;
@@ -58,7 +59,9 @@ mod types;
 mod writer_id;
 
 pub use catalog::MAX_BLOCK_COUNT;
-pub use config::{LimitsConfig, NodeConfig, PublishConfig, PublishMode, StagingConfig};
+pub use config::{
+    LimitsConfig, NodeConfig, PageCacheConfig, PublishConfig, PublishMode, StagingConfig,
+};
 pub use error::{Error, ErrorKind, HostError, Result};
 pub use fault_points::{PROCESS_FAULT_POINTS, SERVICE_FAULT_POINTS};
 pub use log::{FAULT_POINTS as LOG_FAULT_POINTS, LogConfig};

@@ -15,6 +15,7 @@ use crate::cache::PersistenceCache;
 use crate::catalog::{Catalog, CatalogEntry, CatalogIndex};
 use crate::log::{LogError, NodeLog};
 use crate::mailbox::Mailboxes;
+use crate::page_cache::PageCache;
 use crate::page_lsn::PageLsnTable;
 use crate::service::ForegroundLoad;
 use crate::staging::page_table::{FANOUT, PageTable, TreeNode};
@@ -35,7 +36,7 @@ pub(crate) const WAIT_SLICE: Duration = Duration::from_millis(50);
 const STOP_DETAIL_CAPACITY: usize = 1024;
 
 /// Returns the bytes of shared memory that a node with `config` needs. Most of it is reserved for
-/// page hashes, and is not touched until pages are staged.
+/// page hashes, and is not touched until pages are staged or cached.
 pub fn compute_memory_size(config: &NodeConfig) -> Result<usize> {
     Ok(plan_layout(config)?.0)
 }
@@ -62,6 +63,7 @@ fn compute_config_checksum(config: &NodeConfig) -> u32 {
         database,
         limits,
         staging,
+        page_cache,
         log,
         ..
     } = config;
@@ -82,6 +84,8 @@ fn compute_config_checksum(config: &NodeConfig) -> u32 {
             staging.segment_size.0,
             staging.quota.0,
             config.get_staging_directories().len(),
+            page_cache.max_size.0,
+            page_cache.min_relation_number,
         ),
     );
     crc32c::crc32c(&pagestage_proto::encode(&settings))
@@ -125,6 +129,7 @@ pub(crate) struct Node {
     pub fences: FenceTable,
     pub catalog: Catalog,
     pub cache: PersistenceCache,
+    pub page_cache: PageCache,
     pub page_lsns: PageLsnTable,
     pub mailboxes: Mailboxes,
     pub statistics: StatisticsTable,
@@ -172,6 +177,11 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     );
     let log = layout.add_region(NodeLog::get_memory_size(&config.log));
     let tree_nodes = layout.add_slice(tree_node_count);
+    let view_page_cache = PageCache::plan_layout(&mut layout, config, slot_count);
+    let view_statistics = move |region: &Region| StatisticsTable {
+        rows: region.view(rows),
+        fence_hold_nanos: region.view(fence_holds),
+    };
 
     Ok((layout.size(), move |region: &Region| Node {
         config: config.clone(),
@@ -197,10 +207,8 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
             messages: region.view(messages),
             handler_needed: region.view(handler_needed),
         },
-        statistics: StatisticsTable {
-            rows: region.view(rows),
-            fence_hold_nanos: region.view(fence_holds),
-        },
+        statistics: view_statistics(region),
+        page_cache: view_page_cache(region, view_statistics(region)),
         load: region.view(load),
         log: NodeLog::attach(&region.view(log), &config.log),
         tree_nodes: region.view(tree_nodes),
@@ -221,7 +229,7 @@ impl Node {
             detail: error.to_string(),
         })?;
         if node.header.config_checksum.load(SeqCst) != compute_config_checksum(config) {
-            let detail = "it was initialized with other database, limits, log or staging settings";
+            let detail = "it was initialized with other database, limits, log, staging or page cache settings";
             return Err(Error::SharedMemory {
                 detail: detail.into(),
             });
@@ -325,6 +333,7 @@ impl Node {
         }
         self.log.close();
         self.mailboxes.wake_all();
+        self.page_cache.wake_reclaimer();
     }
 
     pub fn is_stopped(&self) -> bool {

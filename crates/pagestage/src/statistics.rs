@@ -56,6 +56,22 @@ define_statistics! {
     staged_page_writes: Counter(StagedPageWrites),
     /// Pages read from the store.
     remote_page_reads: Counter(RemotePageReads),
+    /// Pages read from the local page cache.
+    page_cache_hits: Counter(PageCacheHits),
+    /// Pages that a read requested from the store because the local page cache lacked them.
+    page_cache_misses: Counter(PageCacheMisses),
+    /// Fetched and logged pages stored in the local page cache.
+    page_cache_writes: Counter(PageCacheWrites),
+    /// Pages of committed builds that the local page cache adopted.
+    page_cache_adopted_pages: Counter(PageCacheAdoptedPages),
+    /// Pages evicted from the local page cache.
+    page_cache_evictions: Counter(PageCacheEvictions),
+    /// Failed writes to the local page cache, and cached pages that were unreadable or did not match their hash.
+    page_cache_errors: Counter(PageCacheErrors),
+    /// Disk space of the local page cache.
+    page_cache_bytes: Gauge(PageCacheBytes),
+    /// Current limit of that space, given the free space and the needs of staging.
+    page_cache_limit_bytes: Gauge(PageCacheLimitBytes),
     /// Pages of permanent relations written to the log.
     logged_page_writes: Counter(LoggedPageWrites),
     /// Pages of aborted builds and of dropped or failed relations that were discarded.
@@ -92,6 +108,7 @@ define_statistics! {
 
 pub(crate) type StatisticsRow = CacheAligned<[AtomicU64; STATISTIC_COUNT]>;
 
+#[derive(Clone)]
 pub(crate) struct StatisticsTable {
     /// One row per process slot, and a last one for the service.
     pub rows: Shared<[StatisticsRow]>,
@@ -102,6 +119,10 @@ impl StatisticsTable {
     #[inline]
     pub fn add_for_slot(&self, slot_index: usize, statistic: Statistic, amount: usize) {
         self.rows[slot_index][statistic as usize].fetch_add(amount as u64, Relaxed);
+    }
+
+    pub fn get_for_slot(&self, slot_index: usize, statistic: Statistic) -> u64 {
+        self.rows[slot_index][statistic as usize].load(Relaxed)
     }
 
     pub fn add_for_service(&self, statistic: Statistic, amount: u64) {

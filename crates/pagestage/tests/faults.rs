@@ -1,6 +1,8 @@
 //! Interleavings and I/O errors forced with fault points. Tests that kill whole nodes are in the
 //! `pagestage-cli` crate.
 
+#[path = "faults/page_cache.rs"]
+mod page_cache;
 #[path = "faults/races.rs"]
 mod races;
 #[path = "faults/resources.rs"]

@@ -1,4 +1,4 @@
-//! Searches the store's and the staging directories for pages and files that must not exist.
+//! Searches the store's, the staging and the page cache directories for pages and files that must not exist.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -35,11 +35,21 @@ pub fn inspect_directories(
     for path in list_files(&options.store_directories)? {
         inspect_store_file(&path, databases, report)?;
     }
+    for path in list_files(&options.page_cache_directories)? {
+        inspect_cache_file(&path, databases, report);
+    }
     // Both kinds of file are deleted in the background.
     let find_leftovers = || -> Result<Vec<PathBuf>> {
         let mut paths = list_files(&options.store_directories)?;
         paths.retain(|path| is_aborted_extent_file(path, databases));
-        Ok([paths, list_files(&options.staging_directories)?].concat())
+        paths.extend(list_files(&options.staging_directories)?);
+        // A configured staging directory contains a part of the page cache.
+        paths.retain(|path| {
+            !path
+                .parent()
+                .is_some_and(|parent| parent.ends_with("page-cache"))
+        });
+        Ok(paths)
     };
     let _ = retry_until_timeout(options.timeout, || {
         find_leftovers().ok().filter(Vec::is_empty).ok_or(())
@@ -67,6 +77,20 @@ fn is_aborted_extent_file(path: &Path, databases: &Databases<'_>) -> bool {
             .get(&build.database)
             .is_some_and(|builds| builds.is_aborted(build.generation))
     })
+}
+
+/// The page cache never adopts an aborted build (L4).
+fn inspect_cache_file(path: &Path, databases: &Databases<'_>, report: &mut CheckReport) {
+    // The cache deletes and truncates its files at any time.
+    for label in find_labels(&fs::read(path).unwrap_or_default()) {
+        report.add_count("pages_in_cache_files", 1);
+        if (databases.get(&label.database))
+            .is_some_and(|builds| builds.is_aborted(label.relation.generation))
+        {
+            let detail = format!("{} holds the aborted page {label:?}", path.display());
+            report.add_violation(Property::P2, detail);
+        }
+    }
 }
 
 /// No page of a local-only relation leaves its node, and none of a build before `finish` (P3).

@@ -13,9 +13,11 @@ use crate::history::{Event, Operation, Timestamp};
 /// Checks the errors of one database's `events`, which are sorted by start time.
 pub fn check_errors(events: &[&Event], builds: &Builds<'_>, report: &mut CheckReport) {
     // No process redoes the direct write of a killed one, so that also leaves a damaged page.
-    let first_damage = events.iter().find(|event| match event.operation {
+    let first_damage = events.iter().find(|event| match &event.operation {
         Operation::DamageStaging => true,
-        Operation::WriteDirect(..) => event.result.is_none(),
+        Operation::WriteDirect(blocks, _) => {
+            event.result.is_none() && builds.find_build(blocks.relation.generation).is_some()
+        }
         _ => false,
     });
     for event in events {
@@ -113,6 +115,18 @@ fn find_violated_property(
                 error,
                 Error::StoreUnavailable { .. }
                     | Error::Store(StoreError::ReaderLeaseExpired { .. })
+            ),
+        ),
+        // The owner may have dropped or truncated the relation since the lookup.
+        Operation::ReadDirect(_) => (
+            Property::L2,
+            matches!(
+                error,
+                Error::RelationNotFound(_)
+                    | Error::BlockOutOfRange { .. }
+                    | Error::Store(
+                        StoreError::RelationNotFound { .. } | StoreError::BlockOutOfRange { .. }
+                    )
             ),
         ),
         Operation::GetBuildStatus(_) => (

@@ -40,6 +40,8 @@ pub enum Property {
     P4,
     /// Acknowledged writes survive, and every answer is right.
     P5,
+    /// A read on the writer's node, which its page cache may answer, returns the latest write.
+    L2,
     /// A read of the latest state includes everything that was acknowledged or read before it.
     Linearizability,
     /// A build has one outcome, and `get_build_status` reports it.
@@ -106,6 +108,7 @@ pub struct CheckOptions {
     /// If set, the final state is read from every replica of this cluster.
     pub cluster_directory: Option<PathBuf>,
     pub staging_directories: Vec<PathBuf>,
+    pub page_cache_directories: Vec<PathBuf>,
     pub store_directories: Vec<PathBuf>,
     /// Bound on the difference between the clocks of two machines.
     pub clock_skew: Duration,
@@ -121,6 +124,9 @@ impl CheckOptions {
         let store_nodes = layout.list_store_nodes().into_iter();
         self.store_directories
             .extend(store_nodes.map(|node| layout.get_node_directory(node)));
+        let compute_nodes = layout.list_compute_nodes().into_iter();
+        self.page_cache_directories
+            .extend(compute_nodes.map(|node| layout.get_page_cache_directory(node.get_index())));
         let staging_directories = layout
             .list_compute_nodes()
             .into_iter()

@@ -341,9 +341,10 @@ impl<'a> Model<'a, '_> {
                     found.map(|found| (found.relation, found.fork_sizes)),
                 );
             }
-            (Operation::ReadLocal(blocks), Some(Output::LocalPages(versions))) => {
-                self.add_page_reads(event, None, blocks, versions)
-            }
+            (
+                Operation::ReadLocal(blocks) | Operation::ReadDirect(blocks),
+                Some(Output::LocalPages(versions)),
+            ) => self.add_page_reads(event, None, blocks, versions),
             (Operation::Read(blocks, at, _), _) => self.add_store_read(event, blocks, *at),
             _ => {}
         }
@@ -409,6 +410,7 @@ impl<'a> Model<'a, '_> {
             {
                 Property::P3
             }
+            _ if matches!(event.operation, Operation::ReadDirect(_)) => Property::L2,
             Some(build) if build.is_aborted() => Property::P2,
             Some(_) => Property::P1,
             None if self.builds.is_local_only(generation) => Property::P3,

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use pagestage_proto::Lsn;
 
-use crate::history::Event;
+use crate::history::{Event, Operation};
 
 /// An LSN that no log reaches.
 pub const NEVER: Lsn = Lsn(u64::MAX);
@@ -112,16 +112,22 @@ impl<'a> Register<'a> {
     }
 
     /// A read on the writer's node returns the last write that completed in its epoch or became
-    /// durable in an earlier one, or a later write with an unknown outcome.
+    /// durable in an earlier one, or a later write with an unknown outcome. A direct read may also
+    /// return a write that it overlaps.
     pub fn check_local_reads(&self) -> Option<Mismatch<'a>> {
         self.local_reads.iter().find_map(|&(observation, event)| {
             let get_order = |event: &Event| (event.epoch, event.start_time, event.end_time);
-            let write_count = self
-                .writes
-                .partition_point(|write| get_order(write.event) < get_order(event));
+            let may_overlap = matches!(event.operation, Operation::ReadDirect(_));
+            let write_count = self.writes.partition_point(|write| match may_overlap {
+                true => {
+                    (write.event.epoch, write.event.start_time) <= (event.epoch, event.end_time)
+                }
+                false => get_order(write.event) < get_order(event),
+            });
             for write in self.writes[..write_count].iter().rev() {
                 let (is_possible, is_certain) = if write.event.epoch == event.epoch {
-                    (true, write.event.get_output().is_some())
+                    let overlaps = may_overlap && write.event.end_time >= event.start_time;
+                    (true, write.event.get_output().is_some() && !overlaps)
                 } else {
                     (write.min_lsn != NEVER, write.max_lsn != NEVER)
                 };

@@ -82,6 +82,9 @@ impl Testbed {
             ReplaceWriter => self.replace_writer(database, held_build)?,
             OperatorAbort => self.abort_builds(database)?.then_some(held_build),
             StagingIoError | StagingFull | StagingBitFlip => self.damage_staging(kind, database)?,
+            KillCacheUser | PauseCacheUser | CacheIoError | CacheBitFlip | CacheFileLoss => {
+                self.inject_cache_fault(kind, node)?
+            }
             ComputeDescriptors => self.exhaust_compute_descriptors(database)?,
             _ => unreachable!("{kind} is a fault of the store"),
         })
@@ -104,7 +107,12 @@ impl Testbed {
             .collect()
     }
 
-    fn stop_at_point(&mut self, node: Node, point: &str, rule: Rule) -> Result<Option<Fault>> {
+    pub(super) fn stop_at_point(
+        &mut self,
+        node: Node,
+        point: &str,
+        rule: Rule,
+    ) -> Result<Option<Fault>> {
         Ok(self
             .wait_for_point(node, point, rule, TARGET_TIMEOUT)?
             .map(Fault::with_guard))

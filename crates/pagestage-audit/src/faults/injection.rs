@@ -20,6 +20,7 @@ impl Phase {
             Self::Prepare => "manager.finish.uploaded",
             Self::Fence => "manager.finish.fence_acquired",
             Self::Commit => "manager.finish.before_commit",
+            Self::Adopt => "manager.page_cache.file_adopted",
             Self::Abort => "manager.abort.marked",
             Self::Cleanup => "manager.delete.before_unlink",
             Self::Unknown => return None,

@@ -4,6 +4,7 @@ mod catalog;
 mod compute;
 mod injection;
 pub mod mutations;
+mod page_cache;
 pub mod parallel;
 mod process;
 pub mod report;

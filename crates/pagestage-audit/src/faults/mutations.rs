@@ -33,6 +33,8 @@ pub fn run_mutation_schedule(
     // With a long retention, the final reads reach every build.
     let settings = ClusterSettings {
         has_short_retention: false,
+        // Nothing is evicted, so a check that read the cache instead of the store would miss a bug.
+        page_cache_pages: 4096,
         mutation: is_active.then_some(mutation),
         ..ClusterSettings::default()
     };
@@ -54,6 +56,9 @@ pub fn run_mutation_schedule(
                 testbed.cut_all_power(false).map(drop)
             }
             Mutation::SkipEpochCheck => write_after_replacement(testbed),
+            Mutation::SkipWriteInvalidation
+            | Mutation::SkipTruncateInvalidation
+            | Mutation::SkipFillCheck => testbed.read_outdated_page(mutation),
             Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
         },
     )

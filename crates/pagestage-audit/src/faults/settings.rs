@@ -25,6 +25,7 @@ pub struct ClusterSettings {
     pub has_short_retention: bool,
     pub segment_pages: u32,
     pub pool_pages: u32,
+    pub page_cache_pages: u32,
     pub max_fenced_pages: u32,
     pub mutation: Option<Mutation>,
 }
@@ -38,6 +39,7 @@ impl Default for ClusterSettings {
             has_short_retention: true,
             segment_pages: 4,
             pool_pages: 16,
+            page_cache_pages: 96,
             max_fenced_pages: 1,
             mutation: None,
         }
@@ -55,6 +57,8 @@ impl ClusterSettings {
             segment_pages: 1 << rng.random_range(1..=4),
             pool_pages: 16 << rng.random_range(0..=2),
             max_fenced_pages: if rng.random() { 1 } else { 32 },
+            // From less than one build to more than the whole database.
+            page_cache_pages: 24 << (2 * rng.random_range(0..=3)),
             mutation: None,
         }
     }
@@ -142,6 +146,7 @@ impl ClusterSettings {
     fn to_compute_overrides(&self) -> toml::Table {
         let [segment_size, pool_size] =
             [self.segment_pages, self.pool_pages].map(|page_count| page_count * PAGE_SIZE as u32);
+        let page_cache_size = self.page_cache_pages * PAGE_SIZE as u32;
         let max_fenced_pages = self.max_fenced_pages;
         toml! {
             [limits]
@@ -155,6 +160,8 @@ impl ClusterSettings {
             segment_size = segment_size
             quota = "256 MiB"
             min_free_space = 0
+            [page_cache]
+            max_size = page_cache_size
             [publish]
             min_upload_size = "32 KiB"
             max_fenced_pages = max_fenced_pages

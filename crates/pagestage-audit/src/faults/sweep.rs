@@ -56,6 +56,7 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
                 LONG_FAULT_DURATION,
             ));
         }
+        "manager.page_cache.space_demanded" => (FaultKind::StagingFull, Phase::Unknown),
         "manager.fence.blocked" => (FaultKind::PauseService, Phase::Fence),
         "manager.fence.timed_out" => (FaultKind::PauseLateWriter, Phase::Unknown),
         "manager.finish.write_incomplete" => (FaultKind::KillLateWriter, Phase::Unknown),

@@ -330,6 +330,7 @@ impl Testbed {
     /// Requires that every node becomes ready, and that every client completes an iteration.
     fn stop_load(&mut self) -> Result<()> {
         self.wait_for_readiness()?;
+        self.count_cache_activity();
         self.writers
             .iter_mut()
             .for_each(|writer| writer.load.request_stop());

@@ -68,7 +68,7 @@ pub enum Operation {
     Abort(RelationId),
     /// A lookup in the writer's own catalog.
     LookupLocal(RelationNumber),
-    /// A read of the writer's own view, through the pool.
+    /// A read of the writer's own view, by the process that writes the pages.
     ReadLocal(Blocks),
     /// A lookup in the store, optionally on one given replica.
     Lookup(RelationNumber, ReadPoint, Option<StoreNodeId>),
@@ -79,6 +79,8 @@ pub enum Operation {
     RenewLease(Lsn),
     /// An injected fault after which staged data may be unwritable or damaged.
     DamageStaging,
+    /// A read of the writer's own view past the pool, which may overlap any change.
+    ReadDirect(Blocks),
 }
 
 impl Operation {
@@ -89,6 +91,7 @@ impl Operation {
             Self::Evict
                 | Self::LookupLocal(_)
                 | Self::ReadLocal(_)
+                | Self::ReadDirect(_)
                 | Self::Lookup(..)
                 | Self::Read(..)
                 | Self::GetBuildStatus(_)

@@ -11,12 +11,10 @@ use pagestage_proto::{
 use rand::RngExt;
 
 use super::reader::choose_range;
-use super::session::{BATCH_PAGES, Session};
+use super::session::{BATCH_PAGES, DIRECT_FORK, Session};
 use super::{BUILDER_POINT, ClientTask, EXIT_NODE_STOPPED, LATE_WRITER_POINT, Role, WORKER_POINT};
 use crate::history::{Blocks, Operation, Output};
 
-/// The fork that the late writer changes. It never enters the buffer pool.
-const LATE_FORK: Fork = Fork(1);
 const LATE_FORK_PAGES: u32 = 6;
 const MAX_LATE_WRITE_COUNT: u32 = 400;
 /// The time between late writes grows by this step, so that they also span a slow publish.
@@ -94,7 +92,7 @@ impl Session<'_> {
             })?;
         }
         if self.rng.random() {
-            self.modify_relation(relation, found.fork_sizes[0].unwrap_or(0))?;
+            self.modify_fork(relation, Fork::MAIN, found.fork_sizes[0].unwrap_or(0))?;
         }
         self.flush_relation(relation)?;
         // The last chance to detect a lost write before the replacement hides it.
@@ -130,13 +128,13 @@ impl Session<'_> {
         pagestage_fault::hit(BUILDER_POINT);
         self.fill_blocks(&blocks)?;
         children.clear();
-        self.modify_relation(relation, page_count)?;
+        self.modify_fork(relation, Fork::MAIN, page_count)?;
         if self.rng.random_ratio(1, 4) {
             // A build must be able to start its publish during a store outage.
             let _ = self.store.probe_build(self.node.database(), relation);
         }
         if self.rng.random() {
-            let blocks = Blocks::new(relation, LATE_FORK, 0..LATE_FORK_PAGES);
+            let blocks = Blocks::new(relation, DIRECT_FORK, 0..LATE_FORK_PAGES);
             self.extend_fork(&blocks)?;
             self.write_pages_directly(&blocks)?;
             children.push(self.spawn_child(Role::LateWriter(relation)));
@@ -222,7 +220,7 @@ impl Session<'_> {
         report_readiness();
         for write_count in 0..MAX_LATE_WRITE_COUNT {
             let range = choose_range(&mut self.rng, LATE_FORK_PAGES, 2);
-            self.write_pages_directly(&Blocks::new(relation, LATE_FORK, range))?;
+            self.write_pages_directly(&Blocks::new(relation, DIRECT_FORK, range))?;
             // It stops at once, because later logged writes would hide a lost late write.
             if self.node.storage().get_persistence(relation)? == Persistence::Permanent {
                 return self.flush_relation(relation);

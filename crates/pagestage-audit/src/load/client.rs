@@ -68,12 +68,19 @@ fn run_role(task: &ClientTask) -> Result<()> {
         // The history has the error of a child, and its parent continues without it.
         Role::Worker(blocks) => drop(session.run_worker(blocks)),
         Role::LateWriter(relation) => drop(session.run_late_writer(*relation)),
+        Role::Caller(operation) => {
+            while !IS_STOP_REQUESTED.load(Ordering::Relaxed) {
+                thread::sleep(ATTACH_RETRY_INTERVAL);
+            }
+            session.run_operation(operation)?
+        }
         role => repeat_iteration(task, |is_last| {
             session.node.storage().check_health()?;
             match role {
                 Role::Builder => session.rebuild_index(is_last),
                 Role::TableWriter => session.update_table(is_last),
                 Role::LocalWriter => session.update_local_relation(is_last),
+                Role::CacheReader => session.read_through_cache(),
                 _ => session.evict_pages(),
             }
         })?,

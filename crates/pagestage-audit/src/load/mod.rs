@@ -21,7 +21,7 @@ use pagestage_proto::{DatabaseId, RelationId, RelationNumber};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::run_client;
-use crate::history::Blocks;
+use crate::history::{Blocks, Operation};
 
 /// Fault point in a worker that has joined a build.
 pub const WORKER_POINT: &str = "load.worker.joined";
@@ -38,13 +38,14 @@ const FIRST_RELATION_NUMBER: u64 = 9_000_000_000;
 const RELATIONS_PER_CLIENT: u64 = 3;
 
 /// The long-running clients of a node. The first [`OWNER_COUNT`] own relations.
-const ROLES: [Role; 6] = [
+const ROLES: [Role; 7] = [
     Role::Builder,
     Role::Builder,
     Role::TableWriter,
     Role::LocalWriter,
     Role::Evictor,
     Role::Reader,
+    Role::CacheReader,
 ];
 const OWNER_COUNT: u64 = 4;
 
@@ -74,6 +75,10 @@ pub enum Role {
     Evictor,
     /// Reads every database from the store.
     Reader,
+    /// Reads other processes' relations past the pool, so that its fills race with their changes.
+    CacheReader,
+    /// Makes one call on a permanent relation when its standard input closes.
+    Caller(Operation),
     /// Fills these blocks of its parent's build.
     Worker(Blocks),
     /// Rewrites one fork of its parent's build for as long as the build runs.
@@ -193,6 +198,20 @@ impl Load {
             client.process = Some(command.spawn().context("cannot start a client process")?);
         }
         Ok(())
+    }
+
+    /// Starts a [`Role::Caller`].
+    pub fn spawn_caller(&self, operation: Operation) -> Result<Child> {
+        let client = self.clients.last().context("the load has stopped")?;
+        let task = ClientTask {
+            role: Role::Caller(operation),
+            client_index: ROLES.len() as u64,
+            ..client.task.clone()
+        };
+        let mut command = task.to_command(&self.executable)?;
+        command.envs(self.environment.iter().cloned());
+        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
+        spawned.context("cannot start a client process")
     }
 
     /// Tells each client to exit after one more successful iteration, which shows that the cluster

@@ -2,16 +2,16 @@
 
 use std::ops::Range;
 
-use pagestage::{RelationDescriptor, RelationKind, Result};
+use pagestage::{Persistence, RelationDescriptor, RelationKind, Result};
 use pagestage_buffer::{BufferPool, PageId, Snapshot};
 use pagestage_compute::Attachment;
-use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, ReadPoint, RelationId, RelationNumber};
+use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, Page, ReadPoint, RelationId, RelationNumber};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::reader::{StoreReader, choose_range};
-use super::{ClientTask, list_owned_numbers};
+use super::{ClientTask, list_owned_numbers, list_relation_numbers};
 use crate::history::page::{generate_pages, identify_pages};
 use crate::history::{Blocks, Operation, Output, get_timestamp};
 
@@ -19,6 +19,10 @@ use crate::history::{Blocks, Operation, Output, get_timestamp};
 const MAX_TABLE_PAGES: u32 = 24;
 /// Most pages in one call.
 pub(super) const BATCH_PAGES: u32 = 6;
+/// The fork that never enters the buffer pool. In an index, the late writer changes it.
+pub(super) const DIRECT_FORK: Fork = Fork(1);
+/// Reads of the cache reader in one iteration.
+const CACHE_READ_COUNT: usize = 8;
 
 pub(super) struct Session<'a> {
     pub node: Attachment,
@@ -29,6 +33,14 @@ pub(super) struct Session<'a> {
 
 fn get_page_id(blocks: &Blocks, block: u32) -> PageId {
     PageId::new(blocks.relation, blocks.fork, BlockNumber(block))
+}
+
+fn read_past_pool(pool: &BufferPool, blocks: &Blocks) -> Result<Vec<Page>> {
+    let mut pages = vec![[0; PAGE_SIZE]; blocks.range.len()];
+    let first_block = BlockNumber(blocks.range.start);
+    let mut outputs = Vec::from_iter(&mut pages);
+    (pool.storage()).read(blocks.relation, blocks.fork, first_block, &mut outputs)?;
+    Ok(pages)
 }
 
 impl Session<'_> {
@@ -116,6 +128,55 @@ impl Session<'_> {
         .map(drop)
     }
 
+    /// `operation` is the record of the call.
+    fn read_pages_directly(&self, blocks: &Blocks, operation: Operation) -> Result<()> {
+        self.record_call(
+            operation,
+            |pool| read_past_pool(pool, blocks),
+            |pages| Output::LocalPages(identify_pages(self.node.database(), blocks, pages)),
+        )
+        .map(drop)
+    }
+
+    /// Runs an extension, a truncation, or a direct read or write.
+    pub fn run_operation(&self, operation: &Operation) -> Result<()> {
+        match operation {
+            Operation::Extend(blocks) => self.extend_fork(blocks),
+            Operation::Truncate(blocks) => self.truncate_fork(blocks),
+            Operation::WriteDirect(blocks, _) => self.write_pages_directly(blocks),
+            Operation::ReadDirect(blocks) => self.read_pages_directly(blocks, operation.clone()),
+            _ => unreachable!("{operation:?} is not a call on blocks"),
+        }
+    }
+
+    /// Fills the page cache with pages of any permanent relation.
+    pub fn read_through_cache(&mut self) -> Result<()> {
+        let numbers = list_relation_numbers();
+        for _ in 0..CACHE_READ_COUNT {
+            let number = *numbers
+                .choose(&mut self.rng)
+                .expect("the load has relations");
+            let fork = if self.rng.random() {
+                DIRECT_FORK
+            } else {
+                Fork::MAIN
+            };
+            let found = self.node.storage().lookup_relation(number)?;
+            if let Some(found) = found.filter(|found| found.persistence == Persistence::Permanent)
+                && let Some(block_count @ 1..) = found.fork_sizes[usize::from(fork.0)]
+            {
+                let range = choose_range(&mut self.rng, block_count, BATCH_PAGES);
+                let blocks = Blocks::new(found.relation, fork, range);
+                // The main fork's latest writes may be in the pool, so its owner checks these fills.
+                let _ = match fork {
+                    DIRECT_FORK => self.run_operation(&Operation::ReadDirect(blocks)),
+                    _ => read_past_pool(self.node.pool(), &blocks).map(drop),
+                };
+            }
+        }
+        Ok(())
+    }
+
     pub fn flush_relation(&self, relation: RelationId) -> Result<()> {
         self.record_call(
             Operation::Flush(relation),
@@ -134,9 +195,14 @@ impl Session<'_> {
         })
     }
 
-    /// Runs a few random writes, reads, extensions and truncations on the main fork.
-    pub fn modify_relation(&mut self, relation: RelationId, mut block_count: u32) -> Result<()> {
-        let select_blocks = |range: Range<u32>| Blocks::new(relation, Fork::MAIN, range);
+    /// Runs a few random writes, reads, extensions and truncations.
+    pub fn modify_fork(
+        &mut self,
+        relation: RelationId,
+        fork: Fork,
+        mut block_count: u32,
+    ) -> Result<()> {
+        let select_blocks = |range: Range<u32>| Blocks::new(relation, fork, range);
         for _ in 0..self.rng.random_range(1..=4) {
             let choice = self.rng.random_range(0..10);
             let step = self.rng.random_range(1..=BATCH_PAGES);
@@ -149,10 +215,13 @@ impl Session<'_> {
                 block_count = remaining_count;
             } else {
                 let blocks = select_blocks(choose_range(&mut self.rng, block_count, BATCH_PAGES));
-                if choice < 6 {
-                    self.read_pages(&blocks)?
-                } else {
-                    self.write_pages(&blocks)?
+                match (fork, choice) {
+                    (DIRECT_FORK, ..6) => {
+                        self.read_pages_directly(&blocks, Operation::ReadLocal(blocks.clone()))?
+                    }
+                    (DIRECT_FORK, _) => self.write_pages_directly(&blocks)?,
+                    (_, ..6) => self.read_pages(&blocks)?,
+                    _ => self.write_pages(&blocks)?,
                 }
             }
         }
@@ -162,23 +231,27 @@ impl Session<'_> {
     /// Creates, modifies or drops one of the client's relations.
     fn update_relation(&mut self, kind: RelationKind) -> Result<RelationId> {
         let number = self.choose_owned_number();
-        let (relation, block_count) = match self.lookup_relation(number)? {
+        let (relation, fork_sizes) = match self.lookup_relation(number)? {
             Some(found) if self.rng.random_ratio(1, 20) => {
                 return self.drop_relation(found.relation).map(|()| found.relation);
             }
-            Some(found) => (found.relation, found.fork_sizes[0].unwrap_or(0)),
+            Some(found) => (found.relation, found.fork_sizes),
             None => {
                 let create = |pool: &BufferPool| pool.storage().create(number, kind);
                 (
                     self.record_call(Operation::Create(number, kind), create, |relation| {
                         Output::Created(*relation)
                     })?,
-                    0,
+                    Default::default(),
                 )
             }
         };
-        self.modify_relation(relation, block_count)
-            .map(|()| relation)
+        self.modify_fork(relation, Fork::MAIN, fork_sizes[0].unwrap_or(0))?;
+        if kind == RelationKind::Permanent {
+            let block_count = fork_sizes[usize::from(DIRECT_FORK.0)].unwrap_or(0);
+            self.modify_fork(relation, DIRECT_FORK, block_count)?;
+        }
+        Ok(relation)
     }
 
     pub fn update_table(&mut self, is_last: bool) -> Result<()> {

@@ -193,15 +193,15 @@ impl<'a> RequestRunner<'a> {
         permute_rank(rank, page_count, hot_set_offset)
     }
 
-    /// Runs `read` on a one-page buffer, and returns whether it missed the buffer pool.
+    /// Runs `read` on a one-page buffer, and returns whether it reached the store.
     fn classify_read(
         &mut self,
         read: impl FnOnce(&BufferPool, &mut [Page]) -> Result<()>,
     ) -> Result<RequestClass> {
-        let previous_misses = self.pool.get_process_statistics().misses;
+        let previous_count = self.pool.storage().get_remote_read_count();
         read(self.pool, &mut self.pages[..1])?;
         Ok(
-            if self.pool.get_process_statistics().misses == previous_misses {
+            if self.pool.storage().get_remote_read_count() == previous_count {
                 RequestClass::CachedRead
             } else {
                 RequestClass::RemoteRead

@@ -29,6 +29,12 @@ const CONDITIONAL_POINTS: &[&str] = &[
     "manager.truncate.revoked",
     "manager.heartbeat.before_send",
 ];
+/// The page cache's points that a replacement reaches. `fault sweep` covers the others.
+const ADOPTION_POINTS: &[&str] = &[
+    "manager.page_cache.adopt",
+    "manager.page_cache.file_adopted",
+    "manager.page_cache.before_unlink",
+];
 const FENCED_POINTS: &[&str] = &[
     "manager.finish.withhold_batch",
     "manager.finish.batch_logged",
@@ -48,6 +54,7 @@ fn is_reached_by_commit(point: &str, mode: PublishMode) -> bool {
     !(is_of_other_mode
         || is_start_point(point)
         || point == ABORT_POINT
+        || (point.starts_with("manager.page_cache.") && !ADOPTION_POINTS.contains(&point))
         || CONDITIONAL_POINTS.contains(&point))
 }
 
@@ -72,7 +79,8 @@ struct Attempt {
 
 impl Replacements {
     fn start(mode: PublishMode) -> Self {
-        let cluster = TestCluster::start(mode);
+        // A part of each build is adopted, and the rest is deleted.
+        let cluster = (TestCluster::builder(mode).with_page_cache_pages(PAGE_COUNT / 2)).start();
         let live = (cluster.spawn_process().build_relation(1, PAGE_COUNT, 1), 1);
         cluster.wait_for_empty_staging();
         Self {
@@ -194,7 +202,9 @@ fn killed_service_leaves_the_old_or_the_new_relation(mode: PublishMode) {
         if is_reached_by_commit(point, mode) {
             let attempt = replacements.run_until_killed(point, Command::Finish);
             restart_killed_service(&replacements.cluster);
-            let is_durable = attempt.has_ended || point == "manager.finish.durable";
+            let is_durable = attempt.has_ended
+                || point == "manager.finish.durable"
+                || ADOPTION_POINTS[..2].contains(&point);
             assert!(
                 replacements.check_outcome(&attempt) || !is_durable,
                 "P1 violated"

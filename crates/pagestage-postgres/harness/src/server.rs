@@ -61,6 +61,20 @@ impl Server {
         self.directory.join("data")
     }
 
+    /// Empties the files of the page cache in the data directory, so that later reads of the
+    /// tablespace reach the store.
+    pub fn empty_page_cache(&self) -> Result<()> {
+        let entries = fs::read_dir(self.get_data_directory().join("pagestage/page-cache"));
+        for entry in entries.into_iter().flatten() {
+            // The server may have deleted the file since the listing.
+            let _ = File::options()
+                .write(true)
+                .truncate(true)
+                .open(entry?.path());
+        }
+        Ok(())
+    }
+
     /// Appends lines to `postgresql.conf`, for the next start.
     pub fn append_settings(&self, settings: &str) -> Result<()> {
         let mut file = File::options()

@@ -20,6 +20,7 @@ const TEST_SETTINGS: &str = "
     shared_buffers = 2MB
     pagestage.segment_size = 256kB
     pagestage.cache_entries = 32
+    pagestage.page_cache_size = 4MB
     pagestage.staging_quota = 4GB
     pagestage.staging_min_free_space = 0";
 
@@ -178,8 +179,11 @@ impl Testbed {
         })
     }
 
-    /// Runs amcheck, and checks that neither the store nor staging holds anything extra.
+    /// Runs amcheck through the page cache and past it (L6), and checks that neither the store nor
+    /// staging holds anything extra.
     pub fn check_consistency(&self) -> Result<()> {
+        self.connect()?.run_amcheck()?;
+        self.server.empty_page_cache()?;
         self.connect()?.run_amcheck()?;
         self.check_store_matches_catalog()?;
         self.wait_for_empty_staging()

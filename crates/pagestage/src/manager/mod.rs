@@ -23,6 +23,7 @@ use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
 use crate::node::{Node, WAIT_SLICE};
+use crate::page_cache::CacheHandle;
 use crate::staging::handles::HandleCache;
 use crate::state::State;
 use crate::statistics::Statistic;
@@ -57,6 +58,8 @@ struct Attachment {
     process: ProcessHandle,
     /// Locked during a shared fence hold, of which a process slot can announce only one.
     handles: Arc<Mutex<HandleCache>>,
+    /// Its writes are made while `handles` is locked, so there is one at a time.
+    page_cache: Arc<CacheHandle>,
     remote: Mutex<RemoteReader>,
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
@@ -90,13 +93,21 @@ impl StorageManager {
         let node = Node::attach(region, config)?;
         let interrupt = InterruptCheck::default();
         let handles = Arc::new(Mutex::new(HandleCache::new(&node)));
+        let process = node.processes.register()?;
+        let page_cache = Arc::new(CacheHandle::new(
+            &node.page_cache,
+            process.id().slot_index(),
+            config.limits.max_open_segments as usize,
+        ));
         let attachment = Attachment {
-            process: node.processes.register()?,
+            process,
             remote: Mutex::new(RemoteReader::new(
                 &node,
                 interrupt.clone(),
                 Arc::clone(&handles),
+                Arc::clone(&page_cache),
             )?),
+            page_cache,
             handles,
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
@@ -171,6 +182,13 @@ impl StorageManager {
     /// state, so the host must not delay it with [`Self::wait_for_log_space`] (R5).
     pub fn is_store_full(&self) -> bool {
         self.inner.node.log.is_store_full()
+    }
+
+    /// Returns a counter that grows by each page that this attachment reads from the store, and
+    /// not from the page cache.
+    pub fn get_remote_read_count(&self) -> u64 {
+        let slot_index = self.inner.process.id().slot_index();
+        (self.inner.node.statistics).get_for_slot(slot_index, Statistic::RemotePageReads)
     }
 
     /// Returns node-wide counters.

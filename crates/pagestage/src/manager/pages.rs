@@ -11,6 +11,7 @@ use super::{Attachment, Attempt, StorageManager};
 use crate::backoff::Backoff;
 use crate::fence::SharedFence;
 use crate::log::LogClass;
+use crate::page_cache::ForkId;
 use crate::staging::file::OpenMode;
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{PageStatus, read_run, write_run};
@@ -81,7 +82,7 @@ impl StorageManager {
             )
         };
         match inner.route_read(relation, fork, first_block, page_count, read_staged)? {
-            Some(min_lsn) => inner.read_permanent(relation, fork, first_block, min_lsn, pages),
+            Some(_) => inner.read_through_cache(ForkId { relation, fork }, first_block.0, pages),
             None => Ok(()),
         }
     }
@@ -108,7 +109,11 @@ impl StorageManager {
             first_block,
             block_count as usize,
             prefetch_staged,
-        )? {
+        )? && let Some(missing) = (self.inner.page_cache).prefetch_pages(
+            ForkId { relation, fork },
+            first_block.0..first_block.0 + block_count,
+        ) {
+            let (first_block, block_count) = (BlockNumber(missing.start), missing.len() as u32);
             self.inner
                 .prefetch_permanent(relation, fork, first_block, block_count, min_lsn);
         }
@@ -122,6 +127,32 @@ impl Attachment {
         (1..=self.node.header.last_generation.load(SeqCst)).contains(&relation.generation.0)
     }
 
+    /// Reads permanent pages from the page cache, and what it lacks from the store.
+    #[inline]
+    fn read_through_cache(
+        &self,
+        id: ForkId,
+        first_block: u32,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        let Some(missing) = self.page_cache.read_pages(id, first_block, pages) else {
+            return Ok(());
+        };
+        let pages = &mut pages[(missing.start - first_block) as usize..][..missing.len()];
+        let (ForkId { relation, fork }, first_block) = (id, BlockNumber(missing.start));
+        // L2: the size and the LSN bound are read after this, so they cover every write and
+        // truncation that does not void the fill.
+        let fill = self.node.page_cache.begin_fill(id, missing);
+        let min_lsn =
+            self.route_read(relation, fork, first_block, pages.len(), |_, _, _| Ok(()))?;
+        let min_lsn = min_lsn.expect("a permanent relation is never staged again");
+        self.read_permanent(relation, fork, first_block, min_lsn, pages)?;
+        if let Some(fill) = fill {
+            self.page_cache.complete_fill(&fill, pages);
+        }
+        Ok(())
+    }
+
     /// Logs `pages` for as long as the log has room, and advances `next_block` and `pages`.
     /// The fence orders the records after a commit, and before or after a truncation.
     fn write_logged(
@@ -133,6 +164,9 @@ impl Attachment {
     ) -> Result<Attempt<()>> {
         let (log, relation) = (&self.node.log, fence.access.relation);
         for chunk in pages.chunks(log.get_max_record_pages(LogClass::Foreground)) {
+            let end = next_block.0 + chunk.len() as u32;
+            let cached_write =
+                (self.page_cache).begin_write(ForkId { relation, fork }, next_block.0..end);
             let appended = log.append_pages(
                 &self.process,
                 relation,
@@ -146,10 +180,10 @@ impl Attachment {
                     page_count: chunk.len(),
                 });
             };
-            let end = next_block.0 + chunk.len() as u32;
             self.node
                 .page_lsns
                 .raise_bound(fence.entry, relation, fork, next_block.0..end, lsn);
+            cached_write.complete(chunk);
             self.add_statistic(Statistic::LoggedPageWrites, chunk.len());
             (*next_block, *pages) = (BlockNumber(end), &pages[chunk.len()..]);
         }

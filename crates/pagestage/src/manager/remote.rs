@@ -14,6 +14,7 @@ use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::Result;
 use crate::node::Node;
+use crate::page_cache::CacheHandle;
 use crate::staging::handles::HandleCache;
 use crate::statistics::Statistic;
 
@@ -34,15 +35,17 @@ impl RemoteReader {
         node: &Node,
         interrupt: InterruptCheck,
         handles: Arc<Mutex<HandleCache>>,
+        page_cache: Arc<CacheHandle>,
     ) -> Result<Self> {
         let mut client = StoreClient::new(&node.config.store)?;
         client.set_name_resolver(node.store_addresses.clone());
         client.set_interrupt_check(move || interrupt.is_interrupted());
         // Cached handles may have taken every descriptor, and a read would then never connect.
         client.set_descriptor_reclaimer(move || {
-            handles
-                .try_lock()
-                .is_some_and(|mut handles| handles.close_oldest_handle())
+            page_cache.close_oldest_file()
+                || handles
+                    .try_lock()
+                    .is_some_and(|mut handles| handles.close_oldest_handle())
         });
         Ok(Self {
             client,

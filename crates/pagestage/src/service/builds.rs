@@ -411,6 +411,7 @@ impl Core {
             // A lookup that saw the new generation still building must not also see the old one dropped.
             catalog.restart_readers(relation.number);
             catalog.get_entry(replaced_index).state.mark_dropped();
+            self.node.page_cache.record_drop();
             record
                 .pending_steps
                 .push(CleanupStep::FreeEntry(replaced_index));

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::WriterId;
 
+use crate::page_cache;
 use crate::staging::file::get_occupied_bytes;
 use crate::staging::segment::SEGMENT_EXTENSION;
 use crate::{Error, NodeConfig, Result, writer_id};
@@ -19,6 +20,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct NodeDirectories {
     pub writer_id: WriterId,
     staging: Vec<StagingDirectory>,
+    page_cache: Vec<PathBuf>,
     min_free_bytes: u64,
     /// Locked, so that two services cannot fence each other under one identity.
     _writer_id_file: File,
@@ -39,7 +41,15 @@ impl NodeDirectories {
             .into_iter()
             .map(StagingDirectory::open)
             .collect::<Result<_>>()?;
+        let mut page_cache = config.get_page_cache_directories();
+        if config.page_cache.max_size.0 > 0 {
+            page_cache
+                .iter()
+                .try_for_each(|path| create_directory(path))?;
+        }
+        page_cache.retain(|path| path.exists());
         Ok(Self {
+            page_cache,
             writer_id: writer_id::load_writer_id(&config.data_directory)?,
             staging,
             min_free_bytes: config.staging.min_free_space.0,
@@ -91,22 +101,35 @@ impl NodeDirectories {
         Ok(())
     }
 
+    /// Deletes every page cache file. After a crash, the next reclaimer does that in the background.
+    pub fn remove_cache_files(&self) -> Result<()> {
+        for path in list_files(&self.page_cache, page_cache::FILE_EXTENSION)? {
+            remove_segment(&path).map_err(|error| Error::from_io("delete", &path, &error))?;
+        }
+        Ok(())
+    }
+
     fn list_segments(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = Vec::new();
-        for directory in &self.staging {
-            let convert_error = |error| Error::from_io("list", &directory.path, &error);
-            for entry in fs::read_dir(&directory.path).map_err(convert_error)? {
-                let path = entry.map_err(convert_error)?.path();
-                if path
-                    .extension()
-                    .is_some_and(|extension| extension == SEGMENT_EXTENSION)
-                {
-                    paths.push(path);
-                }
+        let directories = self.staging.iter().map(|directory| &directory.path);
+        list_files(directories, SEGMENT_EXTENSION)
+    }
+}
+
+fn list_files<'a>(
+    directories: impl IntoIterator<Item = &'a PathBuf>,
+    extension: &str,
+) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for directory in directories {
+        let convert_error = |error| Error::from_io("list", directory, &error);
+        for entry in fs::read_dir(directory).map_err(convert_error)? {
+            let path = entry.map_err(convert_error)?.path();
+            if path.extension() == Some(extension.as_ref()) {
+                paths.push(path);
             }
         }
-        Ok(paths)
     }
+    Ok(paths)
 }
 
 impl StagingDirectory {

@@ -11,6 +11,7 @@ mod late_records;
 mod metrics;
 mod names;
 mod pacing;
+mod page_cache;
 mod recovery;
 mod registry;
 mod relations;
@@ -90,6 +91,8 @@ impl Service {
                 detail: format!("cannot register the service's exit flag: {error}"),
             }
         })?;
+        core.node.page_cache.start_instance();
+        core.update_cache_limit();
         core.node.admit_processes(epoch);
         let mut service = Self {
             core: Arc::new(core),
@@ -101,6 +104,7 @@ impl Service {
         service.spawn_thread("recovery", recovery::watch_processes)?;
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
         service.spawn_thread("deletion", deletion::delete_segments)?;
+        service.spawn_thread("page-cache", page_cache::reclaim_pages)?;
         service.spawn_thread("writeback", writeback::write_back_segments)?;
         service.spawn_thread("scheduler", pacing::run_scheduler)?;
         tracing::info!(database = %config.database, %epoch, "the compute node admits processes");
@@ -166,6 +170,9 @@ impl Drop for Service {
         }
         if let Err(error) = self.core.directories.remove_segments() {
             tracing::warn!(%error, "segment files remain until the next start");
+        }
+        if let Err(error) = self.core.directories.remove_cache_files() {
+            tracing::warn!(%error, "page cache files remain until the next start");
         }
     }
 }

@@ -50,6 +50,7 @@ fn recover_process(core: &Core, process: DeadProcess) {
     let has_request = mailbox.get_caller().is_some();
     core.abort_builds_of(process.id());
     recover_extension(core, &process);
+    core.recover_cached_write(&process);
     node.fences.release_dead(&process);
     hit("manager.recovery.fences_released");
     if has_request {

@@ -25,6 +25,9 @@ pub(super) struct Registry {
     pub starting_cleanup_count: usize,
     /// Requests that wait for a deletion to free space.
     pub space_waiter_count: usize,
+    /// Requests that wait for the page cache to shrink, and the size that satisfies them all (L5).
+    pub cache_waiter_count: usize,
+    pub max_cache_bytes: u64,
 }
 
 impl Registry {
@@ -40,6 +43,8 @@ impl Registry {
             deferred_steps: Vec::new(),
             starting_cleanup_count: 0,
             space_waiter_count: 0,
+            cache_waiter_count: 0,
+            max_cache_bytes: u64::MAX,
         };
         for &RelationInfo {
             relation,

@@ -5,18 +5,20 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use pagestage_fault::hit;
+use pagestage_fault::{Mutation, hit, is_mutated};
 use pagestage_proto::{Fork, Lsn, Record, RelationId, RelationNumber, Visibility};
 
 use super::Core;
 use super::caller::Caller;
 use super::cleanup::CleanupStep;
+use super::page_cache::CacheDemand;
 use super::registry::Registry;
 use super::shrink::ForkShrink;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
 use crate::node::WAIT_SLICE;
+use crate::page_cache::ForkId;
 use crate::state::State;
 use crate::{Error, Persistence, RelationKind, Result};
 
@@ -87,6 +89,8 @@ impl Core {
         hit("manager.drop.marked");
         if persistence == Persistence::LocalOnly {
             self.run_or_defer([CleanupStep::DeleteFiles { relation, index }]);
+        } else if self.node.page_cache.is_enabled_for(relation) {
+            self.node.page_cache.record_drop();
         }
         self.run_or_defer([CleanupStep::FreeEntry(index)]);
         Ok(())
@@ -145,6 +149,11 @@ impl Core {
                     block_count,
                 });
                 entry.base_lsn.fetch_max(lsn.0, SeqCst);
+                // L2: after a later extension, these blocks are zeros.
+                if !is_mutated(Mutation::SkipTruncateInvalidation) {
+                    (self.node.page_cache)
+                        .invalidate_blocks(ForkId { relation, fork }, removed_blocks);
+                }
             }
             (_, None) => {
                 let shrink = shrink.as_mut().expect("an unlogged relation is staged");
@@ -193,7 +202,7 @@ impl Core {
     }
 
     /// Runs `claim` with the disks' free bytes. If it lacks space that a deletion is about to
-    /// free, it runs again.
+    /// free, or that the page cache can give up, it runs again.
     pub(super) fn claim_space<T>(
         &self,
         caller: Caller<'_>,
@@ -201,7 +210,10 @@ impl Core {
     ) -> Result<T> {
         // The measurement lists the directories, so it is left out unless it decides the result.
         let mut needs_occupied_bytes = false;
+        let mut cache_demand = None;
         loop {
+            // Read before the free space, which includes whatever the cache frees in between.
+            let cache_bytes = self.node.page_cache.get_used_bytes();
             let deletion_count = self.node.header.deletion_count.load(SeqCst);
             let occupied_bytes = match needs_occupied_bytes {
                 true => self.directories.measure_occupied_bytes()?,
@@ -213,6 +225,18 @@ impl Core {
             let result = claim(&mut registry, free_bytes);
             if !needs_occupied_bytes && matches!(result, Err(Error::StagingFull { .. })) {
                 needs_occupied_bytes = true;
+                continue;
+            }
+            if let Err(Error::StagingFull {
+                requested_bytes,
+                available_bytes,
+            }) = result
+                && let Some(max_bytes) = cache_bytes.checked_sub(requested_bytes - available_bytes)
+            {
+                drop(registry);
+                (cache_demand.get_or_insert_with(|| CacheDemand::new(self)))
+                    .await_shrink(max_bytes);
+                caller.check_wait()?;
                 continue;
             }
             let lacks_space = matches!(

@@ -155,6 +155,21 @@ impl StagingSpace {
         self.accounts.contains_key(&relation)
     }
 
+    /// Returns the space that builds have declared and not yet been granted.
+    pub fn get_ungranted_bytes(&self) -> u64 {
+        self.charged_bytes - self.granted_bytes
+    }
+
+    /// Returns the number of blocks of `fork` that may have a segment file.
+    pub fn get_peak_count(&self, relation: RelationId, fork: Fork) -> u32 {
+        self.accounts[&relation].peak_counts[usize::from(fork.0)]
+    }
+
+    /// Records that the page cache has taken every file of `relation`, so its deletion has no step.
+    pub fn forget_files(&mut self, relation: RelationId) {
+        (self.accounts.entry(relation)).and_modify(|account| account.peak_counts = [0; FORK_COUNT]);
+    }
+
     pub fn mark_cleanup_awaited(&mut self, relation: RelationId) {
         (self.accounts.entry(relation)).and_modify(|account| account.is_cleanup_awaited = true);
     }

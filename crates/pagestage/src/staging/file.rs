@@ -184,7 +184,7 @@ impl ReadAhead {
     }
 }
 
-fn write_vectored_at(file: &File, pages: &[&Page], mut offset: u64) -> io::Result<()> {
+pub(crate) fn write_vectored_at(file: &File, pages: &[&Page], mut offset: u64) -> io::Result<()> {
     let mut slices: ArrayVec<_, MAX_RUN_BLOCKS> =
         pages.iter().map(|page| IoSlice::new(*page)).collect();
     let mut remaining = slices.as_mut_slice();
@@ -199,7 +199,11 @@ fn write_vectored_at(file: &File, pages: &[&Page], mut offset: u64) -> io::Resul
     Ok(())
 }
 
-fn read_vectored_at(file: &File, pages: &mut [&mut Page], mut offset: u64) -> io::Result<()> {
+pub(crate) fn read_vectored_at(
+    file: &File,
+    pages: &mut [&mut Page],
+    mut offset: u64,
+) -> io::Result<()> {
     let mut slices: ArrayVec<_, MAX_RUN_BLOCKS> = pages
         .iter_mut()
         .map(|page| IoSliceMut::new(*page))

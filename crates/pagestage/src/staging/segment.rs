@@ -1,7 +1,7 @@
 //! Names and sizes of segment files.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
 
@@ -51,6 +51,7 @@ impl Run {
 }
 
 /// Maps blocks to files. Segments are striped over the directories (S8).
+#[derive(Clone)]
 pub(crate) struct SegmentLayout {
     pub directories: Vec<PathBuf>,
     pub blocks_per_segment: u32,
@@ -68,12 +69,16 @@ impl SegmentLayout {
     /// Returns `DIRECTORY/NUMBER-GENERATION-FORK-SEGMENT.segment`.
     pub fn get_path(&self, relation: RelationId, run: &Run) -> PathBuf {
         let (RelationId { number, generation }, segment) = (relation, run.segment.0);
-        let stripe = (generation.0 + u64::from(segment)) % self.directories.len() as u64;
         let name = format!(
             "{number}-{generation}-{}-{segment}.{SEGMENT_EXTENSION}",
             run.fork
         );
-        self.directories[stripe as usize].join(name)
+        self.get_directory(relation, run).join(name)
+    }
+
+    pub fn get_directory(&self, relation: RelationId, run: &Run) -> &Path {
+        let position = relation.generation.0 + u64::from(run.segment.0);
+        &self.directories[(position % self.directories.len() as u64) as usize]
     }
 
     /// Splits `blocks` at segment boundaries and after `max_blocks` blocks.

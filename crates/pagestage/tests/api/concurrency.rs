@@ -115,7 +115,7 @@ fn concurrent_workers_allocate_distinct_blocks() {
 
 #[test]
 fn number_always_resolves_while_its_relation_is_replaced() {
-    let node = TestNode::start(|config| config.limits.max_relations = 64);
+    let node = TestNode::start_cached(64, |config| config.limits.max_relations = 64);
     node.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
     let read = |manager: &StorageManager, index, _| {
         let relation = manager

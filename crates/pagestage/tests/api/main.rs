@@ -5,6 +5,7 @@ mod concurrency;
 mod fork;
 mod node;
 mod pacing;
+mod page_cache;
 mod relations;
 mod staging;
 mod store_changes;

@@ -9,7 +9,7 @@ use crate::support::*;
 
 #[test]
 fn random_operations_through_a_tiny_cache_and_log_match_a_model() {
-    let node = TestNode::start(|config| {
+    let node = TestNode::start_cached(64, |config| {
         (config.limits.cache_entries, config.limits.max_builds) = (8, 2);
         (config.limits.max_relations, config.limits.max_open_segments) = (40, 2);
         config.limits.page_lsn_buckets = 16;

@@ -38,9 +38,18 @@ pub struct TestNode {
 }
 
 impl TestNode {
-    /// Segments have four pages, and a streamed build of any size uses extents.
+    /// Segments have four pages, a streamed build of any size uses extents, and there is no page
+    /// cache, so every read of a permanent page reaches the store.
     pub fn start(configure: impl FnOnce(&mut NodeConfig)) -> Self {
         Self::start_with_cluster(TestCluster::start(3), configure)
+    }
+
+    /// Like [`Self::start`], with a page cache of `page_count` pages.
+    pub fn start_cached(page_count: u64, configure: impl FnOnce(&mut NodeConfig)) -> Self {
+        Self::start(|config| {
+            config.page_cache.max_size = convert_to_size(page_count);
+            configure(config);
+        })
     }
 
     pub fn start_with_cluster(
@@ -52,6 +61,7 @@ impl TestNode {
         let mut config = NodeConfig::new(DatabaseId(0), directory.path(), store);
         config.staging.segment_size = convert_to_size(4);
         config.staging.min_free_space = ByteSize(0);
+        config.page_cache.max_size = ByteSize(0);
         config.publish.min_upload_size = ByteSize(0);
         config.upload.extent_page_count = 16;
         configure(&mut config);
@@ -126,13 +136,13 @@ impl TestNode {
     }
 
     pub fn list_staged_files(&self) -> Vec<PathBuf> {
-        let directories = self.config.get_staging_directories();
-        let entries = directories
-            .iter()
-            .flat_map(|directory| std::fs::read_dir(directory).unwrap());
-        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
-        paths.sort();
+        let mut paths = list_entries(&self.config.get_staging_directories());
+        paths.retain(|path| !self.config.get_page_cache_directories().contains(path));
         paths
+    }
+
+    pub fn list_cache_files(&self) -> Vec<PathBuf> {
+        list_entries(&self.config.get_page_cache_directories())
     }
 
     /// Drops the staged files from the page cache. Returns whether the kernel confirms that for any.
@@ -172,6 +182,15 @@ impl TestNode {
             }
         })
     }
+}
+
+fn list_entries(directories: &[PathBuf]) -> Vec<PathBuf> {
+    let entries = directories
+        .iter()
+        .flat_map(|directory| std::fs::read_dir(directory).unwrap());
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
 }
 
 fn create_region(config: &NodeConfig) -> Region {

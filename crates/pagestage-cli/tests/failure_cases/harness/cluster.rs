@@ -37,6 +37,15 @@ impl TestClusterBuilder {
         self
     }
 
+    pub fn with_page_cache_pages(mut self, page_count: u32) -> Self {
+        let max_size = page_count * PAGE_SIZE as u32;
+        merge_tables(
+            &mut self.0.compute_overrides,
+            &toml! { page_cache.max_size = max_size },
+        );
+        self
+    }
+
     pub fn with_log_pages(mut self, page_count: u32) -> Self {
         let capacity = page_count * PAGE_SIZE as u32;
         merge_tables(

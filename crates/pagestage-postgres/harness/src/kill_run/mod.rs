@@ -39,6 +39,9 @@ const CRASH_POINTS: &[&str] = &[
     "manager.finish.flipped",
     "manager.finish.durable",
     "manager.delete.before_unlink",
+    "manager.page_cache.file_adopted",
+    "manager.page_cache.write_logged",
+    "manager.page_cache.fill_checked",
 ];
 
 #[derive(clap::Args)]
@@ -93,7 +96,8 @@ impl Fault {
 }
 
 pub fn run_kills(options: &KillOptions) -> Result<()> {
-    let mut testbed = Testbed::start("")?;
+    // The cache adopts a part of each index, and the rest is deleted.
+    let mut testbed = Testbed::start("pagestage.page_cache_size = 1MB")?;
     let mut rng = StdRng::seed_from_u64(options.seed);
     let mut workload = Workload::create(&testbed.server)?;
     let mut fault_counts = BTreeMap::new();

@@ -4,7 +4,8 @@ use super::*;
 
 #[test]
 fn statements_wait_cancellably_and_then_continue() -> Result<()> {
-    let (testbed, mut session) = start_with_items("pagestage.log_capacity = 1MB")?;
+    let (testbed, mut session) =
+        start_with_items("pagestage.log_capacity = 1MB\npagestage.page_cache_size = 0")?;
     session.run_script("CREATE TABLE local TABLESPACE pg_default AS TABLE items; CREATE TABLE target (LIKE items); CHECKPOINT")?;
     testbed.cluster.kill_all_nodes()?;
 

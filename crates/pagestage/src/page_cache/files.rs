@@ -1,0 +1,107 @@
+//! Names of cache files, and a process's bounded set of open ones.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::num::NonZeroUsize;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+use lru::LruCache;
+use pagestage_fault::check_io;
+use pagestage_proto::{Generation, RelationId, RelationNumber};
+use rustix::fs::OFlags;
+
+use super::{ForkId, PageCache};
+use crate::staging::file::OpenMode;
+use crate::staging::segment::{Run, SegmentNumber};
+
+/// Extension of a cache file. Cleanup deletes no other file.
+pub(crate) const FILE_EXTENSION: &str = "cache";
+
+impl PageCache {
+    /// Returns `DIRECTORY/INSTANCE-NUMBER-GENERATION-FORK-SEGMENT.cache`. The directory is the one
+    /// that belongs to the staging directory of the same segment.
+    pub(super) fn get_path(&self, relation: RelationId, run: &Run) -> PathBuf {
+        let name = format!(
+            "{}-{}-{}-{}-{}.{FILE_EXTENSION}",
+            self.file_state.instance.load(SeqCst),
+            relation.number.0,
+            relation.generation.0,
+            run.fork.0,
+            run.segment.0
+        );
+        self.segments.get_directory(relation, run).join(name)
+    }
+
+    /// Returns the relation of a cache file, or `None` if an earlier instance has left it.
+    pub(super) fn parse_path(&self, path: &Path) -> Option<RelationId> {
+        let fields = path.file_stem()?.to_str()?.split('-');
+        let mut fields = fields.map(|field| field.parse::<u64>().ok());
+        let instance = fields.next()??;
+        let relation = RelationId {
+            number: RelationNumber(fields.next()??),
+            generation: Generation(fields.next()??),
+        };
+        (instance == self.file_state.instance.load(SeqCst).into()).then_some(relation)
+    }
+
+    /// Makes every process check its handles before its next access.
+    pub(super) fn announce_unlink(&self) {
+        self.file_state.unlink_count.fetch_add(1, SeqCst);
+    }
+}
+
+pub(super) struct OpenFiles {
+    files: LruCache<(ForkId, SegmentNumber), File>,
+    observed_unlink_count: u32,
+}
+
+impl OpenFiles {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            files: LruCache::new(NonZeroUsize::new(capacity).unwrap_or(NonZeroUsize::MIN)),
+            observed_unlink_count: 0,
+        }
+    }
+
+    #[inline]
+    pub fn get_file(
+        &mut self,
+        cache: &PageCache,
+        fork: ForkId,
+        run: &Run,
+        mode: OpenMode,
+    ) -> io::Result<&File> {
+        let unlink_count = cache.file_state.unlink_count.load(SeqCst);
+        if unlink_count != self.observed_unlink_count {
+            self.observed_unlink_count = unlink_count;
+            self.close_unlinked_files();
+        }
+        self.files.try_get_or_insert((fork, run.segment), || {
+            check_io("manager.page_cache.open")?;
+            OpenOptions::new()
+                .custom_flags(OFlags::NOATIME.bits() as i32)
+                .read(true)
+                .write(true)
+                .create(mode == OpenMode::Create)
+                .mode(0o600)
+                .open(cache.get_path(fork.relation, run))
+        })
+    }
+
+    /// Returns whether a file was open.
+    pub fn close_oldest_file(&mut self) -> bool {
+        self.files.pop_lru().is_some()
+    }
+
+    /// Other processes could not read what this one writes to a deleted or replaced file.
+    #[cold]
+    fn close_unlinked_files(&mut self) {
+        let is_linked = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
+        let unlinked = self.files.iter().filter(|(_, file)| !is_linked(file));
+        for key in Vec::from_iter(unlinked.map(|(key, _)| *key)) {
+            self.files.pop(&key);
+        }
+    }
+}
