@@ -100,7 +100,7 @@ fn workload_files_are_valid() {
 
 #[test]
 fn smoke_workload_passes_in_every_mode_and_reports_compare() {
-    const MODES: [&str; 3] = ["streamed", "fenced", "logged"];
+    const MODES: [&str; 4] = ["streamed", "overlapped", "fenced", "logged"];
     let directory = TempDir::new().unwrap();
     for mode in MODES {
         let overrides = [&format!("mode={mode}"), "run.kill_before_verification=true"];
@@ -118,7 +118,7 @@ fn smoke_workload_passes_in_every_mode_and_reports_compare() {
         );
         assert_eq!(
             counters["storage"]["uploaded_build_bytes"] != 0,
-            mode == "streamed"
+            matches!(mode, "streamed" | "overlapped")
         );
         assert_eq!(
             counters["storage"]["committed_builds"] == 0,

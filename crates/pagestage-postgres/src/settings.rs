@@ -24,6 +24,8 @@ type IntegerSetting = GucSetting<i32>;
 enum PublishModeSetting {
     #[name = c"streamed"]
     Streamed,
+    #[name = c"overlapped"]
+    Overlapped,
     #[name = c"fenced"]
     Fenced,
 }
@@ -177,6 +179,7 @@ pub fn get_server_paths() -> ServerPaths {
 pub fn get_publish_mode() -> PublishMode {
     match PUBLISH_MODE.get() {
         PublishModeSetting::Streamed => PublishMode::Streamed,
+        PublishModeSetting::Overlapped => PublishMode::Overlapped,
         PublishModeSetting::Fenced => PublishMode::Fenced,
     }
 }

@@ -101,6 +101,12 @@ pub enum PublishMode {
     /// Uploads extents outside the fence, and logs only the last late writes under it.
     #[default]
     Streamed,
+    /// Streamed, but ranges that have stopped changing are uploaded while the build runs (F7).
+    ///
+    /// It hides the publish of a build that appends. It is off by default, because pages then leave
+    /// the node before the build is complete, and a final pass over all pages sends them twice. Use
+    /// it for sorted builds. See journal/overlapped-upload.md.
+    Overlapped,
 }
 
 /// Settings of the finish protocol.
@@ -116,6 +122,9 @@ pub struct PublishConfig {
     pub max_fenced_pages: u32,
     /// Passes over late writes after which streamed mode logs any remainder under the fence.
     pub max_passes: u32,
+    /// Least time without a change after which overlapped mode uploads an extent.
+    #[serde(with = "humantime_serde")]
+    pub min_quiet_time: Duration,
     /// How long an exclusive attempt waits for shared holders before it readmits writers (F2).
     #[serde(with = "humantime_serde")]
     pub fence_timeout: Duration,
@@ -169,6 +178,7 @@ impl Default for PublishConfig {
             min_upload_size: ByteSize::mib(2),
             max_fenced_pages: 32,
             max_passes: 8,
+            min_quiet_time: Duration::from_millis(100),
             fence_timeout: Duration::from_millis(2),
             host_timeout: Duration::from_secs(60),
         }

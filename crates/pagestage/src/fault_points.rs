@@ -44,6 +44,7 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.start.staging_emptied",
     "manager.staging.disk_full",
     "manager.begin.registered",
+    "manager.build.uploaded_early",
     "manager.finish.sealed",
     "manager.finish.flushed",
     "manager.finish.uploaded",

@@ -8,7 +8,8 @@
 //! 6. Wait until the commit record is durable, and hand the files to the page cache.
 //!
 //! Fenced mode skips steps 3 and 4, so its remainder is the whole relation. Streamed mode runs
-//! step 5 the same way when late writes arrive as fast as they are sent.
+//! step 5 the same way when late writes arrive as fast as they are sent. Overlapped mode starts
+//! step 3 before step 1 (F7).
 
 use std::time::{Duration, Instant};
 
@@ -28,24 +29,21 @@ const MIN_SIGNIFICANT_PASS_PAGES: usize = 1024;
 
 /// Publishes and commits `build`. After an error, the caller aborts it unless it has committed.
 pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildReport> {
+    let mut publisher = Publisher::new(core, build);
+    if publisher.mode == PublishMode::Overlapped {
+        publisher.upload_until_finish()?;
+    }
     let (node, start_time) = (&core.node, Instant::now());
-    build.set_phase(BuildPhase::Flushing);
     seal_build(core, build)?;
     hit("manager.finish.sealed");
     core.request_flush(build)?;
     hit("manager.finish.flushed");
 
-    let mut publisher = Publisher::new(core, build);
-    let page_count = publisher.sender.count_pages() as u64;
+    let page_count = publisher.sender.load_final_sizes() as u64;
     // For a tiny build, the log is faster than the round trips of an upload and a prepare.
     let is_tiny =
         page_count == 0 || convert_to_bytes(page_count) < node.config.publish.min_upload_size.0;
-    if publisher.mode == PublishMode::Streamed && !is_tiny {
-        // A store node accepts extents only of a build that it can find in the log (C5).
-        node.wait_for_log(
-            || build.check_running(node),
-            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
-        )?;
+    if publisher.mode != PublishMode::Fenced && (!is_tiny || publisher.sender.uploaded_bytes > 0) {
         publisher.sender.upload_and_prepare()?;
         hit("manager.finish.prepared");
     }
@@ -130,6 +128,15 @@ impl<'a> Publisher<'a> {
             round_count: 0,
             max_hold_time: Duration::ZERO,
         }
+    }
+
+    /// The part of step 3 that overlapped mode runs while the builder writes.
+    fn upload_until_finish(&mut self) -> Result<()> {
+        let mut delay = Duration::ZERO;
+        while !self.core.await_finish_request(self.build, delay)? {
+            delay = self.sender.upload_quiet_extents()?;
+        }
+        Ok(())
     }
 
     /// Step 5, repeated until one hold of the fence commits.

@@ -86,6 +86,8 @@ define_statistics! {
     pending_deletions: Gauge(PendingDeletions),
     /// Uncompressed bytes of builds sent as extents.
     uploaded_build_bytes: Counter(UploadedBuildBytes),
+    /// The part of those bytes that overlapped mode sent before `finish`.
+    early_build_bytes: Counter(EarlyBuildBytes),
     /// Uncompressed bytes of builds sent as log records.
     logged_build_bytes: Counter(LoggedBuildBytes),
     /// Staged bytes that publishers read from the disk because they had left the page cache.

@@ -164,6 +164,7 @@ impl ClusterSettings {
             max_size = page_cache_size
             [publish]
             min_upload_size = "32 KiB"
+            min_quiet_time = "0s"
             max_fenced_pages = max_fenced_pages
             host_timeout = "1s"
             [upload]

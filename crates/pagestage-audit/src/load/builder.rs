@@ -53,10 +53,10 @@ impl Session<'_> {
             } else {
                 Visibility::default()
             },
-            publish_mode: Some(if self.rng.random_ratio(1, 3) {
-                PublishMode::Fenced
-            } else {
-                PublishMode::Streamed
+            publish_mode: Some(match self.rng.random_range(0..3) {
+                0 => PublishMode::Fenced,
+                1 => PublishMode::Streamed,
+                _ => PublishMode::Overlapped,
             }),
         };
         // Declared before the build, so that an early return aborts the build before it waits.
@@ -128,6 +128,8 @@ impl Session<'_> {
         pagestage_fault::hit(BUILDER_POINT);
         self.fill_blocks(&blocks)?;
         children.clear();
+        // In overlapped mode, this lets some uploads precede the modifications below.
+        std::thread::sleep(Duration::from_millis(self.rng.random_range(0..10)));
         self.modify_fork(relation, Fork::MAIN, page_count)?;
         if self.rng.random_ratio(1, 4) {
             // A build must be able to start its publish during a store outage.

@@ -189,6 +189,7 @@ impl Builder<'_> {
             }
             Some(Mode::Fenced) => Some(PublishMode::Fenced),
             Some(Mode::Streamed) => Some(PublishMode::Streamed),
+            Some(Mode::Overlapped) => Some(PublishMode::Overlapped),
             None => None,
         };
         let options = BuildOptions {

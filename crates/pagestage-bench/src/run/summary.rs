@@ -119,6 +119,7 @@ impl Run<'_> {
                 .unwrap_or(match self.monitor.get_config().publish.mode {
                     PublishMode::Fenced => Mode::Fenced,
                     PublishMode::Streamed => Mode::Streamed,
+                    PublishMode::Overlapped => Mode::Overlapped,
                 }),
             passed: false,
             failures: Vec::new(),

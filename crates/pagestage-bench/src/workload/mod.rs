@@ -61,6 +61,8 @@ impl Workload {
 pub enum Mode {
     /// Staged locally, then uploaded as extents.
     Streamed,
+    /// Staged locally, and uploaded as extents from then on.
+    Overlapped,
     /// Staged locally, then logged under the exclusive fence.
     Fenced,
     /// Not staged: an ordinary permanent relation, so that every eviction is logged.

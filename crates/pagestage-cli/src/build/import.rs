@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
-use pagestage::{Build, BuildOptions, BuildReport, BuildWorker, ErrorKind, StorageManager};
+use pagestage::{
+    Build, BuildOptions, BuildReport, BuildWorker, ErrorKind, PublishMode, StorageManager,
+};
 use pagestage_compute::{Attachment, attach};
 use pagestage_proto::{
     BlockNumber, BuildId, DatabaseId, Fork, PAGE_SIZE, Page, RelationId, RelationNumber,
@@ -41,9 +44,17 @@ pub struct ImportArguments {
     /// Atomically replace the relation if it exists
     #[arg(long)]
     replace: bool,
+    /// How the pages reach the store [default: the node's publish.mode]
+    #[arg(long, value_name = "MODE", value_parser = create_mode_parser())]
+    publish_mode: Option<PublishMode>,
     /// Files whose pages are concatenated in this order; - is standard input
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
+}
+
+fn create_mode_parser() -> impl TypedValueParser<Value = PublishMode> {
+    PossibleValuesParser::new(["streamed", "overlapped", "fenced"])
+        .try_map(|name| serde_json::from_value(name.into()))
 }
 
 pub fn import_files(arguments: &ImportArguments) -> Result<Report> {
@@ -106,6 +117,7 @@ fn begin_build(
     let options = BuildOptions {
         declared_bytes: declared_size.0,
         replace,
+        publish_mode: arguments.publish_mode,
         ..BuildOptions::default()
     };
     node.storage().begin_build(relation, options).map_err(|error| match error {

@@ -19,6 +19,7 @@ const PAGE_COUNT: u32 = 40;
 
 /// Points that a build without contention or failures does not reach.
 const CONDITIONAL_POINTS: &[&str] = &[
+    "manager.build.uploaded_early",
     "manager.cache.resolved",
     "manager.drop.marked",
     "manager.extend.logged",
@@ -49,7 +50,7 @@ fn is_start_point(point: &str) -> bool {
 fn is_reached_by_commit(point: &str, mode: PublishMode) -> bool {
     let is_of_other_mode = match mode {
         PublishMode::Fenced => STREAMED_POINTS.contains(&point) || point.starts_with("upload."),
-        PublishMode::Streamed => FENCED_POINTS.contains(&point),
+        PublishMode::Streamed | PublishMode::Overlapped => FENCED_POINTS.contains(&point),
     };
     !(is_of_other_mode
         || is_start_point(point)

@@ -192,7 +192,7 @@ pub fn check_late_attempt(cluster: &TestCluster, point: &str) {
 fn late_attempt_and_duplicates_leave_exact_contents(mode: PublishMode) {
     let batch_point = match mode {
         PublishMode::Fenced => "manager.finish.batch_logged",
-        PublishMode::Streamed => "upload.extent.granted",
+        PublishMode::Streamed | PublishMode::Overlapped => "upload.extent.granted",
     };
     for point in [batch_point, "manager.finish.before_commit"] {
         check_late_attempt(&TestCluster::start(mode), point);

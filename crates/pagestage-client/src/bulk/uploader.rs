@@ -90,6 +90,11 @@ impl Uploader {
         self.extents.lock().values().cloned().collect()
     }
 
+    /// Leaves the extents of `fork` that start at or after `first_block` out of the manifest.
+    pub fn discard_extents_from(&mut self, fork: Fork, first_block: BlockNumber) {
+        (self.extents.get_mut()).retain(|key, _| key.0 != fork || key.1 < first_block);
+    }
+
     /// Uploads `ranges`, and returns when every extent is durable. The new extents replace those
     /// of earlier passes, so a range must end where an extent or its fork ends.
     ///

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use pagestage_fault::hit;
 use pagestage_proto::{
-    AbortReason, BuildControl, BuildId, BuildProgress, Digest, Lsn, Record, RelationId,
+    AbortReason, BuildControl, BuildId, BuildPhase, BuildProgress, Digest, Lsn, Record, RelationId,
     RelationNumber, StoreError,
 };
 use pagestage_shmem::{ExclusiveFenceGuard, ProcessId};
@@ -20,13 +21,14 @@ use crate::mailbox::Response;
 use crate::node::{Node, WAIT_SLICE};
 use crate::state::State;
 use crate::statistics::Statistic;
-use crate::{BuildOptions, BuildReport, Error, Persistence, Result};
+use crate::{BuildOptions, BuildReport, Error, Persistence, PublishMode, Result};
 
 /// Exists from `begin_build` until both the builder and the publisher are done with the build.
 pub(super) struct BuildRecord {
-    context: Arc<BuildContext>,
+    pub context: Arc<BuildContext>,
     workers: Vec<ProcessId>,
     publisher: PublisherState,
+    is_finish_requested: bool,
     is_flush_requested: bool,
     /// The builder has sent its last request, or has died.
     is_released: bool,
@@ -48,6 +50,7 @@ impl BuildRecord {
             context: Arc::new(context),
             workers: Vec::new(),
             publisher: PublisherState::NotStarted,
+            is_finish_requested: false,
             is_flush_requested: false,
             is_released: false,
             is_abort_logged: false,
@@ -183,7 +186,7 @@ impl Core {
     pub(super) fn join_build(&self, worker: ProcessId, build: BuildId) -> Result<RelationId> {
         self.update_build(build, |record| {
             record.context.check_not_aborted(&self.node)?;
-            if !matches!(record.publisher, PublisherState::NotStarted) {
+            if record.is_finish_requested {
                 return Err(Error::BuildSealed(build));
             }
             record.workers.push(worker);
@@ -322,13 +325,38 @@ impl Core {
 
 /// Calls of a build's publisher.
 impl Core {
-    pub(super) fn begin_publish(&self, build: BuildId) -> Result<Arc<BuildContext>> {
+    pub(super) fn request_finish(&self, build: BuildId) -> Result<()> {
+        self.update_build(build, |record| {
+            record.is_finish_requested = true;
+            record.context.set_phase(BuildPhase::Flushing);
+        })
+    }
+
+    /// Returns the context if the caller must start the publisher's thread.
+    pub(super) fn claim_publisher(&self, build: BuildId) -> Result<Option<Arc<BuildContext>>> {
         self.update_build(build, |record| {
             // After an abort the files may be gone already.
             record.context.check_not_aborted(&self.node)?;
+            let is_due = record.is_finish_requested
+                || record.context.get_publish_mode(&self.node) == PublishMode::Overlapped;
+            if !is_due || !matches!(record.publisher, PublisherState::NotStarted) {
+                return Ok(None);
+            }
             record.publisher = PublisherState::Running;
-            Ok(Arc::clone(&record.context))
+            Ok(Some(Arc::clone(&record.context)))
         })?
+    }
+
+    /// Waits at most `timeout` for the builder to call `finish`, and returns whether it has.
+    pub fn await_finish_request(&self, context: &BuildContext, timeout: Duration) -> Result<bool> {
+        let is_writing = |registry: &mut Registry| {
+            !registry.builds[&context.id.generation].is_finish_requested
+                && context.check_running(&self.node).is_ok()
+        };
+        let mut registry = self.registry.lock();
+        (self.registry_changed).wait_while_for(&mut registry, is_writing, timeout);
+        context.check_running(&self.node)?;
+        Ok(registry.builds[&context.id.generation].is_finish_requested)
     }
 
     pub(super) fn end_publish(&self, build: BuildId, outcome: Result<BuildReport>) {

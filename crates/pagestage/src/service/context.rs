@@ -8,7 +8,7 @@ use pagestage_proto::{
     BuildControl, BuildId, BuildPhase, BuildProgress, Lsn, RelationId, WaitReason,
 };
 use pagestage_shmem::ProcessId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::Core;
 use crate::catalog::CatalogIndex;
@@ -28,6 +28,9 @@ pub(crate) struct BuildContext {
     pub builder: ProcessId,
     pub begin_lsn: Lsn,
     pub control: Arc<PublishControl>,
+    /// The lowest size of the main fork since the publisher last asked. A truncation holds the lock
+    /// exclusive, and a publisher that reads before the seal holds it shared (F7).
+    pub truncated_size: RwLock<Option<u32>>,
     begin_time: Instant,
     activity: Mutex<Activity>,
     settings: Mutex<OperatorSettings>,
@@ -90,6 +93,7 @@ impl BuildContext {
             builder,
             begin_lsn,
             control,
+            truncated_size: RwLock::new(None),
             begin_time: Instant::now(),
             settings: Mutex::new(OperatorSettings {
                 priority: 1,
@@ -139,6 +143,7 @@ impl BuildContext {
         if activity.phase == BuildPhase::Writing {
             // From here on the rate counts published bytes.
             *activity = Activity::new(phase);
+            activity.window_start.1 = self.control.get_published_bytes();
         }
         activity.phase = phase;
     }

@@ -6,6 +6,7 @@ mod cleanup;
 mod context;
 mod deletion;
 mod directories;
+mod early_upload;
 mod heartbeat;
 mod late_records;
 mod metrics;

@@ -3,6 +3,7 @@
 //! Each reserves log capacity before it takes a lock, and appends its record under the lock that
 //! covers the catalog change, so that the log and the catalog see the changes in the same order.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_fault::{Mutation, hit, is_mutated};
@@ -121,6 +122,11 @@ impl Core {
         let mut shrink = (persistence != Persistence::Permanent)
             .then(|| ForkShrink::begin(self, caller, relation, fork))
             .transpose()?;
+        let build = (self.registry.lock().builds.get(&relation.generation))
+            .filter(|_| shrink.is_some() && fork == Fork::MAIN)
+            .map(|record| Arc::clone(&record.context));
+        // F7: the publisher holds no fence, and would read page table nodes that this frees.
+        let mut truncated_size = build.as_ref().map(|build| build.truncated_size.write());
         let mut attempts = ExclusiveAttempts::new(&self.node, &self.process, index);
         let fence = loop {
             match attempts.try_acquire() {
@@ -158,10 +164,13 @@ impl Core {
             (_, None) => {
                 let shrink = shrink.as_mut().expect("an unlogged relation is staged");
                 shrink.revoke_blocks(entry, block_count, &fence);
+                if let Some(size) = truncated_size.as_deref_mut() {
+                    *size = Some(block_count.min(size.unwrap_or(u32::MAX)));
+                }
             }
         }
         entry.set_size(fork, Some(block_count));
-        drop(fence);
+        drop((fence, truncated_size));
         if let Some(shrink) = shrink {
             shrink.free_disk_space();
         }

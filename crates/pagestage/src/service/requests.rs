@@ -108,15 +108,20 @@ fn execute_request<'scope>(
         } => core
             .grant_blocks(caller, relation, fork, block_count)
             .map(acknowledge),
-        Request::BeginBuild { number, options } => core
-            .begin_build(caller, number, options)
-            .map(Response::Relation),
+        Request::BeginBuild { number, options } => {
+            let relation = core.begin_build(caller, number, options)?;
+            // The builder learns of an abort from its next call, and must still release the build.
+            let _ = start_publisher(core, scope, core.node.get_build_id(relation));
+            Ok(Response::Relation(relation))
+        }
         Request::JoinBuild(build) => core.join_build(caller.id, build).map(Response::Relation),
         Request::LeaveBuild { build, is_complete } => core
             .leave_build(caller.id, build, is_complete)
             .map(acknowledge),
         Request::StartFinish(build) => {
-            start_publisher(core, scope, build).and_then(|()| core.await_finish(build))
+            core.request_finish(build)?;
+            start_publisher(core, scope, build)?;
+            core.await_finish(build)
         }
         Request::ConfirmFlush(build) => core
             .confirm_flush(build)
@@ -130,13 +135,15 @@ fn execute_request<'scope>(
     }
 }
 
-/// The publisher has its own thread, so it completes a commit even if the builder dies (F3).
+/// Starts the publisher if it is due. It has its own thread, so it completes a commit even if the builder dies (F3).
 fn start_publisher<'scope>(
     core: &'scope Core,
     scope: &'scope Scope<'scope, '_>,
     build: BuildId,
 ) -> Result<()> {
-    let context = core.begin_publish(build)?;
+    let Some(context) = core.claim_publisher(build)? else {
+        return Ok(());
+    };
     let publish = move || core.end_publish(build, publish_build(core, &context));
     if let Err(error) = spawn_scoped(core, scope, "publisher", publish) {
         let cause = Error::BuildAborted {

@@ -1,11 +1,14 @@
-//! Moves the pages of a sealed relation to the store, as extents or as log records.
+//! Moves the pages of a staged relation to the store, as extents or as log records.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use pagestage_client::bulk::{BlockRange, CreditPacer, RESPONSE_TIMEOUT, UploadError, Uploader};
+use pagestage_client::bulk::{
+    BlockRange, CreditPacer, RESPONSE_TIMEOUT, UploadConfig, UploadError, Uploader,
+};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{
@@ -13,12 +16,14 @@ use pagestage_proto::{
     PageImage, Record, StoreError, WaitReason,
 };
 
-use super::source::SealedRelation;
+use super::early_upload::UploadPlanner;
+use super::source::RelationSource;
 use super::{BuildContext, Core};
 use crate::log::{LogClass, Reservation};
+use crate::node::WAIT_SLICE;
 use crate::staging::segment::convert_to_bytes;
 use crate::statistics::Statistic;
-use crate::{Error, Result};
+use crate::{Error, PublishMode, Result};
 
 /// After this long without an answer to a prepare, the sender checks for lost extents.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,11 +34,20 @@ const MAX_UPLOAD_RETRIES: u32 = 8;
 /// Each extent costs a file and a sync on three nodes, so a build is not split further than this.
 const MIN_SPLIT_EXTENT_PAGES: usize = 128;
 
+/// A pass before `finish` has at most this many extents per worker, because `finish` waits for it.
+const EARLY_EXTENTS_PER_WORKER: usize = 4;
+
+/// The pause between two searches for quiet extents is at least this multiple of one search.
+const SEARCH_PAUSE_FACTOR: u32 = 20;
+
 pub(crate) struct PageSender<'a> {
     core: &'a Core,
     build: &'a BuildContext,
-    source: SealedRelation<'a>,
+    source: RelationSource<'a>,
     pacer: CreditPacer,
+    planner: UploadPlanner,
+    /// Holds the extents that were uploaded before `finish`, if there are any.
+    early_uploader: Option<Uploader>,
     /// After an upload, the hash in its extent of each block that a logged image overrides.
     extent_hashes: Option<HashMap<(Fork, BlockNumber), PageHash>>,
     buffer: BytesMut,
@@ -46,6 +60,15 @@ pub(crate) struct PageSender<'a> {
 pub(crate) struct UnsentPages(Vec<BlockRange>);
 
 impl UnsentPages {
+    fn from_main_fork(ranges: Vec<Range<u32>>) -> Self {
+        Self(
+            ranges
+                .into_iter()
+                .map(|blocks| (Fork::MAIN, blocks))
+                .collect(),
+        )
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|(_, blocks)| blocks.len()).sum()
     }
@@ -75,13 +98,18 @@ impl<'a> PageSender<'a> {
         Self {
             core,
             build,
-            source: SealedRelation::new(&core.node, build),
+            source: RelationSource::new(&core.node, build),
             pacer: CreditPacer::new(
                 core.create_client(),
                 &config.upload,
                 build.id,
                 Arc::clone(&build.control),
             ),
+            planner: UploadPlanner::new(
+                config.upload.extent_page_count,
+                config.publish.min_quiet_time,
+            ),
+            early_uploader: None,
             extent_hashes: None,
             buffer: BytesMut::new(),
             pass_count: 0,
@@ -90,8 +118,93 @@ impl<'a> PageSender<'a> {
         }
     }
 
-    pub fn count_pages(&self) -> usize {
+    /// Covers the whole relation, which must be sealed, and returns its page count.
+    pub fn load_final_sizes(&mut self) -> usize {
+        self.observe_main_fork();
+        let entry = self.core.node.catalog.get_entry(self.build.index);
+        for fork in Fork::ALL {
+            self.source.resize_fork(fork, entry.get_size(fork));
+        }
         self.source.count_pages()
+    }
+
+    /// Discards what a truncation has changed, because blocks that are added again are zeros
+    /// without a dirty mark. Then shows the main fork's writes to the planner.
+    fn observe_main_fork(&mut self) {
+        let mut truncated_size = self.build.truncated_size.write();
+        if let Some(block_count) = truncated_size.take() {
+            self.planner.truncate(block_count);
+            let kept_count = self.planner.get_block_count();
+            self.source.resize_fork(Fork::MAIN, Some(kept_count));
+            if let Some(uploader) = &mut self.early_uploader {
+                uploader.discard_extents_from(Fork::MAIN, BlockNumber(kept_count));
+            }
+        }
+        let node = &self.core.node;
+        if self.build.get_publish_mode(node) == PublishMode::Overlapped {
+            let entry = node.catalog.get_entry(self.build.index);
+            let block_count = entry.get_size(Fork::MAIN).unwrap_or(0);
+            let table = self.source.get_page_table(Fork::MAIN);
+            (self.planner).observe_changes(table, block_count, Instant::now());
+        }
+    }
+
+    /// One pass of overlapped mode over the extents that have stopped changing (F7). Returns the
+    /// time to wait before the next one.
+    pub fn upload_quiet_extents(&mut self) -> Result<Duration> {
+        let (node, start_time) = (&self.core.node, Instant::now());
+        self.observe_main_fork();
+        let block_count = self.planner.get_block_count();
+        let max_count = match convert_to_bytes(block_count) < node.config.publish.min_upload_size.0
+        {
+            true => 0,
+            false => EARLY_EXTENTS_PER_WORKER * node.config.upload.worker_count,
+        };
+        let ranges = self.planner.take_quiet_extents(Instant::now(), max_count);
+        if ranges.is_empty() {
+            let delay = (node.config.publish.min_quiet_time / 4).min(WAIT_SLICE);
+            let search_time = start_time.elapsed().max(Duration::from_micros(50));
+            return Ok(delay.max(search_time * SEARCH_PAUSE_FACTOR));
+        }
+        self.source.resize_fork(Fork::MAIN, Some(block_count));
+        let mut uploader = self.take_uploader(node.config.upload.extent_page_count)?;
+        let pages = UnsentPages::from_main_fork(ranges);
+        let result = self.upload_pages(&mut uploader, &pages);
+        self.early_uploader = Some(uploader);
+        match result {
+            // The store may have space by the time of `finish`.
+            Err(Error::Store(StoreError::StoreFull)) => {
+                (pages.0.iter()).for_each(|(_, blocks)| self.planner.mark_failed(blocks))
+            }
+            result => result?,
+        }
+        let byte_count = convert_to_bytes(pages.count() as u64);
+        (node.statistics).add_for_service(Statistic::EarlyBuildBytes, byte_count);
+        hit("manager.build.uploaded_early");
+        Ok(Duration::ZERO)
+    }
+
+    /// Returns the uploader of the early passes, or else a new one with `extent_page_count`.
+    fn take_uploader(&mut self, extent_page_count: u32) -> Result<Uploader> {
+        let (node, build) = (&self.core.node, self.build);
+        // A store node accepts extents only of a build that it can find in the log (C5).
+        node.wait_for_log(
+            || build.check_running(node),
+            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
+        )?;
+        Ok(self.early_uploader.take().unwrap_or_else(|| {
+            let config = UploadConfig {
+                extent_page_count,
+                ..node.config.upload.clone()
+            };
+            let control = Arc::clone(&build.control);
+            Uploader::new(self.core.create_client(), &config, build.id, control)
+        }))
+    }
+
+    fn upload_pages(&mut self, uploader: &mut Uploader, pages: &UnsentPages) -> Result<()> {
+        self.uploaded_bytes += convert_to_bytes(pages.count() as u64);
+        (uploader.upload_pass(&pages.0, &self.source)).map_err(|error| self.convert_error(error))
     }
 
     /// Returns the digest of what has been sent.
@@ -110,26 +223,23 @@ impl<'a> PageSender<'a> {
 
     /// The first pass, as extents. It returns when the store has verified and logged their manifest.
     pub fn upload_and_prepare(&mut self) -> Result<()> {
-        let (mut config, build) = (self.core.node.config.upload.clone(), self.build);
+        let (config, build) = (&self.core.node.config.upload, self.build);
         // One worker takes an extent through all stages, so a small build needs smaller extents.
-        let pages_per_worker = self.count_pages().div_ceil(config.worker_count);
-        config.extent_page_count = (config.extent_page_count as usize)
-            .min(pages_per_worker.next_multiple_of(MIN_SPLIT_EXTENT_PAGES))
-            as u32;
-        let mut uploader = Uploader::new(
-            self.core.create_client(),
-            &config,
-            build.id,
-            Arc::clone(&build.control),
-        );
+        let pages_per_worker = self.source.count_pages().div_ceil(config.worker_count);
+        let extent_page_count = (config.extent_page_count as usize)
+            .min(pages_per_worker.next_multiple_of(MIN_SPLIT_EXTENT_PAGES));
         let mut unsent = self.list_unsent();
+        if self.early_uploader.is_some() {
+            let block_count = self.source.fork_sizes[0].unwrap_or(0);
+            let remaining = self.planner.list_remaining_ranges(block_count);
+            unsent.0.retain(|(fork, _)| *fork != Fork::MAIN);
+            unsent.0.extend(UnsentPages::from_main_fork(remaining).0);
+        }
+        let mut uploader = self.take_uploader(extent_page_count as u32)?;
         let mut retry_count = 0;
         loop {
             build.set_phase(BuildPhase::Uploading);
-            uploader
-                .upload_pass(&unsent.0, &self.source)
-                .map_err(|error| self.convert_error(error))?;
-            self.uploaded_bytes += convert_to_bytes(unsent.count() as u64);
+            self.upload_pages(&mut uploader, &unsent)?;
             hit("manager.finish.uploaded");
 
             build.set_phase(BuildPhase::Preparing);

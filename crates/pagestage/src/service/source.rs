@@ -1,4 +1,4 @@
-//! The publisher's view of a sealed relation: verified reads, dirty marks, and the digest (R3).
+//! The publisher's view of a staged relation: verified reads, dirty marks, and the digest (R3).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,9 +21,11 @@ use crate::staging::page_table::PageTable;
 use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::statistics::Statistic;
 
-pub(crate) struct SealedRelation<'a> {
+pub(crate) struct RelationSource<'a> {
     access: SegmentAccess<'a>,
+    build: &'a BuildContext,
     handles: Mutex<HandleCache>,
+    /// The blocks that the digest covers.
     pub fork_sizes: ForkSizes,
     /// For each page, the write path's hash of the image that was last sent.
     sent_hashes: [Vec<AtomicU64>; FORK_COUNT],
@@ -31,30 +33,33 @@ pub(crate) struct SealedRelation<'a> {
     digest: AtomicU64,
 }
 
-impl<'a> SealedRelation<'a> {
-    pub fn new(node: &'a Node, build: &BuildContext) -> Self {
-        let fork_sizes = node.catalog.get_entry(build.index).get_fork_sizes();
-        let block_counts = fork_sizes.map(|size| size.unwrap_or(0) as usize);
-        let compute_zero_digest = |(fork, block_count)| {
-            Digest::from_range(
-                fork,
-                BlockNumber(0),
-                std::iter::repeat_n(PageHash::ZERO_PAGE, block_count),
-            )
-        };
-        let digest: Digest = Fork::ALL
-            .into_iter()
-            .zip(block_counts)
-            .map(compute_zero_digest)
-            .sum();
+impl<'a> RelationSource<'a> {
+    /// Returns a source that covers no blocks yet.
+    pub fn new(node: &'a Node, build: &'a BuildContext) -> Self {
         Self {
             access: SegmentAccess::for_publisher(node, build.relation, build.index),
+            build,
             handles: Mutex::new(HandleCache::new(node)),
-            fork_sizes,
-            sent_hashes: block_counts
-                .map(|count| (0..count).map(|_| PageHash::ZERO_PAGE.0.into()).collect()),
-            digest: digest.0.into(),
+            fork_sizes: ForkSizes::default(),
+            sent_hashes: Default::default(),
+            digest: AtomicU64::new(0),
         }
+    }
+
+    /// Covers `size` blocks of `fork`. An added block counts as sent with zeros.
+    pub fn resize_fork(&mut self, fork: Fork, size: Option<u32>) {
+        self.fork_sizes[usize::from(fork.0)] = size;
+        let mut digest = self.get_digest();
+        let hashes = &mut self.sent_hashes[usize::from(fork.0)];
+        let block_count = size.unwrap_or(0) as usize;
+        let kept_count = block_count.min(hashes.len());
+        let first_block = BlockNumber(kept_count as u32);
+        let removed_hashes = (hashes.drain(kept_count..)).map(|hash| PageHash(hash.into_inner()));
+        digest -= Digest::from_range(fork, first_block, removed_hashes);
+        let added_hashes = std::iter::repeat_n(PageHash::ZERO_PAGE, block_count - kept_count);
+        digest += Digest::from_range(fork, first_block, added_hashes);
+        hashes.resize_with(block_count, || PageHash::ZERO_PAGE.0.into());
+        self.digest = digest.0.into();
     }
 
     pub fn count_pages(&self) -> usize {
@@ -156,13 +161,13 @@ impl<'a> SealedRelation<'a> {
         Ok(statuses)
     }
 
-    fn get_page_table(&self, fork: Fork) -> PageTable<'a> {
+    pub fn get_page_table(&self, fork: Fork) -> PageTable<'a> {
         let node = self.access.node;
         node.get_page_table(node.catalog.get_entry(self.access.index), fork)
     }
 }
 
-impl PageSource for SealedRelation<'_> {
+impl PageSource for RelationSource<'_> {
     /// An extent has no gaps, so a page that is being written goes as zeros. It stays dirty, and a
     /// logged image overrides it before the commit.
     fn read_pages(
@@ -179,9 +184,14 @@ impl PageSource for SealedRelation<'_> {
         let pages = pages.as_chunks_mut().0;
         let blocks = first_block.0..first_block.0 + pages.len() as u32;
         let mut taken_hashes = vec![None; hashes.len()];
-        self.take_pages(fork, blocks.clone(), pages, |block, hash, _| {
-            taken_hashes[(block.0 - first_block.0) as usize] = Some(hash)
-        })?;
+        let truncated_size = self.build.truncated_size.read();
+        // After a truncation below its end, the publisher discards this extent.
+        if truncated_size.is_none_or(|size| size >= blocks.end) {
+            self.take_pages(fork, blocks.clone(), pages, |block, hash, _| {
+                taken_hashes[(block.0 - first_block.0) as usize] = Some(hash)
+            })?;
+        }
+        drop(truncated_size);
         for (index, block) in blocks.map(BlockNumber).enumerate() {
             hashes[index] = taken_hashes[index].unwrap_or(PageHash::ZERO_PAGE);
             if taken_hashes[index].is_none() {

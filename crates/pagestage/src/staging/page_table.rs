@@ -93,6 +93,15 @@ impl PageWord {
     }
 }
 
+/// The state of consecutive pages at about one time.
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct RangeSummary {
+    /// The wrapping sum of their [`PageWord`]s.
+    pub hash_sum: u64,
+    pub zero_count: u32,
+    pub dirty_count: u32,
+}
+
 /// The tree of one fork. Methods that take a block panic unless [`Self::grow`] has covered it.
 #[derive(Clone, Copy)]
 pub(crate) struct PageTable<'a> {
@@ -141,6 +150,27 @@ impl<'a> PageTable<'a> {
 
     pub fn clear_dirty(self, block: u32) {
         self.find_leaf(block).clear_dirty(get_slot_index(block, 1));
+    }
+
+    /// Returns a wrapping count of the writes begun on `blocks` and on the rest of their leaves.
+    pub fn count_writes(self, blocks: Range<u32>) -> u32 {
+        (blocks.start & !(FANOUT as u32 - 1)..blocks.end)
+            .step_by(FANOUT)
+            .flat_map(|block| &self.find_leaf(block).write_counts)
+            .fold(0, |sum, count| sum.wrapping_add(count.load(Relaxed)))
+    }
+
+    pub fn summarize_range(self, blocks: Range<u32>) -> RangeSummary {
+        let mut summary = RangeSummary::default();
+        for block in blocks {
+            let (leaf, slot) = (self.find_leaf(block), get_slot_index(block, 1));
+            let word = PageWord(leaf.slots[slot].load(Relaxed));
+            summary.hash_sum = summary.hash_sum.wrapping_add(word.0);
+            summary.zero_count += u32::from(word == PageWord::ZERO_PAGE);
+            summary.dirty_count +=
+                (leaf.dirty_bits[slot / 64].load(Relaxed) >> (slot % 64)) as u32 & 1;
+        }
+        summary
     }
 
     /// Returns the dirty blocks in ascending order. They stay dirty.

@@ -7,7 +7,7 @@ use crate::support::*;
 
 /// Runs `repeat` with its thread index and iteration, from 1, on each of `thread_count` threads
 /// until `run` returns. Returns the last iteration of each.
-fn run_concurrently(
+pub fn run_concurrently(
     node: &TestNode,
     thread_count: u32,
     repeat: impl Fn(&StorageManager, u32, u32) + Sync,

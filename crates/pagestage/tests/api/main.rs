@@ -4,6 +4,7 @@ mod builds;
 mod concurrency;
 mod fork;
 mod node;
+mod overlapped;
 mod pacing;
 mod page_cache;
 mod relations;

@@ -4,6 +4,8 @@
 //! and must change with them. It has one build of two pages, one evictor per page, the publisher,
 //! cleanup, the node's log and the store. At any step the host may modify a buffer, the cache may
 //! evict an entry, the build may be aborted, an evictor may be killed, or the node may crash.
+//! In overlapped mode, before the seal, the publisher may upload a page any number of times, such an
+//! upload may fail, and the builder may truncate the relation.
 //!
 //! The fence is an ideal reader-writer lock here; `pagestage-shmem` checks its atomics with loom.
 
@@ -12,8 +14,10 @@ mod publisher;
 mod store;
 mod system;
 
+use pagestage::PublishMode;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use crate::publisher::PublisherStep;
 use crate::store::Outcome;
 use crate::system::{Action, System};
 
@@ -33,15 +37,21 @@ enum Bug {
     FlipWithoutCompareAndSwap,
     ReleaseFenceBeforeCommitRecord,
     DeleteWithoutDrain,
+    KeepTruncatedExtent,
+    KeepFailedExtent,
 }
 
 #[derive(Clone, Copy)]
 struct FinishModel {
-    is_streamed: bool,
+    mode: PublishMode,
     bug: Option<Bug>,
 }
 
 impl FinishModel {
+    fn uses_extents(self) -> bool {
+        self.mode != PublishMode::Fenced
+    }
+
     fn has_bug(self, bug: Bug) -> bool {
         self.bug == Some(bug)
     }
@@ -108,6 +118,11 @@ impl Model for FinishModel {
                 system.is_commit_reported
                     && system.pages[0].file_version > Some(system.sealed_versions[0])
             }),
+            sometimes("an early extent is committed", |model, system| {
+                model.mode != PublishMode::Overlapped
+                    || system.publisher.step == PublisherStep::AppendCommit
+                        && system.publisher.has_early_extent[0]
+            }),
             sometimes("a write is logged after the commit", |_, system| {
                 system.store.is_committed()
                     && system.store.images[0] > system.pages[0].file_version
@@ -124,27 +139,29 @@ impl Model for FinishModel {
     }
 }
 
-fn check_protocol(is_streamed: bool) {
-    let checker = FinishModel {
-        is_streamed,
-        bug: None,
-    }
-    .checker()
-    .threads(2)
-    .spawn_dfs()
-    .join();
+fn check_protocol(mode: PublishMode) {
+    let checker = FinishModel { mode, bug: None }
+        .checker()
+        .threads(2)
+        .spawn_dfs()
+        .join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn fenced_mode_keeps_every_property() {
-    check_protocol(false);
+    check_protocol(PublishMode::Fenced);
 }
 
 #[test]
 fn streamed_mode_keeps_every_property() {
-    check_protocol(true);
+    check_protocol(PublishMode::Streamed);
+}
+
+#[test]
+fn overlapped_mode_keeps_every_property() {
+    check_protocol(PublishMode::Overlapped);
 }
 
 #[test]
@@ -159,9 +176,14 @@ fn each_seeded_bug_violates_its_property() {
         (Bug::FlipWithoutCompareAndSwap, ABORT_IS_INVISIBLE),
         (Bug::ReleaseFenceBeforeCommitRecord, NO_RECORD_IS_REJECTED),
         (Bug::DeleteWithoutDrain, NO_EVICTION_FAILS),
+        (Bug::KeepTruncatedExtent, COMMIT_IS_COMPLETE),
+        (Bug::KeepFailedExtent, NO_RECORD_IS_REJECTED),
     ] {
         let model = FinishModel {
-            is_streamed: true,
+            mode: match bug {
+                Bug::KeepTruncatedExtent | Bug::KeepFailedExtent => PublishMode::Overlapped,
+                _ => PublishMode::Streamed,
+            },
             bug: Some(bug),
         };
         let checker = model

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use pagestage::PublishMode;
+
 use crate::evictor::EvictorStep;
 use crate::publisher::{Publisher, PublisherStep};
 use crate::store::{Record, Store};
@@ -81,6 +83,11 @@ pub enum Action {
     ApplyRecord,
     /// The publisher runs a pass over late writes instead of taking the fence.
     BeginExtraPass,
+    BeginEarlyPage(usize),
+    FailEarlyPage,
+    RepeatEarlyExtent(usize),
+    /// The builder truncates the last page and extends the relation again.
+    TruncateAndExtend,
     ModifyBuffer(usize),
     EvictCacheEntry,
     AbortBuild,
@@ -93,7 +100,12 @@ impl Action {
         use Action::*;
         (0..PAGE_COUNT)
             .flat_map(|index| [StepEvictor(index), ModifyBuffer(index), KillEvictor(index)])
+            .chain(
+                (0..PAGE_COUNT).flat_map(|index| [BeginEarlyPage(index), RepeatEarlyExtent(index)]),
+            )
             .chain([
+                FailEarlyPage,
+                TruncateAndExtend,
                 StepPublisher,
                 StepCleanup,
                 ApplyRecord,
@@ -128,6 +140,29 @@ impl System {
             }
             Action::StepPublisher => self.publisher.step = self.step_publisher(model)?,
             Action::BeginExtraPass => self.publisher.step = self.begin_extra_pass(model)?,
+            Action::BeginEarlyPage(index) => {
+                self.publisher.step = self.begin_early_page(model, index)?
+            }
+            Action::FailEarlyPage => self.publisher.step = self.fail_early_page(model)?,
+            Action::RepeatEarlyExtent(index) => self.repeat_early_extent(index)?,
+            // The zero page counts as the next version. It has no dirty mark and needs no write.
+            Action::TruncateAndExtend => {
+                let index = PAGE_COUNT - 1;
+                let page = &mut self.pages[index];
+                require_condition(
+                    model.mode == PublishMode::Overlapped
+                        && matches!(
+                            self.publisher.step,
+                            PublisherStep::Seal | PublisherStep::EndEarlyPage(_)
+                        )
+                        && page.evictor == EvictorStep::Idle
+                        && page.buffer_version < MAX_VERSIONS[index],
+                )?;
+                page.buffer_version += 1;
+                page.written_version = page.buffer_version;
+                (page.file_version, page.has_dirty_mark) = (Some(page.buffer_version), false);
+                self.publisher.is_truncated[index] = true;
+            }
             Action::StepCleanup => self.step_cleanup(model)?,
             Action::ApplyRecord => self.store.apply_record(self.log.pop_front()?),
             // After the seal, this is the source of late writes.

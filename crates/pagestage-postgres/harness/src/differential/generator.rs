@@ -377,7 +377,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             "persistence" => self.choose_text(&["", "", "", "UNLOGGED"]),
             "logging" => self.choose_text(&["LOGGED", "UNLOGGED"]),
             "on_commit" => self.choose_text(&["PRESERVE", "DELETE"]),
-            "publish_mode" => self.choose_text(&["streamed", "fenced"]),
+            "publish_mode" => self.choose_text(&["streamed", "overlapped", "fenced"]),
             "catalog" => self.choose_text(&["pg_class", "pg_attribute", "pg_index"]),
             "strategy" => self.choose_text(&["WAL_LOG", "WAL_LOG", "FILE_COPY"]),
             "concurrently" if is_in_transaction => String::new(),

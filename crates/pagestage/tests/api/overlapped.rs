@@ -1,0 +1,136 @@
+//! Builds in overlapped mode (F7).
+
+use std::time::Duration;
+
+use crate::concurrency::run_concurrently;
+use crate::support::*;
+
+fn start_node() -> TestNode {
+    TestNode::start(|config| {
+        config.publish.mode = PublishMode::Overlapped;
+        config.publish.min_quiet_time = Duration::ZERO;
+        config.staging.segment_size = convert_to_size(64);
+    })
+}
+
+fn wait_for_early_pages(node: &TestNode, page_count: u64) {
+    wait_until(|| match node.manager.get_statistics().early_build_bytes {
+        byte_count if byte_count >= convert_to_size(page_count).0 => Ok(()),
+        byte_count => Err(byte_count),
+    });
+}
+
+/// Returns a build of 70 pages, of which four extents of 16 pages are in the store.
+fn stage_uploaded_build(node: &TestNode) -> Build {
+    let build = node.stage_build(NUMBER, 0);
+    let relation = build.relation();
+    for first_block in (0..64).step_by(16) {
+        // The extent is whole only after its last page, so its upload has at most that one to miss.
+        for end in [first_block + 15, first_block + 16] {
+            node.manager.zero_extend(relation, MAIN, end).unwrap();
+            write_pages(
+                &node.manager,
+                relation,
+                first_block..end.min(first_block + 15),
+                1,
+            )
+            .unwrap();
+        }
+        wait_for_early_pages(node, u64::from(first_block) + 16);
+    }
+    node.manager.zero_extend(relation, MAIN, 70).unwrap();
+    build
+}
+
+/// The versions that [`stage_uploaded_build`] writes.
+fn list_staged_versions() -> Vec<u32> {
+    Vec::from_iter((0..70).map(|block| u32::from(block < 64 && block % 16 < 15)))
+}
+
+#[test]
+fn finish_sends_only_appended_and_rewritten_pages() {
+    let node = start_node();
+    let build = stage_uploaded_build(&node);
+    assert_eq!(node.read_published(NUMBER, MAIN), None);
+
+    let (relation, manager) = (build.relation(), node.attach());
+    let worker = manager.join_build(build.id()).unwrap();
+    manager.zero_extend(relation, MAIN, 75).unwrap();
+    manager.zero_extend(relation, Fork(1), 2).unwrap();
+    let mut expected = list_staged_versions();
+    expected.resize(75, 0);
+    for (blocks, version) in [(0..1, 2), (16..24, 3), (40..41, 0), (70..75, 4)] {
+        expected[blocks.start as usize..blocks.end as usize].fill(version);
+        write_pages(&manager, relation, blocks, version).unwrap();
+    }
+    worker.leave().unwrap();
+    let report = build.finish(|_| Ok(())).unwrap();
+    assert_eq!(report.uploaded_bytes, convert_to_size(75 + 2 + 16).0);
+    assert_eq!(report.logged_bytes, convert_to_size(2).0);
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(expected));
+    assert_eq!(node.read_published(NUMBER, Fork(1)), Some(vec![0; 2]));
+    node.assert_cleaned_up(relation);
+}
+
+#[test]
+fn truncation_discards_uploaded_extents() {
+    for (truncated_size, final_size) in [(0, 0), (0, 70), (20, 20), (20, 70), (32, 33)] {
+        let node = start_node();
+        let build = stage_uploaded_build(&node);
+        let (manager, relation) = (&node.manager, build.relation());
+        manager.truncate(relation, MAIN, truncated_size).unwrap();
+        manager.zero_extend(relation, MAIN, final_size).unwrap();
+        build.finish(|_| Ok(())).unwrap();
+        let mut expected = list_staged_versions();
+        expected.truncate(truncated_size as usize);
+        expected.resize(final_size as usize, 0);
+        assert_eq!(node.read_published(NUMBER, MAIN), Some(expected));
+    }
+}
+
+#[test]
+fn abort_after_an_early_upload_leaves_nothing() {
+    let node = start_node();
+    let build = stage_uploaded_build(&node);
+    let (build_id, relation) = (build.id(), build.relation());
+    build.abort().unwrap();
+    let expected = BuildOutcome::Aborted(AbortReason::Requested);
+    assert_eq!(node.get_outcome(build_id), expected);
+    assert_eq!(node.read_published(NUMBER, MAIN), None);
+    node.assert_cleaned_up(relation);
+}
+
+#[test]
+fn store_has_the_last_write_of_writers_and_truncations_that_race_the_upload() {
+    let node = start_node();
+    let build = node.stage_build(NUMBER, 80);
+    let relation = build.relation();
+    let write = |manager: &StorageManager, index, version| {
+        write_pages(manager, relation, index * 20..(index + 1) * 20, version).unwrap();
+    };
+    let last_versions = run_concurrently(&node, 4, write, || {
+        for first_block in (80..2000).step_by(40) {
+            let manager = &node.manager;
+            manager
+                .zero_extend(relation, MAIN, first_block + 400)
+                .unwrap();
+            write_pages(
+                manager,
+                relation,
+                first_block..first_block + 400,
+                first_block,
+            )
+            .unwrap();
+            manager.truncate(relation, MAIN, first_block + 30).unwrap();
+            manager
+                .zero_extend(relation, MAIN, first_block + 40)
+                .unwrap();
+        }
+        wait_for_early_pages(&node, 16);
+        build.finish(|_| Ok(())).unwrap();
+    });
+    node.manager.flush_log().unwrap();
+    let mut expected = Vec::from_iter(last_versions.into_iter().flat_map(|version| [version; 20]));
+    expected.extend((80..2000).map(|block| if block % 40 < 30 { block / 40 * 40 } else { 0 }));
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(expected));
+}
