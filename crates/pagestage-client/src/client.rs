@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
-    BuildControl, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch, Lsn,
-    Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response, StoreNodeId, WriterId,
+    BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch,
+    Generation, Lsn, Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response,
+    StoreNodeId, WriterId,
 };
 use pagestage_transport::{Connector, NameResolver};
 
@@ -182,6 +183,19 @@ impl StoreClient {
             builds,
         };
         call_expecting!(self, Route::Leader(database), request, Response::Controls(controls) => controls)
+    }
+
+    /// Has the store keep `histories` with the outcomes of those builds of `database`.
+    pub fn record_build_histories(
+        &mut self,
+        database: DatabaseId,
+        histories: Vec<(Generation, BuildHistory)>,
+    ) -> Result<(), ClientError> {
+        let request = Request::RecordBuildHistories {
+            database,
+            histories,
+        };
+        call_expecting!(self, Route::Leader(database), request, Response::Done => ())
     }
 
     /// Has the store verify and record the manifest of `build` (R3).

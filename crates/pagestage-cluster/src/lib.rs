@@ -11,6 +11,7 @@
 //! # Ok::<(), pagestage_cluster::ClusterError>(())
 //! ```
 
+mod certificate_metrics;
 mod certificates;
 mod config_file;
 mod deployment;
@@ -20,6 +21,7 @@ mod health;
 mod layout;
 mod local;
 mod message;
+mod monitoring;
 mod node;
 mod options;
 mod process;
@@ -34,6 +36,7 @@ pub use error::ClusterError;
 pub use health::{Health, fetch_health, fetch_metrics};
 pub use layout::{ClusterLayout, Membership};
 pub use local::{EXIT_WRITER_ACTIVE, LocalCluster, remove_temporary_cluster};
+pub use monitoring::{METRIC_PREFIX, Monitor};
 pub use node::Node;
 pub use options::ClusterOptions;
 /// The crate whose `toml!` macro writes the overrides of [`ClusterOptions`].

@@ -4,6 +4,8 @@
 //! that empty generation (F5), which remains after an abort: a failed concurrent build leaves an
 //! invalid index whose storage must exist.
 
+use std::ffi::CStr;
+
 use pagestage::{Build, BuildOptions, Persistence};
 use pagestage_proto::{RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
@@ -77,9 +79,14 @@ unsafe extern "C-unwind" fn begin_build(index: Relation) -> *mut StagedBuild {
     // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
     // entry, because `stage_index` acquires no resource.
     unsafe {
+        let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
+        let name =
+            pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());
+        let name = CStr::from_ptr(name).to_string_lossy();
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
-        let Some(staged) = stage_index((*index).rd_locator, (*index).rd_id, owner).or_raise()
+        let Some(staged) =
+            stage_index((*index).rd_locator, (*index).rd_id, &name, owner).or_raise()
         else {
             return std::ptr::null_mut();
         };
@@ -92,6 +99,7 @@ unsafe extern "C-unwind" fn begin_build(index: Relation) -> *mut StagedBuild {
 fn stage_index(
     locator: RelFileLocator,
     index_oid: pg_sys::Oid,
+    index_name: &str,
     owner: pg_sys::ResourceOwner,
 ) -> Result<Option<StagedBuild>> {
     let number = relation::get_number(locator);
@@ -120,6 +128,7 @@ fn stage_index(
     };
     admission::wait_for_headroom(&manager)?;
     let build = manager.begin_build(number, options)?;
+    build.set_name(index_name)?;
     let entry = BuildEntry {
         generation: build.relation().generation,
         builder_pid: std::process::id(),

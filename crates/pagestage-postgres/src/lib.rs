@@ -29,6 +29,7 @@ mod ffi;
 mod intent;
 mod interrupt;
 mod lifecycle;
+mod monitoring;
 mod node;
 mod participant;
 mod readahead;

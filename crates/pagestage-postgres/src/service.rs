@@ -11,6 +11,7 @@ use pgrx::prelude::*;
 
 use crate::base_copy::BaseCopier;
 use crate::error::Result;
+use crate::monitoring::Endpoints;
 use crate::node::{self, Flag, Node};
 use crate::wal_files::WalFiles;
 use crate::{settings, wal_shipper};
@@ -55,6 +56,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     let paths = settings::get_server_paths();
     // Signals are still blocked. The service's threads inherit that mask from this thread, so the
     // server's signal handlers run only on the main thread.
+    let endpoints = Endpoints::start(node);
     let starter = thread::spawn(move || start_service(node, paths, segment_bytes));
     // SAFETY: the handlers are the server's own, or empty.
     unsafe {
@@ -69,7 +71,10 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         }
     }
     match starter.join().expect("the service's start does not panic") {
-        Ok((service, shipper)) => supervise_service(node, service, shipper),
+        Ok((service, shipper)) => {
+            endpoints.register_service(&service);
+            supervise_service(node, service, shipper)
+        }
         Err(error) => {
             // A reset would repeat the failure, so the startup process stops the server instead.
             log!("pagestage: could not start the service: {error}");

@@ -1,6 +1,7 @@
 //! The `pagestage.*` configuration parameters.
 
 use std::ffi::{CStr, CString, OsStr};
+use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
@@ -39,6 +40,7 @@ static CLUSTER: TextSetting = TextSetting::new(None);
 static TLS_CERTIFICATE: TextSetting = TextSetting::new(None);
 static TLS_PRIVATE_KEY: TextSetting = TextSetting::new(None);
 static STAGING_DIRECTORIES: TextSetting = TextSetting::new(None);
+static MONITORING_ADDRESS: TextSetting = TextSetting::new(None);
 static DATABASE: IntegerSetting = IntegerSetting::new(0);
 static MAX_RELATIONS: IntegerSetting = IntegerSetting::new(131_072);
 static CACHE_ENTRIES: IntegerSetting = IntegerSetting::new(10_000);
@@ -99,6 +101,8 @@ fn define_text_settings() {
         c"Writer certificate of pagestage.database.");
     define_text(c"pagestage.tls_private_key", &TLS_PRIVATE_KEY,
         c"Private key of pagestage.tls_certificate.");
+    define_text(c"pagestage.monitoring_address", &MONITORING_ADDRESS,
+        c"IP address and port of the /metrics, /health and /ready endpoints.");
     define_text(c"pagestage.staging_directories", &STAGING_DIRECTORIES,
         c"Comma-separated directories for staged files.");
 }
@@ -176,6 +180,16 @@ pub fn get_server_paths() -> ServerPaths {
     }
 }
 
+pub fn get_monitoring_address() -> Result<Option<SocketAddr>> {
+    let parse_address = |text: String| {
+        text.parse().map_err(|_| Error::InvalidSetting {
+            name: "pagestage.monitoring_address",
+            detail: format!("{text:?} is not an IP address and port, such as 127.0.0.1:7401"),
+        })
+    };
+    get_text(&MONITORING_ADDRESS).map(parse_address).transpose()
+}
+
 pub fn get_publish_mode() -> PublishMode {
     match PUBLISH_MODE.get() {
         PublishModeSetting::Streamed => PublishMode::Streamed,
@@ -230,6 +244,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
             detail: format!("{path:?} is not an absolute path"),
         });
     }
+    get_monitoring_address()?;
     config.validate()?;
     Ok(config)
 }

@@ -1,9 +1,10 @@
-//! The SQL functions that `sql/pagestage--1.0.sql` declares.
+//! The SQL functions that the scripts in `sql/` declare.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage::Persistence;
-use pagestage_proto::{Visibility, WaitReason};
+use pagestage_proto::{BuildOutcome, BuildPhase, Visibility, WaitReason};
 use pgrx::PgRelation;
 use pgrx::prelude::*;
 
@@ -45,10 +46,71 @@ fn list_builds() -> TableIterator<
     }))
 }
 
+/// Returns the ended builds. The columns after `abort_reason` are null for one without a history.
+#[pg_extern(sql = false)]
+#[allow(clippy::type_complexity)]
+fn list_build_history() -> TableIterator<
+    'static,
+    (
+        name!(build_id, String),
+        name!(datid, pg_sys::Oid),
+        name!(abort_reason, Option<String>),
+        name!(index_name, Option<String>),
+        name!(start_unix_ms, Option<i64>),
+        name!(total_bytes, Option<i64>),
+        name!(elapsed_ms, Option<i64>),
+        name!(phase_seconds, Option<String>),
+        name!(wait_seconds, Option<String>),
+    ),
+> {
+    let statuses = node::get_manager().or_raise().list_build_statuses();
+    TableIterator::new(statuses.or_raise().into_iter().filter_map(|status| {
+        let abort_reason = match status.outcome {
+            BuildOutcome::Running => return None,
+            BuildOutcome::Committed { .. } => None,
+            BuildOutcome::Aborted(reason) => Some(reason.to_string()),
+        };
+        let history = status.history.as_ref();
+        Some((
+            status.build.to_string(),
+            relation::get_locator(status.relation?).dbOid,
+            abort_reason,
+            history.and_then(|history| history.name.as_deref().map(encode_name)),
+            history.map(|history| history.start_unix_ms as i64),
+            history.map(|history| history.total_bytes as i64),
+            history.map(|history| history.get_duration().as_millis() as i64),
+            history.map(|history| format_seconds(&history.phase_ms, BuildPhase::get_name)),
+            history.map(|history| format_seconds(&history.wait_ms, WaitReason::get_name)),
+        ))
+    }))
+}
+
+/// `name` is UTF-8 and may be from another database, so other encodings get escapes.
+fn encode_name(name: &str) -> String {
+    // SAFETY: the backend is connected to a database.
+    match unsafe { pg_sys::GetDatabaseEncoding() } == pg_sys::pg_enc::PG_UTF8 as i32 {
+        true => name.to_owned(),
+        false => (name.chars())
+            .map(|symbol| match symbol.is_ascii() {
+                true => symbol.to_string(),
+                false => symbol.escape_unicode().to_string(),
+            })
+            .collect(),
+    }
+}
+
+/// Returns a JSON object of seconds by name.
+fn format_seconds<K: Copy>(times_ms: &BTreeMap<K, u64>, get_name: fn(K) -> &'static str) -> String {
+    let fields = (times_ms.iter())
+        .map(|(key, time_ms)| format!("{:?}: {}", get_name(*key), *time_ms as f64 / 1000.0));
+    format!("{{{}}}", Vec::from_iter(fields).join(", "))
+}
+
 fn format_wait_reason(reason: WaitReason) -> String {
     match reason {
         WaitReason::Paused => "paused".into(),
         WaitReason::RateCap => "rate cap".into(),
+        WaitReason::Queries => "queries".into(),
         WaitReason::Credits => "credits".into(),
         WaitReason::Store => "store".into(),
         WaitReason::StoreFull => "store full".into(),

@@ -1,5 +1,8 @@
 //! Manifests, progress and outcomes of builds.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockNumber, BuildId, Digest, Fork, ForkSizes, Lsn, RelationNumber, StoreNodeId};
@@ -87,7 +90,7 @@ impl BuildPhase {
 }
 
 /// What currently delays a build.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitReason {
     Paused,
@@ -100,6 +103,64 @@ pub enum WaitReason {
     Fence {
         pid: u32,
     },
+    /// The publish yields to the queries of its own compute node.
+    Queries,
+}
+
+impl WaitReason {
+    /// Returns the name that metrics and histories show.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Paused => "paused",
+            Self::RateCap => "rate_cap",
+            Self::Credits => "credits",
+            Self::Store => "store",
+            Self::StoreFull => "store_full",
+            Self::LogSpace => "log_space",
+            Self::Fence { .. } => "fence",
+            Self::Queries => "queries",
+        }
+    }
+}
+
+/// Longest [`BuildHistory::name`], in bytes.
+pub const MAX_BUILD_NAME_BYTES: usize = 255;
+
+/// Where the time of an ended build went, as its compute node measured it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildHistory {
+    /// What the host calls the relation.
+    pub name: Option<String>,
+    pub start_unix_ms: u64,
+    /// Uncompressed size of the relation at the end.
+    pub total_bytes: u64,
+    /// The phases add up to the duration of the build.
+    pub phase_ms: BTreeMap<BuildPhase, u64>,
+    /// The part of that time during which each reason was reported. A fence wait has pid 0.
+    pub wait_ms: BTreeMap<WaitReason, u64>,
+}
+
+impl BuildHistory {
+    pub fn get_start_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.start_unix_ms)
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.phase_ms
+            .values()
+            .copied()
+            .map(Duration::from_millis)
+            .sum()
+    }
+
+    /// Returns whether a store may keep it: its size is bounded, and its times are before the year 6000.
+    pub fn is_well_formed(&self) -> bool {
+        let mut times =
+            (self.phase_ms.values().chain(self.wait_ms.values())).chain([&self.start_unix_ms]);
+        self.name.as_ref().map_or(0, String::len) <= MAX_BUILD_NAME_BYTES
+            && (self.wait_ms.keys()).all(|reason| !matches!(reason, WaitReason::Fence { pid: 1.. }))
+            && times.all(|milliseconds| *milliseconds < 127_000_000_000_000)
+    }
 }
 
 /// Progress of a running build, as its compute node last reported it.
@@ -154,4 +215,6 @@ pub struct BuildStatus {
     pub outcome: BuildOutcome,
     /// Present while the build runs and its node's heartbeats arrive.
     pub progress: Option<BuildProgress>,
+    /// Present shortly after the build has ended, unless its compute node stopped first.
+    pub history: Option<BuildHistory>,
 }

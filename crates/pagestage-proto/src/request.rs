@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
-    BlockNumber, BuildControl, BuildId, BuildProgress, BuildStatus, DatabaseId, Epoch,
-    ExtentDescriptor, ExtentId, Fork, ForkSizes, Lsn, Manifest, PageImage, ReaderLease,
-    ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility, WriterId,
+    BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseId,
+    Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, Lsn, Manifest, PageImage,
+    ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
+    WriterId,
 };
 
 /// Most blocks in one read request.
@@ -227,6 +228,11 @@ pub enum Request {
     RenewReaderLease(ReaderLease),
     /// Ends a lease, if it exists; answers [`Response::Done`].
     ReleaseReaderLease(ReaderLease),
+    /// Logs the histories of ended builds, ignoring unknown builds; answers [`Response::Done`].
+    RecordBuildHistories {
+        database: DatabaseId,
+        histories: Vec<(Generation, BuildHistory)>,
+    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.

@@ -70,8 +70,8 @@ pub use node::{compute_memory_size, initialize_memory};
 pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
 pub use pagestage_proto::{
-    AbortReason, BlockNumber, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, Page,
-    ReadPoint, RelationId, RelationNumber, Visibility,
+    AbortReason, BlockNumber, BuildHistory, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE,
+    Page, ReadPoint, RelationId, RelationNumber, Visibility,
 };
 pub use pagestage_scheduler::PacingConfig;
 pub use pagestage_shmem::Region;

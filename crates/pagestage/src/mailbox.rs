@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BuildOptions, BuildReport, Error, RelationKind, Result};
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered with [`Response::Relation`], as are `BeginBuild` and `JoinBuild`.
     Create {
@@ -38,6 +38,7 @@ pub(crate) enum Request {
         number: RelationNumber,
         options: BuildOptions,
     },
+    NameBuild(BuildId, String),
     JoinBuild(BuildId),
     LeaveBuild {
         build: BuildId,

@@ -29,6 +29,8 @@ struct BuildList {
 /// Lists the builds of all databases concurrently, over connections that persist between calls.
 struct BuildLister {
     selected_database: Option<DatabaseId>,
+    /// Most ended builds per database.
+    ended_limit: usize,
     /// Never empty.
     clients: Vec<StoreClient>,
 }
@@ -46,7 +48,15 @@ impl BuildLister {
                 })
             },
         );
-        let mut builds: Vec<&BuildStatus> = results.iter().flatten().flatten().collect();
+        let mut builds: Vec<&BuildStatus> = (results.iter().flatten())
+            .flat_map(|builds| {
+                let running_count =
+                    builds.partition_point(|status| status.outcome == BuildOutcome::Running);
+                builds
+                    .iter()
+                    .take(running_count.saturating_add(self.ended_limit))
+            })
+            .collect();
         builds.sort_by_key(|status| {
             (
                 status.outcome != BuildOutcome::Running,
@@ -67,9 +77,11 @@ impl BuildLister {
 pub fn list_builds(
     cluster: &ClusterDirectory,
     selected_database: Option<DatabaseId>,
+    ended_limit: usize,
 ) -> Result<Report> {
     let BuildList { rows, errors } = BuildLister {
         selected_database,
+        ended_limit,
         clients: vec![cluster.create_client()?],
     }
     .fetch_builds()?;
@@ -101,6 +113,7 @@ pub fn watch_builds(
     client.set_timeout(Some(WATCH_REQUEST_TIMEOUT));
     let mut lister = BuildLister {
         selected_database,
+        ended_limit: usize::MAX,
         clients: vec![client],
     };
     let terminal = Term::buffered_stdout();

@@ -24,6 +24,14 @@ pub enum BuildCommand {
         /// List only this database's builds
         #[arg(long, value_name = "NUMBER")]
         database: Option<DatabaseId>,
+        /// Most ended builds of each database; the store lists 1000 at most
+        #[arg(
+            long,
+            value_name = "COUNT",
+            default_value_t = 64,
+            conflicts_with = "watch"
+        )]
+        limit: usize,
         /// Keep the list up to date until Ctrl-C
         #[arg(long)]
         watch: bool,
@@ -87,12 +95,14 @@ pub fn run_command(command: BuildCommand, json_output: bool) -> Result<Report> {
         BuildCommand::List {
             cluster,
             database,
+            limit,
             watch: false,
-        } => return list::list_builds(&cluster, database),
+        } => return list::list_builds(&cluster, database, limit),
         BuildCommand::List {
             cluster,
             database,
             watch: true,
+            ..
         } => return list::watch_builds(&cluster, database, json_output),
         BuildCommand::Status { selector, wait } => {
             return status::get_build_status(&selector, wait);

@@ -1,12 +1,13 @@
 //! `build status`, and the text and JSON forms of a build.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use pagestage_proto::{
-    AbortReason, BuildOutcome, BuildPhase, BuildProgress, BuildStatus, DatabaseId, Lsn,
-    RelationNumber, WaitReason,
+    AbortReason, BuildHistory, BuildOutcome, BuildPhase, BuildProgress, BuildStatus, DatabaseId,
+    Lsn, RelationNumber, WaitReason,
 };
 use serde::Serialize;
 
@@ -28,6 +29,62 @@ pub struct BuildRow {
     abort_reason: Option<AbortReason>,
     #[serde(flatten)]
     progress: Option<ProgressRow>,
+    #[serde(flatten)]
+    history: Option<HistoryRow>,
+}
+
+#[derive(Serialize)]
+struct HistoryRow {
+    name: Option<String>,
+    start_time: String,
+    total_bytes: u64,
+    elapsed_seconds: f64,
+    phase_seconds: BTreeMap<BuildPhase, f64>,
+    wait_seconds: BTreeMap<&'static str, f64>,
+}
+
+impl From<&BuildHistory> for HistoryRow {
+    fn from(history: &BuildHistory) -> Self {
+        let convert_to_seconds = |milliseconds: &u64| *milliseconds as f64 / 1000.0;
+        Self {
+            name: history.name.clone(),
+            start_time: humantime::format_rfc3339_seconds(history.get_start_time()).to_string(),
+            total_bytes: history.total_bytes,
+            elapsed_seconds: history.get_duration().as_secs_f64(),
+            phase_seconds: (history.phase_ms.iter())
+                .map(|(phase, time)| (*phase, convert_to_seconds(time)))
+                .collect(),
+            wait_seconds: (history.wait_ms.iter())
+                .map(|(reason, time)| (reason.get_name(), convert_to_seconds(time)))
+                .collect(),
+        }
+    }
+}
+
+impl HistoryRow {
+    /// The name comes from another machine, so its control characters are escaped.
+    fn format_summary(&self) -> String {
+        let name = (self.name.as_ref()).map(|name| format!("{}, ", name.escape_debug()));
+        let longest_wait = (self.wait_seconds.iter())
+            .max_by(|first, second| first.1.total_cmp(second.1))
+            .filter(|(_, seconds)| **seconds >= 0.05)
+            .map(|(reason, seconds)| format!(", {seconds:.1} s of it waiting ({reason})"));
+        format!(
+            "{}started {}, took {:.1} s{}",
+            name.unwrap_or_default(),
+            self.start_time,
+            self.elapsed_seconds,
+            longest_wait.unwrap_or_default()
+        )
+    }
+
+    fn format_times(&self) -> String {
+        let phases = (self.phase_seconds.iter())
+            .map(|(phase, seconds)| [phase.get_name().to_owned(), format!("{seconds:.3}")]);
+        let waits = (self.wait_seconds.iter())
+            .map(|(reason, seconds)| [format!("waiting: {reason}"), format!("{seconds:.3}")]);
+        format_table(["PHASE OR WAIT", "SECONDS"], phases.chain(waits))
+    }
 }
 
 #[derive(Serialize)]
@@ -50,6 +107,7 @@ impl From<&BuildStatus> for BuildRow {
             build_id: status.build.to_string(),
             database: status.build.database,
             relation: status.relation,
+            history: status.history.as_ref().map(HistoryRow::from),
             ..Self::default()
         };
         match status.outcome {
@@ -110,7 +168,8 @@ impl BuildRow {
         let progress = self.progress.as_ref();
         let size = progress
             .map(|progress| ByteSize(progress.total_bytes))
-            .or(self.page_count.map(convert_pages_to_bytes));
+            .or(self.page_count.map(convert_pages_to_bytes))
+            .or((self.history.as_ref()).map(|history| ByteSize(history.total_bytes)));
         let detail = match (self.commit_lsn, self.abort_reason, progress) {
             (Some(commit_lsn), ..) => format!("at LSN {commit_lsn}"),
             (_, Some(reason), _) => reason.to_string(),
@@ -134,7 +193,10 @@ impl BuildRow {
                     .map(Duration::from_secs)
                     .map(humantime::format_duration),
             ),
-            detail,
+            match &self.history {
+                Some(history) => format!("{detail}; {}", history.format_summary()),
+                None => detail,
+            },
         ]
     }
 }
@@ -151,6 +213,7 @@ impl ProgressRow {
     fn format_detail(&self) -> String {
         let wait_target = self.wait_reason.and_then(|reason| match reason {
             WaitReason::Paused | WaitReason::RateCap => None,
+            WaitReason::Queries => Some("the queries of its node".to_owned()),
             WaitReason::Credits => Some("credits".to_owned()),
             WaitReason::Store => Some("the store".to_owned()),
             WaitReason::StoreFull => Some("disk space in the store".to_owned()),
@@ -194,7 +257,11 @@ pub fn format_builds(rows: &[BuildRow]) -> String {
 
 pub fn create_build_report(status: &BuildStatus) -> Report {
     let row = BuildRow::from(status);
-    Report::new(format_builds(std::slice::from_ref(&row)), &row)
+    let mut text = format_builds(std::slice::from_ref(&row));
+    if let Some(history) = &row.history {
+        text = format!("{text}\n\n{}", history.format_times());
+    }
+    Report::new(text, &row)
 }
 
 pub fn get_build_status(selector: &BuildSelector, should_wait: bool) -> Result<Report> {

@@ -2,7 +2,6 @@
 
 mod certificates;
 mod config;
-mod monitoring;
 
 use std::io::IsTerminal;
 use std::path::Path;
@@ -10,10 +9,9 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use pagestage_cluster::ConfigFile;
+use pagestage_cluster::{ConfigFile, METRIC_PREFIX, Monitor};
 use pagestage_compute::ComputeNode;
 use pagestage_store::StoreNode;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -25,10 +23,8 @@ use tracing_subscriber::prelude::*;
 use self::certificates::load_credentials;
 use self::config::{LogFormat, MonitoringConfig, parse_store_config};
 pub use self::config::{parse_compute_config, validate_node_config};
-use self::monitoring::Monitor;
 use crate::output::Report;
 
-const METRIC_PREFIX: &str = "pagestage";
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the process needs from either kind of node.
@@ -95,11 +91,9 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
     let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(node_id = %config.node_id, listen_address = %config.listen_address, "store node is starting");
-    let monitor = Monitor::start(
+    let monitor = Monitor::start_for_store_node(
         monitoring.listen_address,
         load_credentials(config.tls.as_ref(), reload_signals)?,
-        Registry::with_prefix(METRIC_PREFIX),
-        "recovering its data directory",
     )?;
     supervise_node(
         StoreNode::start(config)?,
@@ -117,26 +111,12 @@ pub fn run_compute_node(config_path: &Path) -> Result<Report> {
     let (config, monitoring) = parse_compute_config(&ConfigFile::read(config_path)?)?;
     initialize_process(&monitoring)?;
     tracing::info!(database = %config.database, "compute node is starting");
-    let mut registry = Registry::with_prefix(METRIC_PREFIX);
-    registry.register(
-        "staging_quota_bytes",
-        "The value of staging.quota",
-        ConstGauge::new(config.staging.quota.0 as i64),
-    );
-    let is_attached = <Gauge>::default();
-    registry.register(
-        "compute_attached",
-        "0 until the compute node has attached to the store as its database's writer",
-        is_attached.clone(),
-    );
-    let monitor = Monitor::start(
+    let monitor = Monitor::start_for_compute_node(
         monitoring.listen_address,
         load_credentials(config.store.tls.as_ref(), reload_signals)?,
-        registry,
-        "attaching to the store",
+        config.staging.quota.0,
     )?;
     let node = ComputeNode::start(config)?;
-    is_attached.set(1);
     supervise_node(node, &monitor, config_path, config_signals)
 }
 

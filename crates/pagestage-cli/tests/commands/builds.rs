@@ -124,3 +124,38 @@ fn import_fails_when_its_compute_node_dies() {
     );
     cluster.wait_for_empty_staging();
 }
+
+#[test]
+fn ended_build_keeps_its_history_across_a_restart_of_all_nodes() {
+    let cluster = TestCluster::start();
+    let (mut import, build_id) = cluster.start_import(7, &generate_pages(1, 1024));
+    cluster.run_json(&format!("build pause {build_id}"));
+    import.close_stdin();
+    cluster.wait_for_build(&build_id, |status| status["phase"] == "uploading");
+    // Each control takes a heartbeat, which samples the wait.
+    cluster.run_json(&format!("build prioritize {build_id}"));
+    cluster.run_json(&format!("build resume {build_id}"));
+    import.wait_for_exit().assert_exit_code(0);
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+
+    let status = cluster.run_json(&format!("build status {build_id}"));
+    let get_seconds = |pointer| status.pointer(pointer).unwrap().as_f64().unwrap();
+    assert!(get_seconds("/wait_seconds/paused") > 0.0, "{status}");
+    assert!(get_seconds("/phase_seconds/uploading") < get_seconds("/elapsed_seconds"));
+    let start_time = status["start_time"].as_str().unwrap();
+    assert!(humantime::parse_rfc3339(start_time).unwrap() <= std::time::SystemTime::now());
+    assert_eq!(cluster.run_json("build list")["builds"][0], status);
+    assert_eq!(
+        cluster.run_json("build list --limit 0")["builds"],
+        serde_json::json!([])
+    );
+    let text = cluster
+        .run_command(&format!("build status {build_id}"))
+        .stdout;
+    let text = String::from_utf8(text).unwrap();
+    assert!(
+        text.contains("waiting: paused") && text.contains(start_time),
+        "{text}"
+    );
+}

@@ -9,6 +9,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{CANCELLATION_CHECK_INTERVAL, UploadError};
 
+/// A wait for credit that is longer than this is reported as the publish's wait reason.
+pub(super) const REPORTED_CREDIT_WAIT: Duration = Duration::from_millis(20);
+
 /// How long a wait reason is reported after the last wait for it.
 const WAIT_REASON_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -154,6 +157,9 @@ impl PublishControl {
                 credit = MutexGuard::unlocked(&mut state, || {
                     (self.scheduler).acquire_with_options(work, byte_count, timeout, priority, None)
                 });
+                if now.elapsed() > REPORTED_CREDIT_WAIT {
+                    state.last_wait = Some((WaitReason::Queries, Instant::now()));
+                }
             } else {
                 state.next_admission = state.rate_cap.map(|rate| {
                     now + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64)

@@ -13,6 +13,7 @@ use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
 use pagestage_transport::{Connection, TransportError, wait_readable};
 
+use super::control::REPORTED_CREDIT_WAIT;
 use super::placement::{Exclusions, NodeLease, NodeSelector};
 use super::{
     BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
@@ -21,9 +22,6 @@ use super::{
 
 /// Time that a node has to make an extent durable while its other transfers succeed.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A wait for credit that is longer than this is reported as the publish's wait reason.
-const REPORTED_CREDIT_WAIT: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum CopyStage {

@@ -73,6 +73,16 @@ impl State {
                 self.advance_horizon(lsn);
                 self.expire_outcomes(outcome_limit as usize);
             }
+            Command::RecordBuildHistories(histories) => {
+                for (generation, history) in histories {
+                    // An abort record may still be on its way, so the build may be open.
+                    let is_known = self.ended_builds.contains_key(&generation)
+                        || self.open_builds.contains_key(&generation);
+                    if is_known && history.is_well_formed() {
+                        self.build_histories.insert(generation, Arc::new(history));
+                    }
+                }
+            }
             Command::ReaderLease(command) => return self.apply_lease_command(command),
             Command::BeginRewrite(target) => return self.begin_rewrite(target),
             Command::EndRewrite {
@@ -479,6 +489,7 @@ impl State {
             .collect();
         for RelationId { generation, .. } in expired {
             self.ended_builds.remove(&generation);
+            self.build_histories.remove(&generation);
             self.expired_generation = self.expired_generation.max(generation);
         }
     }

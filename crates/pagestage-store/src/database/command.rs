@@ -1,8 +1,8 @@
 //! The entries of a database's Raft log, and their results.
 
 use pagestage_proto::{
-    AppendRequest, BuildId, Epoch, ExtentDescriptor, Lsn, Manifest, StoreError, StoreNodeId,
-    WriterId,
+    AppendRequest, BuildHistory, BuildId, Epoch, ExtentDescriptor, Generation, Lsn, Manifest,
+    StoreError, StoreNodeId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,8 @@ pub enum Command {
         extents: Vec<ExtentDescriptor>,
         truncated_ranges: Vec<RangeVersion>,
     },
+    /// Attaches each well-formed history to its build, if that is known.
+    RecordBuildHistories(Vec<(Generation, BuildHistory)>),
 }
 
 /// A compare-and-set of one extent's holders.

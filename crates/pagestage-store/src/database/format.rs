@@ -59,6 +59,7 @@ pub(super) fn read_state(
         let fields = (
             ReaderLeases::default(),
             Rewrites::default(),
+            State::default().build_histories,
             RewriteList::new(),
         );
         pagestage_proto::encode_into(&fields, &mut body);

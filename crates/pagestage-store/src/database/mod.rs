@@ -82,7 +82,7 @@ pub const FAULT_POINTS: &[&str] = &[
 ];
 
 /// Most ended builds that [`Database::list_builds`] returns.
-const MAX_LISTED_ENDED_BUILDS: usize = 64;
+const MAX_LISTED_ENDED_BUILDS: usize = 1000;
 
 /// Gauges of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

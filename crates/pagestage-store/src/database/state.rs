@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pagestage_proto::{
-    AbortReason, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation, Lsn, Manifest,
-    PageImage, RelationId, RelationNumber, StoreError, WriterId,
+    AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation,
+    Lsn, Manifest, PageImage, RelationId, RelationNumber, StoreError, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,9 @@ pub(super) struct State {
     pub expired_generation: Generation,
     pub reader_leases: ReaderLeases,
     pub rewrites: Rewrites,
+    /// Expires with `ended_builds`.
+    #[serde(deserialize_with = "super::map_format::deserialize_map")]
+    pub build_histories: OrdMap<Generation, Arc<BuildHistory>>,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]
@@ -242,6 +245,9 @@ impl State {
             relation,
             outcome,
             progress: None,
+            history: (self.build_histories.get(&generation))
+                .filter(|_| outcome != BuildOutcome::Running)
+                .map(|history| BuildHistory::clone(history)),
         })
     }
 

@@ -97,6 +97,15 @@ impl Service {
                     .renew_lease(epoch, builds, deadline)
                     .map(Response::Controls)
             }
+            Request::RecordBuildHistories {
+                database,
+                histories,
+            } => {
+                check_write_permission(role, database)?;
+                let command = Command::RecordBuildHistories(histories);
+                (find_replica(database)?.group).execute_command(&command, deadline)?;
+                Ok(Response::Done)
+            }
             Request::PrepareBuild { build, manifest } => {
                 check_write_permission(role, build.database)?;
                 self.prepare_build(build, manifest, deadline)

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pagestage_fault::hit;
-use pagestage_proto::{BuildId, BuildProgress, RelationId, RelationNumber};
+use pagestage_proto::{BuildId, BuildProgress, MAX_BUILD_NAME_BYTES, RelationId, RelationNumber};
 
 use super::StorageManager;
 use crate::mailbox::{Request, Response};
@@ -64,6 +64,13 @@ impl Build {
     /// Returns the relation that is being built.
     pub fn relation(&self) -> RelationId {
         self.0.relation
+    }
+
+    /// Names the relation in the build's [`crate::BuildHistory`]. A name is cut to 255 bytes.
+    pub fn set_name(&self, name: &str) -> Result<()> {
+        let name = name[..name.floor_char_boundary(MAX_BUILD_NAME_BYTES)].to_owned();
+        let request = Request::NameBuild(self.id(), name);
+        self.0.manager.inner.call_service(request).map(drop)
     }
 
     /// Waits for the workers to leave, then seals, flushes, publishes and commits the relation.
@@ -224,7 +231,7 @@ impl Participation {
 impl Drop for Participation {
     fn drop(&mut self) {
         // The child of a `fork` must not abort its parent's build.
-        if let Some(request) = self.drop_request
+        if let Some(request) = self.drop_request.take()
             && !self.manager.inner.process.is_inherited()
         {
             // It fails only if the build or the node has already ended.

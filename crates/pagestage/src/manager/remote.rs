@@ -153,6 +153,11 @@ impl StorageManager {
         Ok(self.inner.lock_remote().read_pages(range, at, pages)?)
     }
 
+    /// Returns the store's status of this database's running builds and newest 1,000 ended ones.
+    pub fn list_build_statuses(&self) -> Result<Vec<BuildStatus>> {
+        Ok((self.inner.lock_remote().client).list_builds(self.get_database())?)
+    }
+
     /// Returns the outcome of a build, according to the store.
     pub fn get_build_status(&self, build_id: BuildId) -> Result<BuildStatus> {
         if build_id.database == self.get_database() && self.inner.node.is_running() {

@@ -23,6 +23,9 @@ use crate::state::State;
 use crate::statistics::Statistic;
 use crate::{BuildOptions, BuildReport, Error, Persistence, PublishMode, Result};
 
+/// Further builds that end during an outage of the store have no history.
+const MAX_UNSENT_HISTORIES: usize = 1000;
+
 /// Exists from `begin_build` until both the builder and the publisher are done with the build.
 pub(super) struct BuildRecord {
     pub context: Arc<BuildContext>,
@@ -211,6 +214,10 @@ impl Core {
         })?
     }
 
+    pub(super) fn name_build(&self, build: BuildId, name: String) -> Result<()> {
+        self.update_build(build, |record| record.context.history.lock().set_name(name))
+    }
+
     pub(super) fn confirm_flush(&self, build: BuildId) -> Result<()> {
         self.update_build(build, |record| record.is_flush_requested = false)
     }
@@ -309,9 +316,22 @@ impl Core {
         let mut steps = Vec::new();
         let mut registry = self.registry.lock();
         let result = update(&mut registry);
-        registry
-            .builds
-            .retain(|_, record| record.collect_cleanup(&self.node, &mut steps));
+        let Registry {
+            builds,
+            unsent_histories,
+            ..
+        } = &mut *registry;
+        builds.retain(|generation, record| {
+            let was_running = !record.are_files_released;
+            let is_needed = record.collect_cleanup(&self.node, &mut steps);
+            if was_running
+                && record.are_files_released
+                && unsent_histories.len() < MAX_UNSENT_HISTORIES
+            {
+                unsent_histories.push((*generation, record.context.create_history(&self.node)));
+            }
+            is_needed
+        });
         registry.starting_cleanup_count += usize::from(!steps.is_empty());
         drop(registry);
         self.registry_changed.notify_all();

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::PublishControl;
 use pagestage_proto::{
-    BuildControl, BuildId, BuildPhase, BuildProgress, Lsn, RelationId, WaitReason,
+    BuildControl, BuildHistory, BuildId, BuildPhase, BuildProgress, Lsn, RelationId, WaitReason,
 };
 use pagestage_shmem::ProcessId;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::Core;
+use super::history::HistoryRecorder;
 use crate::catalog::CatalogIndex;
 use crate::node::Node;
 use crate::staging::segment::convert_to_bytes;
@@ -33,6 +34,7 @@ pub(crate) struct BuildContext {
     pub truncated_size: RwLock<Option<u32>>,
     begin_time: Instant,
     activity: Mutex<Activity>,
+    pub(super) history: Mutex<HistoryRecorder>,
     settings: Mutex<OperatorSettings>,
 }
 
@@ -100,6 +102,7 @@ impl BuildContext {
                 rate_cap,
             }),
             activity: Mutex::new(Activity::new(BuildPhase::Writing)),
+            history: Mutex::new(HistoryRecorder::new(Instant::now())),
         }
     }
 
@@ -138,8 +141,25 @@ impl BuildContext {
         self.control.apply_control(control);
     }
 
+    /// Brings the history up to date, and returns the activity with what currently delays it. The
+    /// waits of the upload workers are thereby sampled, at least at each heartbeat.
+    fn update_history(&self) -> (MutexGuard<'_, Activity>, Option<WaitReason>) {
+        let activity = self.activity.lock();
+        // The controls of a publish delay nothing until it has something to send.
+        let is_sending = activity.phase > BuildPhase::Flushing;
+        let wait_reason = activity.wait_reason.or(self.control.get_wait_reason());
+        let delay_reason = wait_reason.filter(|_| is_sending);
+        (self.history.lock()).add_time(Instant::now(), activity.phase, delay_reason);
+        (activity, wait_reason)
+    }
+
+    pub(super) fn create_history(&self, node: &Node) -> BuildHistory {
+        let total_bytes = self.measure_progress(node).total_bytes;
+        self.history.lock().create_history(total_bytes)
+    }
+
     pub fn set_phase(&self, phase: BuildPhase) {
-        let mut activity = self.activity.lock();
+        let (mut activity, _) = self.update_history();
         if activity.phase == BuildPhase::Writing {
             // From here on the rate counts published bytes.
             *activity = Activity::new(phase);
@@ -149,22 +169,21 @@ impl BuildContext {
     }
 
     pub fn set_wait_reason(&self, wait_reason: Option<WaitReason>) {
-        self.activity.lock().wait_reason = wait_reason;
+        self.update_history().0.wait_reason = wait_reason;
     }
 
     pub(super) fn measure_progress(&self, node: &Node) -> BuildProgress {
         let fork_sizes = node.catalog.get_entry(self.index).get_fork_sizes();
         let total_bytes = fork_sizes.into_iter().flatten().map(convert_to_bytes).sum();
         let sent_bytes = self.control.get_published_bytes();
-        let control_wait_reason = self.control.get_wait_reason();
-        let mut activity = self.activity.lock();
+        let (mut activity, wait_reason) = self.update_history();
         let phase = activity.phase;
         let OperatorSettings { priority, rate_cap } = *self.settings.lock();
         BuildProgress {
             build: self.id,
             relation: self.relation.number,
             phase,
-            wait_reason: activity.wait_reason.or(control_wait_reason),
+            wait_reason,
             total_bytes,
             published_bytes: sent_bytes.min(total_bytes),
             bytes_per_second: activity.measure_rate(if phase == BuildPhase::Writing {

@@ -1,9 +1,9 @@
-//! Renews the writer's lease, reports build progress, applies operator controls and shares the
+//! Renews the writer's lease, reports build progress and histories, applies operator controls and shares the
 //! cluster map.
 
 use std::time::Duration;
 
-use pagestage_client::ClientError;
+use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::StoreError;
 
 use super::Core;
@@ -13,7 +13,7 @@ use crate::Result;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// After this long a heartbeat's progress report is stale, and a new one replaces it.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     let node = &core.node;
@@ -34,6 +34,20 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }
         node.store_map.publish_value(client.poll_cluster_map());
+        send_histories(core, &mut client);
     }
     Ok(())
+}
+
+/// Keeps the histories for the next call if the store does not confirm them.
+pub(super) fn send_histories(core: &Core, client: &mut StoreClient) {
+    let histories = core.registry.lock().unsent_histories.clone();
+    if histories.is_empty() {
+        return;
+    }
+    match client.record_build_histories(core.node.config.database, histories.clone()) {
+        Ok(()) => (core.registry.lock().unsent_histories)
+            .retain(|(generation, _)| histories.iter().all(|(sent, _)| sent != generation)),
+        Err(error) => tracing::debug!(%error, "cannot record the histories of ended builds"),
+    }
 }

@@ -89,16 +89,7 @@ fn get_blocker_pid(build: &BuildProgress) -> u64 {
 }
 
 fn list_labels(build: &BuildProgress) -> [(&'static str, String); 4] {
-    let wait_reason = match build.wait_reason {
-        None => "none",
-        Some(WaitReason::Paused) => "paused",
-        Some(WaitReason::RateCap) => "rate_cap",
-        Some(WaitReason::Credits) => "credits",
-        Some(WaitReason::Store) => "store",
-        Some(WaitReason::StoreFull) => "store_full",
-        Some(WaitReason::LogSpace) => "log_space",
-        Some(WaitReason::Fence { .. }) => "fence",
-    };
+    let wait_reason = build.wait_reason.map_or("none", WaitReason::get_name);
     [
         ("build", build.build.to_string()),
         ("relation", build.relation.to_string()),

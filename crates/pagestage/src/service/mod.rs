@@ -8,6 +8,7 @@ mod deletion;
 mod directories;
 mod early_upload;
 mod heartbeat;
+mod history;
 mod late_records;
 mod metrics;
 mod names;
@@ -142,6 +143,11 @@ impl Service {
             node.log
                 .wait_until_durable(last_lsn, SHUTDOWN_FLUSH_TIMEOUT),
         )?;
+        if flushed.is_some() {
+            let mut client = self.core.create_client();
+            client.set_timeout(Some(heartbeat::HEARTBEAT_TIMEOUT));
+            heartbeat::send_histories(&self.core, &mut client);
+        }
         flushed.ok_or_else(|| Error::StoreUnavailable {
             detail: format!(
                 "LSN {last_lsn} was not acknowledged within {SHUTDOWN_FLUSH_TIMEOUT:?}"

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_proto::{
-    FORK_COUNT, Generation, Lsn, RelationId, RelationInfo, RelationNumber, Visibility,
+    BuildHistory, FORK_COUNT, Generation, Lsn, RelationId, RelationInfo, RelationNumber, Visibility,
 };
 
 use super::builds::BuildRecord;
@@ -18,6 +18,8 @@ use crate::{Error, Persistence, RelationDescriptor, Result};
 pub(super) struct Registry {
     free_indexes: Vec<CatalogIndex>,
     pub builds: HashMap<Generation, BuildRecord>,
+    /// Histories of ended builds that the store does not have yet.
+    pub unsent_histories: Vec<(Generation, BuildHistory)>,
     pub space: StagingSpace,
     /// Steps that wait for a fence to drain or for log capacity.
     pub deferred_steps: Vec<CleanupStep>,
@@ -39,6 +41,7 @@ impl Registry {
                 .map(CatalogIndex)
                 .collect(),
             builds: HashMap::new(),
+            unsent_histories: Vec::new(),
             space: StagingSpace::new(node),
             deferred_steps: Vec::new(),
             starting_cleanup_count: 0,

@@ -114,6 +114,7 @@ fn execute_request<'scope>(
             let _ = start_publisher(core, scope, core.node.get_build_id(relation));
             Ok(Response::Relation(relation))
         }
+        Request::NameBuild(build, name) => core.name_build(build, name).map(acknowledge),
         Request::JoinBuild(build) => core.join_build(caller.id, build).map(Response::Relation),
         Request::LeaveBuild { build, is_complete } => core
             .leave_build(caller.id, build, is_complete)

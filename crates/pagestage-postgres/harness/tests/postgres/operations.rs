@@ -1,4 +1,4 @@
-//! A server whose log cannot be written, and one whose certificates are renewed.
+//! A server's log, certificates, metrics and build history.
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -62,5 +62,39 @@ fn server_uses_renewed_certificates_without_a_restart() -> Result<()> {
     // A reset of the server would have ended this session.
     session.run_script("CREATE INDEX items_name ON items (name); CHECKPOINT")?;
     assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    testbed.check_consistency()
+}
+
+#[test]
+fn overlapped_build_appears_in_the_metrics_and_in_the_history_after_a_restart() -> Result<()> {
+    // No other test listens on this loopback address, so the port stays free.
+    let address = std::net::TcpListener::bind("127.0.0.2:0")?.local_addr()?;
+    let settings = format!("pagestage.monitoring_address = '{address}'");
+    let (mut testbed, mut session) = start_with_items(&settings)?;
+    session.run_script(
+        r#"SET pagestage.publish_mode = overlapped; CREATE INDEX "Größe" ON items (name)"#,
+    )?;
+    assert!(pagestage_cluster::fetch_health(address)?.ready);
+    let metrics = pagestage_cluster::fetch_metrics(address)?;
+    for sample in [
+        "compute_attached 1",
+        "staging_quota_bytes ",
+        "staging_reserved_bytes ",
+        "aborted_builds_total 0",
+    ] {
+        assert!(
+            metrics.contains(&format!("\npagestage_{sample}")),
+            "{sample}: {metrics}"
+        );
+    }
+
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    let row_count = testbed.connect()?.count_rows(
+        r#"pagestage_build_history WHERE index_name = 'public."Größe"' AND outcome = 'committed'
+           AND datname = current_database() AND start_time + elapsed < pg_postmaster_start_time()
+           AND total_bytes > 0 AND phase_seconds ?& '{writing,committing}' AND wait_seconds IS NOT NULL"#,
+    )?;
+    assert_eq!(row_count, 1);
     testbed.check_consistency()
 }

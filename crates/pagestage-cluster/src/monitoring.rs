@@ -5,13 +5,16 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
 use pagestage_client::TlsCredentials;
-use pagestage_cluster::Health;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::certificates::CertificateCollector;
+use crate::Health;
+use crate::certificate_metrics::CertificateCollector;
+
+/// The prefix of every metric's name.
+pub const METRIC_PREFIX: &str = "pagestage";
 
 /// Each thread serves one connection at a time, which bounds memory under a flood (R9).
 const THREAD_COUNT: usize = 4;
@@ -29,6 +32,7 @@ pub struct Monitor {
     startup_reason: &'static str,
     /// The metrics that exist before the node has started.
     process_registry: Registry,
+    is_started: Gauge,
     tls: Option<Arc<TlsCredentials>>,
     started_node: OnceLock<(Registry, ReadinessCheck)>,
 }
@@ -36,30 +40,36 @@ pub struct Monitor {
 impl Monitor {
     /// Serves the endpoints on `address`, if there is one, until the process exits.
     /// A loopback address serves plain HTTP, and any other one uses mutual TLS (R9).
-    pub fn start(
+    fn start(
         address: Option<SocketAddr>,
         tls: Option<Arc<TlsCredentials>>,
         mut process_registry: Registry,
+        is_started: Gauge,
         startup_reason: &'static str,
-    ) -> Result<Arc<Self>> {
+    ) -> io::Result<Arc<Self>> {
         process_registry.register_collector(Box::new(CertificateCollector(tls.clone())));
         let tls = match address {
-            Some(address) if !address.ip().is_loopback() => {
-                Some(tls.with_context(|| format!("monitoring address {address} requires TLS"))?)
-            }
+            Some(address) if !address.ip().is_loopback() => Some(tls.ok_or_else(|| {
+                io::Error::other(format!("monitoring address {address} requires TLS"))
+            })?),
             _ => None,
         };
         let monitor = Arc::new(Self {
             startup_reason,
             process_registry,
+            is_started,
             tls,
             started_node: OnceLock::new(),
         });
         let Some(address) = address else {
             return Ok(monitor);
         };
-        let listener = TcpListener::bind(address)
-            .with_context(|| format!("cannot listen on monitoring address {address}"))?;
+        let listener = TcpListener::bind(address).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot listen on monitoring address {address}: {error}"),
+            )
+        })?;
         let listener = Arc::new(listener);
         for _ in 0..THREAD_COUNT {
             let (monitor, listener) = (monitor.clone(), listener.clone());
@@ -70,6 +80,48 @@ impl Monitor {
         Ok(monitor)
     }
 
+    /// Starts the endpoints of a compute node. They report it as attached after [`Self::set_node`].
+    pub fn start_for_compute_node(
+        address: Option<SocketAddr>,
+        tls: Option<Arc<TlsCredentials>>,
+        staging_quota_bytes: u64,
+    ) -> io::Result<Arc<Self>> {
+        let mut registry = Registry::with_prefix(METRIC_PREFIX);
+        registry.register(
+            "staging_quota_bytes",
+            "The value of staging.quota",
+            ConstGauge::new(staging_quota_bytes as i64),
+        );
+        let is_attached = <Gauge>::default();
+        registry.register(
+            "compute_attached",
+            "0 until the compute node has attached to the store as its database's writer",
+            is_attached.clone(),
+        );
+        Self::start(
+            address,
+            tls,
+            registry,
+            is_attached,
+            "attaching to the store",
+        )
+    }
+
+    /// Starts the endpoints of a store node.
+    pub fn start_for_store_node(
+        address: Option<SocketAddr>,
+        tls: Option<Arc<TlsCredentials>>,
+    ) -> io::Result<Arc<Self>> {
+        let registry = Registry::with_prefix(METRIC_PREFIX);
+        Self::start(
+            address,
+            tls,
+            registry,
+            Gauge::default(),
+            "recovering its data directory",
+        )
+    }
+
     /// Connects the endpoints to the started node.
     pub fn set_node(
         &self,
@@ -78,6 +130,7 @@ impl Monitor {
     ) {
         self.started_node
             .get_or_init(|| (registry, Box::new(check_readiness)));
+        self.is_started.set(1);
     }
 
     fn accept_connections(&self, listener: &TcpListener) {
@@ -226,11 +279,11 @@ impl Write for DeadlineStream {
 #[cfg(test)]
 mod tests {
     use pagestage_client::TlsConfig;
-    use pagestage_cluster::CertificateAuthority;
     use pagestage_proto::{ClusterId, DatabaseId};
     use pagestage_transport::Role;
 
     use super::*;
+    use crate::CertificateAuthority;
 
     fn request_health(monitor: &Monitor, client_tls: &TlsConfig) -> io::Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -263,6 +316,7 @@ mod tests {
         let monitor = Monitor {
             startup_reason: "starting",
             process_registry: Registry::default(),
+            is_started: Gauge::default(),
             tls: Some(TlsCredentials::load(&node_tls).unwrap()),
             started_node: OnceLock::new(),
         };

@@ -1,0 +1,42 @@
+//! The `/metrics`, `/health` and `/ready` endpoints, which the service process serves.
+
+use std::io;
+use std::sync::Arc;
+
+use pagestage::Service;
+use pagestage_client::TlsCredentials;
+use pagestage_cluster::{METRIC_PREFIX, Monitor};
+use pgrx::prelude::*;
+use prometheus_client::registry::Registry;
+
+use crate::node::Node;
+use crate::settings;
+
+/// The endpoints, unless they could not be started.
+pub struct Endpoints(Option<Arc<Monitor>>);
+
+impl Endpoints {
+    /// Starts threads, so signals must be blocked. A failure does not stop the server: the missing
+    /// endpoint raises an alert.
+    pub fn start(node: &Node) -> Self {
+        let start_monitor = || {
+            let address = settings::get_monitoring_address().map_err(io::Error::other)?;
+            let tls = (node.config.store.tls.as_ref().map(TlsCredentials::load)).transpose();
+            let quota_bytes = node.config.staging.quota.0;
+            Monitor::start_for_compute_node(address, tls.map_err(io::Error::other)?, quota_bytes)
+        };
+        let monitor = start_monitor().inspect_err(|error| {
+            warning!("pagestage: could not serve pagestage.monitoring_address: {error}")
+        });
+        Self(monitor.ok())
+    }
+
+    /// Reports the node as ready from now on: the process exits as soon as `service` fails.
+    pub fn register_service(&self, service: &Service) {
+        if let Some(monitor) = &self.0 {
+            let mut registry = Registry::with_prefix(METRIC_PREFIX);
+            service.register_metrics(&mut registry);
+            monitor.set_node(registry, || Ok(()));
+        }
+    }
+}
