@@ -1,12 +1,12 @@
 //! One server of a schedule, with its sessions and tablespace directories.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use postgres::error::SqlState;
 
 use super::script::SessionName;
@@ -121,33 +121,6 @@ impl Instance {
     pub fn read_last_log(&self) -> String {
         let log = self.server.read_log();
         (log.rsplit("starting PostgreSQL").next().unwrap_or_default()).to_owned()
-    }
-
-    /// Starts the server again if [`Self::check_failed_start`] permits that.
-    pub fn wait_until_ready(&mut self) -> Result<()> {
-        let mut paths = BTreeSet::new();
-        while self.server.wait_until_ready().is_err() {
-            let path = self.check_failed_start()?;
-            ensure!(paths.insert(path), "a second start fails on the same file");
-            self.server.spawn_postmaster()?;
-        }
-        Ok(())
-    }
-
-    /// Permits one fault of unpatched PostgreSQL, outside the store: after the rollback of a new
-    /// unlogged relation, a crash loses the abort record. Redo creates the init fork again, and the
-    /// reset fails on the empty main fork. The next start removes that file, whose path this returns.
-    pub fn check_failed_start(&self) -> Result<PathBuf> {
-        let last_start = self.read_last_log();
-        let find_path = || {
-            let (_, suffix) = last_start.split_once("startup FATAL:  could not create file \"")?;
-            let (path, _) = suffix.split_once("\": File exists")?;
-            fs::canonicalize(self.server.get_data_directory().join(path)).ok()
-        };
-        let has_store = last_start.contains("the compute node admits processes");
-        let store_directory = self.tablespace_parent.join(STORE_TABLESPACE);
-        (find_path().filter(|path| !(has_store && path.starts_with(store_directory))))
-            .context("the server does not start")
     }
 
     pub fn stop_server(&mut self) -> Result<()> {

@@ -298,13 +298,8 @@ impl Servers {
     }
 
     fn wait_until_ready(&mut self) -> Result<()> {
-        (self.reference.wait_until_ready()).with_context(|| {
-            format!(
-                "on the reference, {}\n",
-                self.reference.server.read_log_tail()
-            )
-        })?;
-        self.subject.wait_until_ready()
+        (self.reference.server.wait_until_ready()).context("on the reference")?;
+        self.subject.server.wait_until_ready()
     }
 }
 
@@ -338,9 +333,7 @@ fn crash_after_redo(subject: &mut Instance) -> Result<()> {
         let has_ended = pause.count_hits() > 0 || subject.server.has_exited();
         has_ended.then_some(()).context("redo does not end")
     })?;
-    if pause.count_hits() == 0 {
-        return subject.check_failed_start().map(drop);
-    }
+    ensure!(pause.count_hits() > 0, "the server does not start");
     subject.kill_server()
 }
 

@@ -43,12 +43,12 @@ fn redo_moves_a_database_to_where_an_orphaned_file_was_removed() -> Result<()> {
 }
 
 #[test]
-fn restore_accepts_the_link_of_a_dropped_tablespace_whose_location_is_reused() -> Result<()> {
+fn recovery_accepts_the_link_of_a_dropped_tablespace_whose_location_is_reused() -> Result<()> {
     replay_script(
         r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
           0@postgres: DROP TABLESPACE local_a
           0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
-          0@postgres: CREATE TABLE table_1 TABLESPACE local_a AS SELECT 1
+          0@postgres: CREATE UNLOGGED TABLE table_1 TABLESPACE local_a AS SELECT 1
           \crash
           \renew-base-copy
           \renew-base-copy
