@@ -64,15 +64,18 @@ impl Server {
     /// Empties the files of the page cache in the data directory, so that later reads of the
     /// tablespace reach the store.
     pub fn empty_page_cache(&self) -> Result<()> {
-        let entries = fs::read_dir(self.get_data_directory().join("pagestage/page-cache"));
-        for entry in entries.into_iter().flatten() {
+        for path in self.list_page_cache_files()? {
             // The server may have deleted the file since the listing.
-            let _ = File::options()
-                .write(true)
-                .truncate(true)
-                .open(entry?.path());
+            let _ = File::options().write(true).truncate(true).open(path);
         }
         Ok(())
+    }
+
+    pub fn list_page_cache_files(&self) -> Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(self.get_data_directory().join("pagestage/page-cache"));
+        (entries.into_iter().flatten())
+            .map(|entry| Ok(entry?.path()))
+            .collect()
     }
 
     /// Appends lines to `postgresql.conf`, for the next start.
@@ -235,6 +238,8 @@ impl Server {
 
     /// The server refuses to start while its old shared memory is attached. A reader of `/proc` can
     /// keep the mappings of a process alive for a moment after its exit.
+    ///
+    /// Then removes the segment, which would otherwise outlive a deleted data directory.
     fn wait_for_memory_release(&self) -> Result<()> {
         let lock_file = fs::read_to_string(self.get_data_directory().join("postmaster.pid"))?;
         let segment_id = lock_file
@@ -251,7 +256,11 @@ impl Server {
                 );
             }
             Ok(())
-        })
+        })?;
+        if let Some(segment_id) = segment_id {
+            Command::new("ipcrm").args(["-m", segment_id]).output()?;
+        }
+        Ok(())
     }
 
     pub fn kill_and_restart(&mut self) -> Result<()> {

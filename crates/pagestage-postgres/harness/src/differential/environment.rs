@@ -16,6 +16,7 @@ const DATABASES_PER_STORE: u32 = 12;
 /// `lock_timeout` decides no outcome.
 const SETTINGS: &str = "
     autovacuum = off
+    dynamic_shared_memory_type = mmap
     lock_timeout = 200ms
     log_line_prefix = '%m [%p] %b '
     max_connections = 20

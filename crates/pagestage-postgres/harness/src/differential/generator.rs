@@ -23,7 +23,8 @@ const FIRST_DATABASE_OID: usize = 5_000_000;
 const SETTINGS: &[(&str, &[&str])] = &[
     ("wal_level", &["replica", "minimal", "logical"]),
     ("full_page_writes", &["on", "off"]),
-    ("shared_buffers", &["1MB", "32MB"]),
+    ("shared_buffers", &["1MB", "1MB", "32MB"]),
+    ("pagestage.page_cache_size", &["0", "1MB", "1MB", "1GB"]),
     ("wal_skip_threshold", &["0", "2MB"]),
     ("wal_compression", &["off", "off", "off", "pglz"]),
     // The small value starts checkpoints during statements.
@@ -96,9 +97,19 @@ impl<'a, 'b> Generator<'a, 'b> {
                     self.runner.run_step(Step::CopyDisk)?;
                     self.has_disk_copy = true;
                 }
+                28..31 => {
+                    let step = Step::DamageCache(self.rng.random_range(0..1000));
+                    self.runner.run_step(step)?;
+                }
+                // Only this check meets the cache of a server that has run for a while.
+                31 | 32 => {
+                    self.transactions.clear();
+                    self.runner.run_step(Step::Verify)?;
+                }
                 _ => self.run_random_template()?,
             }
         }
+        self.runner.run_step(Step::Verify)?;
         self.recover_servers()?;
         if !self.list_prepared()?.is_empty() {
             self.finish_prepared(usize::MAX)?;

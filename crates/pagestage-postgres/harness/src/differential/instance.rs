@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use pagestage_proto::PAGE_SIZE;
 use postgres::error::SqlState;
+use rand::prelude::*;
 
 use super::script::SessionName;
 use crate::{Server, Session, retry_until_ok, run_command};
@@ -115,6 +119,37 @@ impl Instance {
         Ok(fs::remove_file(
             self.server.get_data_directory().join("postmaster.pid"),
         )?)
+    }
+
+    /// Deletes, empties, overwrites or shifts each file of the page cache (L1, L2).
+    pub fn damage_page_cache(&self, seed: u64) -> Result<()> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut damage_file = |path: &Path| -> io::Result<()> {
+            let contents = fs::read(path)?;
+            let file = File::options().write(true).open(path)?;
+            match rng.random_range(0..4) {
+                0 => fs::remove_file(path),
+                1 => file.set_len(rng.random_range(0..=contents.len() as u64)),
+                // Each block gets the valid page of its successor.
+                2 => file.write_all_at(contents.get(PAGE_SIZE..).unwrap_or_default(), 0),
+                _ => (0..contents.len())
+                    .step_by(PAGE_SIZE)
+                    .try_for_each(|start| {
+                        file.write_all_at(
+                            b"damage",
+                            rng.random_range(start..start + PAGE_SIZE) as u64,
+                        )
+                    }),
+            }
+        };
+        for path in self.server.list_page_cache_files()? {
+            match damage_file(&path) {
+                // The server has deleted the file since the listing.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     /// Returns the log since the last start of the postmaster.

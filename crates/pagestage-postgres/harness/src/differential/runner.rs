@@ -101,6 +101,7 @@ impl<'a> Runner<'a> {
             }
             Step::Disconnect => self.close_sessions()?,
             Step::Verify => self.verify_servers()?,
+            Step::DamageCache(seed) => self.get_servers()?.subject.damage_page_cache(*seed)?,
             Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
             Step::RenewBaseCopy => {
                 self.increment_counter(step.to_string());
@@ -260,6 +261,7 @@ impl<'a> Runner<'a> {
         self.close_sessions()?;
         let (store, store_database) = (self.store, self.store_database);
         let has_orphaned_files = self.has_orphaned_files;
+        let mut cache_counters = Counters::new();
         let Servers { subject, reference } = self.get_servers()?;
         let (expected, reference_relations) =
             describe_server(reference).context("on the reference")?;
@@ -268,6 +270,14 @@ impl<'a> Runner<'a> {
         if let Err(error) = check_databases(subject, &relations) {
             check_databases(reference, &reference_relations).context("on the reference too")?;
             return Err(error);
+        }
+        for name in ["hits", "evictions", "errors"] {
+            let session = subject.get_session(&SessionName::new(0, "postgres"))?;
+            let count = session.get_statistic(&format!("page_cache_{name}"))?;
+            cache_counters.insert(
+                format!("checks after page cache {name}"),
+                count.min(1) as u64,
+            );
         }
         let [relations, reference_relations] = [relations, reference_relations]
             .map(|databases| databases.into_values().flatten().collect::<Vec<_>>());
@@ -284,6 +294,9 @@ impl<'a> Runner<'a> {
             checks::remove_orphaned_files(&subject.server, &relations, Some(STORE_TABLESPACE))?;
             checks::remove_orphaned_files(&reference.server, &reference_relations, None)?;
             self.has_orphaned_files = false;
+        }
+        for (name, count) in cache_counters {
+            *self.counters.entry(name).or_default() += count;
         }
         self.close_sessions()
     }

@@ -59,6 +59,8 @@ pub enum Step {
     CopyDisk,
     /// Makes the subject begin a new base copy, which the next steps overlap.
     RenewBaseCopy,
+    /// Damages or deletes each file of the subject's page cache. The seed selects how.
+    DamageCache(u64),
     Recover(Recovery),
 }
 
@@ -85,6 +87,7 @@ impl fmt::Display for Step {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Configure(setting) => write!(formatter, "\\set {setting}"),
+            Self::DamageCache(seed) => write!(formatter, "\\damage-cache {seed}"),
             Self::Statement(SessionName { number, database }, sql) => {
                 write!(formatter, "{number}@{database}: {sql}")
             }
@@ -105,6 +108,9 @@ impl FromStr for Step {
         }
         if let Some(setting) = line.strip_prefix("\\set ") {
             return Ok(Self::Configure(setting.to_owned()));
+        }
+        if let Some(seed) = line.strip_prefix("\\damage-cache ") {
+            return Ok(Self::DamageCache(seed.parse()?));
         }
         let parse_statement = || {
             let (session, sql) = line.split_once(": ")?;
