@@ -128,6 +128,9 @@ pub struct ClusterMap {
     pub members: Vec<StoreMember>,
     /// The log replicas of each database, preferred leader first.
     pub placements: std::collections::BTreeMap<DatabaseId, Vec<StoreNodeId>>,
+    /// The members that the answering node does not hear from, if it hears from most. It is a hint
+    /// to wait only briefly for them, and changes without a new version.
+    pub silent_nodes: Vec<StoreNodeId>,
 }
 
 /// A writer's unacknowledged records, up to its last one that frees space.

@@ -253,6 +253,7 @@ impl ClusterState {
                 .iterate_databases()
                 .map(|(database, placement)| (database, placement.replicas.clone()))
                 .collect(),
+            silent_nodes: Vec::new(),
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Which holders really have a build's extents (R3).
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use pagestage_proto::bulk::{BulkRequest, BulkResponse};
 use pagestage_proto::extent_format::ExtentHeader;
 use pagestage_proto::{BuildId, ExtentDescriptor, StoreMember, StoreNodeId};
 
-use super::{BulkPool, RESPONSE_TIMEOUT};
+use super::{BulkPool, RESPONSE_TIMEOUT, SILENT_NODE_TIMEOUT};
 
 /// The durable, undamaged copies of one build's extents, on the holders that answered.
 #[derive(Debug)]
@@ -15,24 +16,40 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Asks each of `members` that is a holder of one of `extents`.
+    /// Asks each of `members` that is a holder of one of `extents`. It waits only briefly for
+    /// `silent_nodes`.
     pub fn fetch(
         pool: &BulkPool,
         members: &[StoreMember],
+        silent_nodes: &[StoreNodeId],
         build: BuildId,
         extents: &[ExtentDescriptor],
     ) -> Self {
         let holder_ids = BTreeSet::from_iter(extents.iter().flat_map(|extent| &extent.holders));
         let holders = (members.iter()).filter(|member| holder_ids.contains(&member.id));
-        Self::fetch_from(pool, &Vec::from_iter(holders), build)
+        let (silent_holders, other_holders): (Vec<_>, Vec<_>) =
+            holders.partition(|member| silent_nodes.contains(&member.id));
+        let mut inventory = Self::fetch_from(pool, &other_holders, build);
+        let remainder = Self::fetch_with_timeout(pool, &silent_holders, build, SILENT_NODE_TIMEOUT);
+        inventory.copies.extend(remainder.copies);
+        inventory
     }
 
     /// Asks each of `nodes`.
     pub fn fetch_from(pool: &BulkPool, nodes: &[&StoreMember], build: BuildId) -> Self {
+        Self::fetch_with_timeout(pool, nodes, build, RESPONSE_TIMEOUT)
+    }
+
+    fn fetch_with_timeout(
+        pool: &BulkPool,
+        nodes: &[&StoreMember],
+        build: BuildId,
+        timeout: Duration,
+    ) -> Self {
         let holders = nodes.iter().copied();
         let request = BulkRequest::ListExtents(build);
         let requests = holders.clone().map(|holder| (holder, &request));
-        let results = pool.call_all(requests, RESPONSE_TIMEOUT);
+        let results = pool.call_all(requests, timeout);
 
         let mut copies = HashMap::new();
         for (holder, result) in holders.zip(results) {

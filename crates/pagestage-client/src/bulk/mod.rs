@@ -37,5 +37,9 @@ pub const FAULT_POINTS: &[&str] = &[
 /// node answers much sooner, also when it has no credit to grant.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Replaces it for a node that the store does not hear from. Each publish would otherwise wait for
+/// a lost node several times. See journal/zones.md.
+const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(150);
+
 /// Longest wait on a socket between two checks for cancellation.
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);

@@ -15,6 +15,10 @@ use crate::StoreClient;
 /// Bytes per credit request. A build starts with this much, so a tiny one sends no request.
 const CREDIT_BYTES: u32 = 2 << 20;
 
+/// A replica answers within 200 ms, also without credit. The wait can be inside a fence, where it
+/// holds up late writes.
+const CREDIT_TIMEOUT: Duration = Duration::from_millis(700);
+
 /// How long a replica that did not answer is left out.
 const RETRY_DELAY: Duration = Duration::from_secs(20);
 
@@ -109,7 +113,7 @@ impl CreditPacer {
             priority: self.control.get_priority(),
         });
         let requests = replicas.iter().map(|replica| (replica, &request));
-        let results = self.pool.call_all(requests, RESPONSE_TIMEOUT);
+        let results = self.pool.call_all(requests, CREDIT_TIMEOUT);
         let (mut throttled, mut full) = (Vec::new(), Vec::new());
         for (replica, result) in replicas.into_iter().zip(results) {
             match result {
@@ -134,6 +138,8 @@ impl CreditPacer {
         {
             map.members.retain(|member| placement.contains(&member.id));
             self.replicas = map.members;
+            let now = Instant::now();
+            (self.failure_times).extend(map.silent_nodes.into_iter().map(|node| (node, now)));
         }
         (self.failure_times).retain(|_, time| time.elapsed() < RETRY_DELAY);
         (self.replicas.iter())

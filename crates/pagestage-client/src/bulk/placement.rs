@@ -18,6 +18,7 @@ struct Failure {
 #[derive(Debug)]
 struct Node {
     member: StoreMember,
+    is_silent: bool,
     in_flight_count: usize,
     failure: Option<Failure>,
 }
@@ -76,12 +77,13 @@ impl NodeSelector {
     }
 
     /// Replaces the membership, and keeps what is known about the remaining nodes.
-    pub(super) fn set_members(&self, members: Vec<StoreMember>) {
+    pub(super) fn set_members(&self, members: Vec<StoreMember>, silent_nodes: &[StoreNodeId]) {
         let mut state = self.0.lock();
         state.zones = ZoneMap::new(&members);
         let to_node = |member: StoreMember| {
             let known = state.nodes.iter().find(|node| node.member.id == member.id);
             Node {
+                is_silent: silent_nodes.contains(&member.id),
                 member,
                 in_flight_count: known.map_or(0, |node| node.in_flight_count),
                 failure: known.and_then(|node| node.failure),
@@ -147,6 +149,11 @@ impl NodeLease<'_> {
     /// Returns whether the node's last transfer failed, or it has left the store.
     pub(super) fn has_node_failed(&self) -> bool {
         self.update_node(|node| node.failure.is_some()) != Some(false)
+    }
+
+    /// Returns whether the store does not hear from the node.
+    pub(super) fn is_node_silent(&self) -> bool {
+        self.update_node(|node| node.is_silent) == Some(true)
     }
 
     fn update_node<T>(&self, update: impl FnOnce(&mut Node) -> T) -> Option<T> {

@@ -17,7 +17,7 @@ use super::control::REPORTED_CREDIT_WAIT;
 use super::placement::{Exclusions, NodeLease, NodeSelector};
 use super::{
     BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
-    Replication, UploadError, send_chunks,
+    Replication, SILENT_NODE_TIMEOUT, UploadError, send_chunks,
 };
 
 /// Time that a node has to make an extent durable while its other transfers succeed.
@@ -282,5 +282,8 @@ impl PendingCopy<'_> {
         self.wait_time >= ACKNOWLEDGEMENT_TIMEOUT
             || self.wait_time >= RESPONSE_TIMEOUT
                 && (self.stage == CopyStage::AwaitingCredit || self.lease.has_node_failed())
+            || self.wait_time >= SILENT_NODE_TIMEOUT
+                && self.stage == CopyStage::AwaitingCredit
+                && self.lease.is_node_silent()
     }
 }

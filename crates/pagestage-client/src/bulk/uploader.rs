@@ -137,7 +137,7 @@ impl Uploader {
         self.refresh_membership();
         let extents = self.get_extents();
         let members = self.selector.get_members();
-        let inventory = Inventory::fetch(&self.pool, &members, self.build, &extents);
+        let inventory = Inventory::fetch(&self.pool, &members, &[], self.build, &extents);
         (extents.iter())
             .filter(|extent| {
                 !self
@@ -218,7 +218,7 @@ impl Uploader {
         }
         match client.get_cluster_map() {
             Ok(map) => {
-                self.selector.set_members(map.members);
+                self.selector.set_members(map.members, &map.silent_nodes);
                 *fetch_time = Some(Instant::now());
             }
             Err(error) => tracing::debug!(%error, "cannot fetch the store's membership"),

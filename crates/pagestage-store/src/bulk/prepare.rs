@@ -2,7 +2,7 @@
 
 use pagestage_client::bulk::Inventory;
 use pagestage_proto::bulk::get_min_copy_count;
-use pagestage_proto::{BuildId, Manifest, StoreError, ZoneMap};
+use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreError, ZoneMap};
 
 use super::BulkNode;
 
@@ -11,14 +11,24 @@ pub(super) fn verify_manifest(
     build: BuildId,
     manifest: &mut Manifest,
 ) -> Result<(), StoreError> {
-    let members = node.cluster.get_cluster_map().members;
+    let ClusterMap {
+        members,
+        silent_nodes,
+        ..
+    } = node.cluster.get_cluster_map();
     if members.is_empty() {
         let detail = "the store's membership is not known yet".to_owned();
         return Err(StoreError::Unavailable { detail });
     }
     let min_copy_count = get_min_copy_count(members.len());
     let zones = ZoneMap::new(&members);
-    let inventory = Inventory::fetch(&node.peers, &members, build, &manifest.extents);
+    let inventory = Inventory::fetch(
+        &node.peers,
+        &members,
+        &silent_nodes,
+        build,
+        &manifest.extents,
+    );
     for extent in &mut manifest.extents {
         let confirmed_holders = inventory.get_confirmed_holders(extent);
         let copy_count = zones.count_domains(&confirmed_holders);

@@ -54,7 +54,7 @@ pub(super) fn remove_moved_copies(
     *node.surplus.withdrawn_extents.lock() = extents.iter().map(|extent| extent.id).collect();
     let mut successors = map.members.clone();
     successors.retain(|member| !member.is_draining);
-    let inventory = Inventory::fetch(&node.peers, &successors, build, &extents);
+    let inventory = Inventory::fetch(&node.peers, &successors, &[], build, &extents);
     let zones = ZoneMap::new(&map.members);
     for extent in &extents {
         if zones.count_domains(&inventory.get_confirmed_holders(extent)) >= EXTENT_COPY_COUNT {

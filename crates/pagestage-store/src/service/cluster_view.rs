@@ -21,6 +21,11 @@ impl ClusterView for Groups {
                 member.address.clone_from(&configured.address);
             }
         }
+        let nodes = map.members.iter().map(|member| member.id);
+        let silent_nodes = Vec::from_iter(nodes.filter(|node| !self.liveness.is_reachable(*node)));
+        if 2 * silent_nodes.len() < map.members.len() {
+            map.silent_nodes = silent_nodes;
+        }
         map
     }
 

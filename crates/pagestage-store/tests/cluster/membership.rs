@@ -169,6 +169,19 @@ fn the_founders_of_a_lost_zone_do_not_found_a_second_cluster() {
 }
 
 #[test]
+fn the_map_names_silent_nodes_only_while_they_are_a_minority() {
+    let mut cluster = TestCluster::start(3);
+    let mut client = create_client(&cluster);
+    for (stopped_node, expected) in [(2, vec![StoreNodeId(2)]), (1, Vec::new())] {
+        cluster.stop_node(stopped_node);
+        wait_until(|| {
+            let silent_nodes = client.get_cluster_map().unwrap().silent_nodes;
+            (silent_nodes == expected).then_some(()).ok_or(silent_nodes)
+        });
+    }
+}
+
+#[test]
 fn the_metadata_group_of_five_nodes_survives_any_two_failures() {
     let mut cluster = TestCluster::start(5);
     for first_node in 0..5 {
