@@ -26,7 +26,10 @@ use crate::workload::RooflineSpec;
 const COPY_COUNT: f64 = 3.0;
 const IO_SIZE: usize = 1 << 20;
 const DIRECT_IO_ALIGNMENT: usize = 4096;
-const DISK_THREAD_COUNT: usize = 8;
+/// A store has this many writes of [`IO_SIZE`] in flight, and some disks need them.
+const DISK_THREAD_COUNT: usize = 32;
+/// The shares of lz4 extents from which the roofline takes the best are multiples of 1 / this.
+const CODEC_MIX_STEPS: u32 = 20;
 /// Each probe reports its fastest repetition, because interference only slows it.
 const REPETITION_COUNT: u32 = 3;
 
@@ -47,7 +50,7 @@ pub struct Roofline {
     pub core_count: usize,
     /// From the page cache if the indexes fit in available memory, and otherwise from the disk.
     pub local_read_rate: f64,
-    /// Hashing and compressing the workload's pages on all cores.
+    /// Hashing and compressing the workload's pages on all cores, with the best mix of codecs.
     pub cpu_rate: f64,
     pub network_rate: f64,
     pub store_disk_rate: f64,
@@ -97,8 +100,12 @@ pub fn probe_roofline(
     let disk = probe
         .probe_disk(directory, fits_in_memory)
         .with_context(|| format!("cannot probe the disk of {}", directory.display()))?;
-    let (cpu_rate, compression_ratio) =
-        probe.probe_cpu(upload.codec, &generate_sample(indexes, index_bytes))?;
+    let sample = generate_sample(indexes, index_bytes);
+    let configured_codec = probe.probe_cpu(upload.codec, &sample)?;
+    let fast_codec = match upload.adaptive_codec && upload.codec == Codec::Zstd {
+        true => probe.probe_cpu(Codec::Lz4, &sample)?,
+        false => configured_codec,
+    };
     let store_disk_rate = spec
         .store_disk_rate
         .map_or(disk.write_rate, |rate| rate.0 as f64);
@@ -114,32 +121,43 @@ pub fn probe_roofline(
         (Some(_), Replication::Relay) => 1.0,
         _ => COPY_COUNT,
     };
-    let (limiting_resource, publish_rate) = [
-        (Resource::LocalRead, disk.read_rate),
-        (Resource::Cpu, cpu_rate),
-        (
-            Resource::Network,
-            network_rate * compression_ratio / sent_copy_count,
-        ),
-        (
-            Resource::StoreDisk,
-            store_disk_rate * compression_ratio / COPY_COUNT,
-        ),
-    ]
-    .into_iter()
-    .min_by(|left, right| left.1.total_cmp(&right.1))
-    .expect("the array is not empty");
-    Ok(Roofline {
-        core_count: count_cores(),
-        local_read_rate: disk.read_rate,
-        cpu_rate,
-        network_rate,
-        store_disk_rate,
-        direct_io: disk.is_direct,
-        compression_ratio,
-        publish_rate,
-        limiting_resource,
-    })
+    let compute_roofline = |step: u32| {
+        let fast_share = f64::from(step) / f64::from(CODEC_MIX_STEPS);
+        let mix_rates = |configured: f64, fast: f64| {
+            ((1.0 - fast_share) / configured + fast_share / fast).recip()
+        };
+        let cpu_rate = mix_rates(configured_codec.0, fast_codec.0);
+        let compression_ratio = mix_rates(configured_codec.1, fast_codec.1);
+        let (limiting_resource, publish_rate) = [
+            (Resource::LocalRead, disk.read_rate),
+            (Resource::Cpu, cpu_rate),
+            (
+                Resource::Network,
+                network_rate * compression_ratio / sent_copy_count,
+            ),
+            (
+                Resource::StoreDisk,
+                store_disk_rate * compression_ratio / COPY_COUNT,
+            ),
+        ]
+        .into_iter()
+        .min_by(|left, right| left.1.total_cmp(&right.1))
+        .expect("the array is not empty");
+        Roofline {
+            core_count: count_cores(),
+            local_read_rate: disk.read_rate,
+            cpu_rate,
+            network_rate,
+            store_disk_rate,
+            direct_io: disk.is_direct,
+            compression_ratio,
+            publish_rate,
+            limiting_resource,
+        }
+    };
+    Ok(((0..=CODEC_MIX_STEPS).rev().map(compute_roofline))
+        .max_by(|left, right| left.publish_rate.total_cmp(&right.publish_rate))
+        .expect("the range is not empty"))
 }
 
 /// Returns [`IO_SIZE`] of pages in which each content has the share that it has of `index_bytes`.

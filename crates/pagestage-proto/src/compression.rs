@@ -48,6 +48,10 @@ impl PageCompressor {
         }
     }
 
+    pub(crate) fn set_codec(&mut self, codec: Codec) {
+        self.codec = codec;
+    }
+
     /// Starts a series of pages that is unrelated to the previous one. Within a series, a run of
     /// incompressible pages makes the compressor skip most of the following ones.
     pub fn begin_series(&mut self) {

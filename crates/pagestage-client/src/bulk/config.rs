@@ -29,6 +29,8 @@ pub struct UploadConfig {
     pub worker_count: usize,
     /// How pages are compressed.
     pub codec: Codec,
+    /// Whether lz4 replaces zstd for the extents of a publish whose bottleneck is compression.
+    pub adaptive_codec: bool,
     /// How the copies of an extent reach their holders.
     pub replication: Replication,
     /// How long a publish waits for a full store to free space before it fails.
@@ -42,6 +44,7 @@ impl Default for UploadConfig {
             extent_page_count: MAX_EXTENT_PAGES,
             worker_count: 16,
             codec: Codec::default(),
+            adaptive_codec: true,
             replication: Replication::default(),
             store_full_timeout: Duration::from_secs(60),
         }

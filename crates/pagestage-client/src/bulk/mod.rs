@@ -4,6 +4,7 @@
 //! [`CreditPacer`] paces the pages that go through the log.
 
 mod chunks;
+mod codec_choice;
 mod config;
 mod control;
 mod error;

@@ -16,6 +16,7 @@ use pagestage_proto::{
 use pagestage_scheduler::{Work, lower_thread_priority, yield_cpu_if_due};
 use parking_lot::Mutex;
 
+use super::codec_choice::CodecSelector;
 use super::control::StoreBackoff;
 use super::placement::NodeSelector;
 use super::transfer::Transfer;
@@ -55,6 +56,7 @@ pub struct Uploader {
     membership: Mutex<(StoreClient, Option<Instant>)>,
     pool: BulkPool,
     selector: NodeSelector,
+    codec_selector: CodecSelector,
     next_sequence: u32,
     /// The latest extent of each block range.
     extents: Mutex<BTreeMap<(Fork, BlockNumber), ExtentDescriptor>>,
@@ -80,6 +82,7 @@ impl Uploader {
             pool: BulkPool::new(client.connector().clone()),
             membership: Mutex::new((client, None)),
             selector: NodeSelector::new(first_node_index as usize),
+            codec_selector: CodecSelector::new(config),
             next_sequence: 0,
             extents: Mutex::default(),
         }
@@ -157,20 +160,28 @@ impl Uploader {
         let mut page_buffer = vec![0; READ_BATCH_PAGES * PAGE_SIZE];
         let take_work = || queue.lock().as_mut().ok()?.next();
         while let Some((sequence, (fork, blocks))) = take_work() {
+            let start_time = Instant::now();
             let page_bytes = (blocks.len() * PAGE_SIZE) as u64;
             let _credit =
                 (self.control).wait_for_admission(Work::Upload(self.build), page_bytes)?;
 
             let build = self.build;
+            let has_backlog = queue
+                .lock()
+                .as_ref()
+                .is_ok_and(|work| work.len() >= self.config.worker_count);
+            encoder.set_codec(self.codec_selector.choose_codec(has_backlog));
             let mut writer =
                 encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
-            encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
-                .map_err(UploadError::Source)?;
+            let compression_time =
+                encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
+                    .map_err(UploadError::Source)?;
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 
             let descriptor = header.to_descriptor(self.store_extent(header.id, extent)?);
             pagestage_fault::hit("upload.extent.stored");
+            (self.codec_selector).record_extent(compression_time, start_time.elapsed());
             let replaced = (self.extents.lock()).insert((fork, header.first_block), descriptor);
             if replaced.is_none() {
                 self.control.add_published_bytes(page_bytes);
@@ -243,12 +254,14 @@ fn split_ranges(ranges: &[BlockRange], page_count: u32) -> impl Iterator<Item = 
     })
 }
 
+/// Returns the time that compression took.
 fn encode_pages(
     source: &dyn PageSource,
     (fork, blocks): BlockRange,
     page_buffer: &mut [u8],
     writer: &mut ExtentWriter<'_>,
-) -> Result<(), SourceError> {
+) -> Result<Duration, SourceError> {
+    let mut compression_time = Duration::ZERO;
     let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
     for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
         let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);
@@ -259,10 +272,12 @@ fn encode_pages(
             pages,
             &mut hashes[..page_count],
         )?;
+        let start_time = Instant::now();
         for (page, hash) in pages.chunks_exact(PAGE_SIZE).zip(hashes) {
             writer.push_page(page, hash);
             yield_cpu_if_due();
         }
+        compression_time += start_time.elapsed();
     }
-    Ok(())
+    Ok(compression_time)
 }

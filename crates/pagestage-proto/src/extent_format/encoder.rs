@@ -29,6 +29,11 @@ impl ExtentEncoder {
         }
     }
 
+    /// Changes the codec of the following extents.
+    pub fn set_codec(&mut self, codec: Codec) {
+        self.compressor.set_codec(codec);
+    }
+
     /// Starts the extent of `blocks`.
     ///
     /// # Panics
