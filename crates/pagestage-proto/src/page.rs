@@ -67,22 +67,24 @@ impl PageImage {
         }
     }
 
-    /// Returns the image of the payload of an extent's frame, without decoding it.
-    pub(crate) fn from_payload(hash: PageHash, encoding: u8, payload: &[u8]) -> Self {
+    /// Returns the image of the payload of an extent's frame. It decodes only a payload that is too
+    /// long for a compressed image, and returns `None` if that fails.
+    pub(crate) fn from_payload(hash: PageHash, encoding: u8, payload: &[u8]) -> Option<Self> {
         let mut image = Self {
             hash,
             data: Bytes::new(),
         };
         let mut data = Vec::with_capacity(payload.len() + IMAGE_OVERHEAD_BYTES);
-        if payload.len() == PAGE_SIZE {
-            data.extend_from_slice(payload);
-        } else {
+        if payload.len() + IMAGE_OVERHEAD_BYTES < PAGE_SIZE {
             data.push(encoding);
             data.extend_from_slice(payload);
             data.extend(image.compute_checksum(&data));
+        } else {
+            data.resize(PAGE_SIZE, 0);
+            decode_payload(encoding, payload, hash, &mut data).then_some(())?;
         }
         image.data = data.into();
-        image
+        Some(image)
     }
 
     /// Compresses the image, unless it is compressed already or would shrink too little.
@@ -257,6 +259,18 @@ mod tests {
                 data: create_image(compressed_bytes).data,
             };
             assert_eq!(compress_image(image, Codec::Zstd).decompress(), None);
+        }
+    }
+
+    #[test]
+    fn frame_payload_of_any_length_becomes_its_page_or_is_refused() {
+        for random_bytes in PAGE_SIZE - 100..=PAGE_SIZE {
+            let raw = create_image(random_bytes);
+            let payload = lz4_flex::block::compress(&raw.data);
+            let image = PageImage::from_payload(raw.hash, 2, &payload).unwrap();
+            assert_eq!(image.decompress().as_ref(), Some(&raw));
+            let mismatched = PageImage::from_payload(PageHash(1), 2, &payload);
+            assert_eq!(mismatched.and_then(|image| image.decompress()), None);
         }
     }
 

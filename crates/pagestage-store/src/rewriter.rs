@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
 use pagestage_client::StoreClient;
-use pagestage_client::bulk::{PublishControl, UploadConfig, Uploader};
+use pagestage_client::bulk::{PublishControl, UploadConfig, UploadError, Uploader};
+use pagestage_proto::admin::GroupId;
+use pagestage_proto::bulk::EXTENT_COPY_COUNT;
 use pagestage_proto::extent_format::ExtentEncoder;
 use pagestage_proto::{BuildId, DatabaseId, ExtentDescriptor, Lsn, Manifest, StoreError};
 use pagestage_scheduler::lower_thread_priority;
@@ -166,6 +168,7 @@ fn run_rewrite(
     // The end command releases the logged images, so a copy that was lost since its upload must
     // not count (P5).
     service.bulk.verify_manifest(build, &mut manifest)?;
+    (manifest.extents.iter()).try_for_each(|extent| check_copy_count(service, extent))?;
     pagestage_fault::hit("store.rewrite.verified");
     let page_count = (manifest.extents.iter()).map(|extent| u64::from(extent.block_count));
     let page_count = page_count.sum();
@@ -173,6 +176,21 @@ fn run_rewrite(
     pagestage_fault::hit("store.rewrite.committed");
     (service.groups.context.metrics.rewritten_pages).inc_by(page_count);
     Ok(())
+}
+
+/// Fails if `extent` has fewer copies than the logged images that it replaces have on reachable
+/// nodes. Unlike a build, a rewrite can wait for a node that is full or slow.
+fn check_copy_count(service: &Service, extent: &ExtentDescriptor) -> Result<(), StoreError> {
+    let (groups, state) = (&service.groups, service.groups.metadata.get_state());
+    let replicas = state.get_replicas(GroupId::Database(extent.id.build.database));
+    let reachable_replicas = (replicas.iter()).filter(|node| groups.liveness.is_reachable(**node));
+    let required_count = reachable_replicas.count().min(EXTENT_COPY_COUNT);
+    match extent.holders.len() {
+        copy_count if copy_count < required_count => Err(build_unavailable_error(format!(
+            "an extent has {copy_count} of {required_count} required copies"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the extents that became durable. Fails if there are ranges and none did.
@@ -207,11 +225,17 @@ fn upload_ranges(
             let fetch_extent = |extent: &_| service.bulk.fetch_extent(extent);
             let encoded = plan.encode_range(build, index, &mut encoder, fetch_extent);
             let result = encoded.and_then(|(header, bytes)| {
-                let holders = uploader.store_extent(header.id, bytes).map_err(|error| {
-                    control.cancel();
-                    build_unavailable_error(error)
-                })?;
-                Ok(header.to_descriptor(holders))
+                let extent = match uploader.store_extent(header.id, bytes) {
+                    Err(error @ UploadError::Corrupt(_)) => {
+                        let detail = error.to_string();
+                        return Err(StoreError::Corrupt { detail });
+                    }
+                    result => result.map(|holders| header.to_descriptor(holders)),
+                };
+                // The other ranges would fail in the same way.
+                (extent.map_err(build_unavailable_error))
+                    .and_then(|extent| check_copy_count(service, &extent).map(|()| extent))
+                    .inspect_err(|_| control.cancel())
             });
             pagestage_fault::hit("store.rewrite.uploaded");
             sender

@@ -306,11 +306,8 @@ impl FrameRange<'_> {
             .map(|(block, bytes)| {
                 let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
                 let frame = Frame::parse(self.id, block, input)?;
-                Ok(PageImage::from_payload(
-                    frame.hash,
-                    frame.encoding,
-                    frame.payload,
-                ))
+                PageImage::from_payload(frame.hash, frame.encoding, frame.payload)
+                    .ok_or(ExtentFormatError::PageMismatch(block))
             })
             .collect()
     }

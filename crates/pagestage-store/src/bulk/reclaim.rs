@@ -140,7 +140,11 @@ fn remove_unneeded_extents(
         }
         if descriptor.is_none() {
             node.storage.remove_extent(extent.header().id);
-            pace_reclamation(node, extent.get_stored_bytes())?;
+            match build.generation.is_rewrite() {
+                // Rewrites supersede extents at the rate of an upload, for as long as writes continue.
+                true => node.wait_for_credit(Work::Deletion, extent.get_stored_bytes())?,
+                false => pace_reclamation(node, extent.get_stored_bytes())?,
+            }
         }
     }
     if node.is_draining(map) {

@@ -236,6 +236,12 @@ impl PageIndex {
             .filter(move |(version, _)| Some(*version) > cursor)
     }
 
+    /// Yields the entries from `first` on.
+    pub fn iter_from(&self, first: PageVersion) -> impl Iterator<Item = PageEntry> {
+        (self.get(&first).map(|image| (first, image)).into_iter())
+            .chain(self.iter_after(Some(first)))
+    }
+
     /// Sets the image of `version`, and returns the one that it replaces.
     pub fn insert(&mut self, version: PageVersion, image: StoredImage) -> Option<StoredImage> {
         let mut entries = self.unpack_leaf(&version);

@@ -1,20 +1,22 @@
 //! Chooses the ranges that a rewrite stores, and encodes their extents (R10).
 //! journal/cold-pages.md has the reasons for the thresholds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use pagestage_proto::extent_format::{ExtentEncoder, ExtentHeader, ExtentIndex};
 use pagestage_proto::{
     BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, Lsn, MAX_READ_BLOCKS, PageImage,
-    PageRange, PageRun, ReadPoint, RelationId, StoreError,
+    PageRange, PageRun, RelationId, StoreError,
 };
+use pagestage_scheduler::yield_cpu_if_due;
 
 use super::cold::RangeVersion;
 use super::command::Command;
+use super::page_index::PageVersion;
 use super::relation::{NO_END_LSN, Relation};
 use super::rewrite::RewriteTarget;
-use super::storage::Storage;
+use super::storage::{Storage, Version};
 use super::view::View;
 
 /// A range is rewritten once one in this many of its blocks has a cold image. Each logged page
@@ -81,8 +83,39 @@ fn select_ranges(
     ranges
 }
 
+/// Returns `version` with only the image files that `ranges` of `relation` use. Compaction can
+/// neither reuse a file that a view holds nor pace its deletion.
+fn narrow_version(
+    version: &Version,
+    relation: &Relation,
+    ranges: &[(Fork, Range<u32>)],
+) -> Version {
+    let mut file_ids = BTreeSet::new();
+    for (fork, blocks) in ranges {
+        let first = PageVersion {
+            fork: *fork,
+            block: BlockNumber(blocks.start),
+            lsn: PageVersion::BUILD_LSN,
+        };
+        let entries = (relation.pages.iter_from(first))
+            .take_while(|(found, _)| found.fork == *fork && found.block.0 < blocks.end);
+        file_ids.extend(
+            entries
+                .filter(|(_, image)| !image.is_zero())
+                .map(|(_, image)| image.file),
+        );
+    }
+    Version {
+        state: version.state.clone(),
+        files: (file_ids
+            .into_iter()
+            .map(|id| (id, version.files[&id].clone())))
+        .collect(),
+    }
+}
+
 /// A rewrite that is due. It reads the version of the replica in which it was planned, so it stays
-/// valid while the horizon advances, and keeps compacted image files allocated until it is dropped.
+/// valid while the horizon advances.
 #[derive(Debug)]
 pub struct RewritePlan<'a> {
     view: View<'a>,
@@ -125,10 +158,10 @@ impl<'a> RewritePlan<'a> {
             let end_block = fork_size.min(first_block.saturating_add(range_size));
             (first_block < end_block).then_some((fork, first_block..end_block))
         };
+        let ranges = Vec::from_iter(starts.into_iter().filter_map(to_range));
         Some(Self {
-            ranges: starts.into_iter().filter_map(to_range).collect(),
-            // A view of a later version serves `lsn` or refuses it. It never answers differently.
-            view: View::new(storage, ReadPoint::ProvisionalAt(lsn), Duration::ZERO).ok()?,
+            view: View::from_version(storage, narrow_version(&version, relation, &ranges), lsn),
+            ranges,
             target: RewriteTarget {
                 relation: id,
                 lsn,
@@ -198,6 +231,7 @@ impl<'a> RewritePlan<'a> {
                 };
                 images.iter().for_each(|image| writer.push_image(image));
                 block += images.len() as u32;
+                yield_cpu_if_due();
             }
         }
         Ok(writer.finish())

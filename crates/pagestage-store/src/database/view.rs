@@ -72,6 +72,16 @@ impl<'a> View<'a> {
         })
     }
 
+    /// Returns a view of `version` at [`ReadPoint::ProvisionalAt`] an LSN that it has applied.
+    pub(super) fn from_version(storage: &'a Storage, version: Version, lsn: Lsn) -> Self {
+        Self {
+            storage,
+            version: Arc::new(version),
+            lsn,
+            at: ReadPoint::ProvisionalAt(lsn),
+        }
+    }
+
     /// Returns the LSN that this view observes.
     pub fn get_lsn(&self) -> Lsn {
         self.lsn

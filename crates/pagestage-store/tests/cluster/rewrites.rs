@@ -87,14 +87,14 @@ fn cold_pages_spread_over_all_nodes_and_are_repaired_and_reclaimed() {
 }
 
 #[test]
-fn pages_stay_logged_until_two_nodes_have_space_for_extents() {
+fn pages_stay_logged_until_three_nodes_have_space_for_extents() {
     let mut cluster = TestCluster::start_with_config(3, |config| {
         configure_node(config);
-        config.bulk.quota = (config.node_id.0 > 0).then_some(ByteSize(0));
+        config.bulk.quota = (config.node_id.0 == 1).then_some(ByteSize(0));
     });
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(PAGE_COUNT);
-    // The only node with space receives copies, and deletes them after the abort.
+    // The nodes with space receive copies, and delete them after the abort.
     let directory = cluster.get_config_mut(0).data_directory.join("extents");
     for expects_files in [true, false] {
         wait_until(|| {
@@ -109,6 +109,14 @@ fn pages_stay_logged_until_two_nodes_have_space_for_extents() {
     cluster.stop_node(1);
     cluster.get_config_mut(1).bulk.quota = None;
     cluster.start_node(1);
-    wait_for_copies(&cluster, &[0, 1, 2], PAGE_COUNT, 2);
+    wait_for_copies(&cluster, &[0, 1, 2], PAGE_COUNT, 3);
+    verify_pages(&mut writer);
+
+    // While a replica is down, two copies are as many as the log has.
+    cluster.stop_node(2);
+    writer.append_pages(PAGE_COUNT);
+    wait_for_copies(&cluster, &[0, 1], 2 * PAGE_COUNT, 2);
+    cluster.start_node(2);
+    wait_for_copies(&cluster, &[0, 1, 2], 2 * PAGE_COUNT, 3);
     verify_pages(&mut writer);
 }
