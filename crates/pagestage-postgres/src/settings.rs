@@ -48,7 +48,7 @@ static MAX_BUILDS: IntegerSetting = IntegerSetting::new(64);
 static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
 static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
 static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
-static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(64 * 1024);
+static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
 static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 /// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);

@@ -85,7 +85,7 @@ pub struct StagingConfig {
 #[serde(deny_unknown_fields, default)]
 pub struct PageCacheConfig {
     /// Limit on the cache's disk space; zero disables the cache. It also takes at most half of the
-    /// space that is free without it. Its index takes 0.5% of this in lazily touched shared memory.
+    /// space that is free without it. Its index takes 0.9% of this in lazily touched shared memory.
     pub max_size: ByteSize,
     /// Relations with a lower number bypass the cache. A host gives such numbers to data that it
     /// does not read back.
@@ -164,7 +164,7 @@ impl Default for StagingConfig {
 impl Default for PageCacheConfig {
     fn default() -> Self {
         Self {
-            max_size: ByteSize::gib(64),
+            max_size: ByteSize::gib(32),
             min_relation_number: 0,
         }
     }

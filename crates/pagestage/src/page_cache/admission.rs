@@ -69,7 +69,8 @@ impl PageCache {
         blocks: Range<u32>,
         origin: Origin,
     ) -> Admission {
-        let resident_mask: PageMask = (self.index.find_chunk(key)).map_or(0, |slot| {
+        let slot = self.index.find_chunk(key);
+        let resident_mask: PageMask = slot.map_or(0, |slot| {
             slot.select_pages(blocks.clone(), |word| word != EMPTY_WORD)
         });
         let added_count = blocks.len() as i64 - i64::from(resident_mask.count_ones());
@@ -79,7 +80,7 @@ impl PageCache {
         let (usage, target_pages) = (&self.usage, self.usage.get_target_pages());
         let limit_pages = usage.limit_pages.load(SeqCst);
         let is_full = usage.resident_pages.load(SeqCst) + added_count > target_pages
-            || self.index.is_crowded();
+            || self.index.is_nearly_crowded();
         let needs_second_miss = is_full && origin == Origin::Miss;
         if needs_second_miss
             && !(self.miss_history).record_miss(key.fork, blocks, limit_pages as u64)

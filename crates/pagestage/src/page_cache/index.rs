@@ -5,19 +5,23 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use pagestage_proto::{Fork, Generation, PageHash, RelationId, RelationNumber};
 use pagestage_shmem::{CacheAligned, Layout, Region, Shared, shared_struct};
 
 use super::{ForkId, Usage, mix_bits};
 
-pub(super) const CHUNK_PAGES: u32 = 32;
+/// Larger chunks take less memory for contiguous pages, and more for scattered ones.
+pub(super) const CHUNK_PAGES: u32 = PageMask::BITS;
 const WAY_COUNT: usize = 16;
 
 /// A full cache needs only one slot in this many if its chunks are full. The others serve
 /// scattered hot pages.
-const SLOT_SURPLUS_FACTOR: u64 = 4;
+const SLOT_SURPLUS_FACTOR: u64 = 6;
+
+/// Slots whose tags fill one page of memory.
+const REGION_SLOTS: usize = 512;
 
 const FREE_TAG: u64 = 0;
 /// The reclaimer is clearing the slot.
@@ -37,7 +41,7 @@ pub(super) fn has_hash(word: u64) -> bool {
 }
 
 /// Bit `i` stands for the page with index `i` in its chunk.
-pub(super) type PageMask = u32;
+pub(super) type PageMask = u8;
 
 /// Returns the bit of `block`.
 #[inline]
@@ -104,17 +108,17 @@ shared_struct! {
         /// The key, for the reclaimer. It counts only if it yields the slot's tag.
         relation_number: AtomicU64,
         generation: AtomicU64,
-        fork: AtomicU32,
         number: AtomicU32,
+        fork: AtomicU8,
         /// Pages that were stored or read since the reclaimer last aged them.
-        referenced: AtomicU32,
+        referenced: AtomicU8,
         /// Pages that were read twice, or adopted. A scan does not evict them.
-        protected: AtomicU32,
+        protected: AtomicU8,
         words: [AtomicU64; CHUNK_PAGES as usize],
     }
 }
 
-const _: () = assert!(size_of::<Chunk>() == 288);
+const _: () = assert!(size_of::<Chunk>() == 88);
 
 #[derive(Clone)]
 pub(super) struct ChunkIndex {
@@ -122,6 +126,8 @@ pub(super) struct ChunkIndex {
     tags: Shared<[AtomicU64]>,
     /// The sets of a way are adjacent, so a cache that is far from full touches little memory.
     chunks: Shared<[Chunk]>,
+    /// Nonzero for each region of tags that was ever used. A sweep leaves the others untouched.
+    used_regions: Shared<[AtomicU8]>,
     usage: Shared<CacheAligned<Usage>>,
 }
 
@@ -142,7 +148,9 @@ impl ChunkIndex {
         let slot_count = (max_pages * SLOT_SURPLUS_FACTOR / u64::from(CHUNK_PAGES)) as usize;
         let slot_count = slot_count.max(1).next_multiple_of(WAY_COUNT);
         let (tags, chunks) = (layout.add_slice(slot_count), layout.add_slice(slot_count));
+        let used_regions = layout.add_slice(slot_count.div_ceil(REGION_SLOTS));
         move |region, usage| Self {
+            used_regions: region.view(used_regions),
             tags: region.view(tags),
             chunks: region.view(chunks),
             usage,
@@ -156,6 +164,11 @@ impl ChunkIndex {
     /// Returns whether the table is so full that insertions begin to find their set full.
     pub fn is_crowded(&self) -> bool {
         self.usage.chunk_count.load(SeqCst) > (self.count_slots() / 4 * 3) as i64
+    }
+
+    /// It stays true while the reclaimer keeps the table just short of crowded.
+    pub fn is_nearly_crowded(&self) -> bool {
+        self.usage.chunk_count.load(SeqCst) > (self.count_slots() / 16 * 11) as i64
     }
 
     #[inline]
@@ -174,7 +187,11 @@ impl ChunkIndex {
             }
             self.tags[*index].load(SeqCst) == tag
         };
-        let insert_chunk = || Some(self.get_slot(self.get_set(key).find(claim_slot)?, tag));
+        let insert_chunk = || {
+            let mut set = self.get_set(key);
+            self.used_regions[set.start / REGION_SLOTS].store(1, Relaxed);
+            Some(self.get_slot(set.find(claim_slot)?, tag))
+        };
         let slot = self.find_chunk(key).or_else(insert_chunk)?;
         // Also for an existing chunk: the process that inserted it may have been killed here.
         if slot.load_key() != Some(key) {
@@ -196,8 +213,21 @@ impl ChunkIndex {
     }
 
     pub fn get_used_slot(&self, index: usize) -> Option<Slot<'_>> {
-        let tag = self.tags[index].load(SeqCst);
+        let tag = self
+            .is_in_used_region(index)
+            .then(|| self.tags[index].load(SeqCst))?;
         (tag != FREE_TAG).then(|| self.get_slot(index, tag))
+    }
+
+    pub fn iter_used_slots(&self) -> impl Iterator<Item = Slot<'_>> {
+        let region_starts = (0..self.count_slots()).step_by(REGION_SLOTS);
+        (region_starts.filter(|start| self.is_in_used_region(*start)))
+            .flat_map(|start| start..self.count_slots().min(start + REGION_SLOTS))
+            .filter_map(|index| self.get_used_slot(index))
+    }
+
+    fn is_in_used_region(&self, index: usize) -> bool {
+        self.used_regions[index / REGION_SLOTS].load(Relaxed) != 0
     }
 
     #[inline]
@@ -244,7 +274,7 @@ impl<'a> Slot<'a> {
             number: RelationNumber(self.chunk.relation_number.load(SeqCst)),
             generation: Generation(self.chunk.generation.load(SeqCst)),
         };
-        let fork = Fork(self.chunk.fork.load(SeqCst) as u8);
+        let fork = Fork(self.chunk.fork.load(SeqCst));
         let key = ChunkKey::new(ForkId { relation, fork }, self.chunk.number.load(SeqCst));
         (key.get_tag() == self.expected_tag).then_some(key)
     }
@@ -253,7 +283,7 @@ impl<'a> Slot<'a> {
         let ForkId { relation, fork } = key.fork;
         self.chunk.relation_number.store(relation.number.0, SeqCst);
         self.chunk.generation.store(relation.generation.0, SeqCst);
-        self.chunk.fork.store(fork.0.into(), SeqCst);
+        self.chunk.fork.store(fork.0, SeqCst);
         self.chunk.number.store(key.number, SeqCst);
     }
 

@@ -166,15 +166,12 @@ impl<'a> Reclaimer<'a> {
                 }
             }
         }
-        if cache.usage.chunk_count.load(SeqCst) > 0 {
-            for slot in (0..cache.index.count_slots()).filter_map(|i| cache.index.get_used_slot(i))
+        for slot in cache.index.iter_used_slots() {
+            if slot
+                .load_key()
+                .is_some_and(|key| !is_live(key.fork.relation))
             {
-                if slot
-                    .load_key()
-                    .is_some_and(|key| !is_live(key.fork.relation))
-                {
-                    slot.free_chunk();
-                }
+                slot.free_chunk();
             }
         }
         // The smallest is deleted first, so that none waits behind a postponed large one.

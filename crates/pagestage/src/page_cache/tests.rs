@@ -259,7 +259,7 @@ fn scattered_pages_recycle_chunks_and_a_zero_limit_frees_everything() {
         write_page(&test.handle, TABLE, block, 1);
         test.reclaim(reclaimer);
     }
-    // The table has 64 slots. A write that finds its set full is not cached.
+    // The table has 384 slots. A write that finds its set full is not cached.
     assert!(test.get_statistics().page_cache_writes > 400);
     test.cache.set_limit(0);
     test.reclaim(reclaimer);
@@ -330,4 +330,15 @@ fn racing_fills_writes_and_evictions_never_yield_an_outdated_page() {
     });
     let statistics = test.get_statistics();
     assert!(statistics.page_cache_hits > 0 && statistics.page_cache_evictions > 0);
+}
+
+#[test]
+fn scattered_hot_pages_of_a_large_table_fill_the_cache() {
+    let test = TestCache::new(512);
+    let reclaimer = &mut Reclaimer::new(&test.cache);
+    let mut count_hits = || {
+        let blocks = (0..400).map(|index| index * 5);
+        (blocks.map(|block| test.scan(reclaimer, TABLE, block..block + 1))).sum::<usize>()
+    };
+    assert_eq!([count_hits(), count_hits()], [0, 400]);
 }
