@@ -1,24 +1,28 @@
 //! Spatial and vector tables, their indexes, and checks of those indexes.
 
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 
 use crate::Session;
 
 pub const DEFAULT_SEED: f64 = 0.5;
+pub const DEFAULT_DIMENSION_COUNT: u32 = 128;
 
-/// Creates `places` (clustered points with tags and names) and `embeddings` (clustered vectors of
-/// 128 dimensions). The contents depend only on the row counts and on `seed`, from -1 to 1.
+const FIRST_QUERY_COUNT: usize = 200;
+
+/// Creates `places` (clustered points with tags and names) and `embeddings` (clustered vectors).
+/// The contents depend only on the counts and on `seed`, from -1 to 1.
 pub fn create_tables(
     session: &mut Session,
     place_count: u32,
     embedding_count: u32,
+    dimension_count: u32,
     seed: f64,
 ) -> Result<()> {
     session.run_script(&format!(
-        "CREATE EXTENSION postgis; CREATE EXTENSION vector; SELECT setseed({seed});
+        "CREATE EXTENSION postgis; CREATE EXTENSION IF NOT EXISTS vector; SELECT setseed({seed});
          CREATE TABLE places AS
          SELECT id, md5(id || '{seed}') AS name,
                 ST_Point(170 * sin(city) + random_normal(), 80 * cos(city * 7) + random_normal())
@@ -28,7 +32,7 @@ pub fn create_tables(
                FROM generate_series(1, {place_count}) AS id) AS source;
          CREATE TABLE embeddings AS
          SELECT id, ARRAY(SELECT sin(topic * axis) + detail * cos(axis * axis) + random_normal(0, 0.5)
-                          FROM generate_series(1, 128) AS axis)::vector(128) AS embedding
+                          FROM generate_series(1, {dimension_count}) AS axis)::vector({dimension_count}) AS embedding
          FROM (SELECT id, random(1, 50) AS topic, random_normal() AS detail
                FROM generate_series(1, {embedding_count}) AS id) AS source;
          VACUUM (FREEZE, ANALYZE) places, embeddings"
@@ -81,6 +85,14 @@ impl IndexKind {
         }
     }
 
+    pub fn get_table(self) -> &'static str {
+        if self.is_approximate() {
+            "embeddings"
+        } else {
+            "places"
+        }
+    }
+
     pub fn is_approximate(self) -> bool {
         matches!(self, Self::Hnsw | Self::HnswSpilled | Self::Ivfflat)
     }
@@ -124,6 +136,47 @@ impl IndexKind {
             index_bytes: session
                 .query_value(&format!("SELECT pg_relation_size('{}')", self.get_name()))?,
         })
+    }
+
+    /// Returns the time of 200 index queries, each for the neighborhood of another row. An exact
+    /// index must return that row, and an approximate one most of them.
+    pub fn time_first_queries(self, session: &mut Session) -> Result<Duration> {
+        let (column, condition) = match self {
+            Self::Btree => ("name", "WHERE name >= '$key' ORDER BY name LIMIT 20"),
+            Self::Gin => ("tags[3:]", "WHERE tags @> '$key'"),
+            _ if self.is_approximate() => ("embedding", "ORDER BY embedding <-> '$key' LIMIT 10"),
+            _ => (
+                "location",
+                "WHERE location && ST_Expand('$key'::geometry, 0.02)",
+            ),
+        };
+        let table = self.get_table();
+        let rows = session.query_rows(&format!(
+            "SELECT id, {column}::text FROM {table} ORDER BY id LIMIT {FIRST_QUERY_COUNT}"
+        ))?;
+        let format_query = |row: &postgres::Row| {
+            format!(
+                "SELECT id FROM {table} {}",
+                condition.replace("$key", row.get(1))
+            )
+        };
+        // This checks the plan, and loads the libraries and the catalog entries.
+        session.query_with_index::<i32>(self.get_name(), &format_query(&rows[0]))?;
+        session.run_statement("SET enable_seqscan = off")?;
+        let (start_time, mut found_count) = (Instant::now(), 0);
+        for row in &rows {
+            let ids: Vec<i32> = session.query_column(&format_query(row))?;
+            found_count += usize::from(ids.contains(&row.get(0)));
+        }
+        let duration = start_time.elapsed();
+        session.run_statement("RESET enable_seqscan")?;
+        let min_count = rows.len() / if self.is_approximate() { 2 } else { 1 };
+        ensure!(
+            found_count >= min_count,
+            "{self:?} finds {found_count} of {} rows by their own keys",
+            rows.len()
+        );
+        Ok(duration)
     }
 
     /// Compares an exact index with sequential scans, for a narrow and a wide predicate. Returns

@@ -1,11 +1,15 @@
-//! Rebuilds a spatial and a vector index under pgbench traffic, and checks the results.
+//! Rebuilds a spatial and a vector index under pgbench traffic, beside stock PostgreSQL, and
+//! checks the results.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::dataset::{self, IndexKind};
+use crate::dataset::{self, BuildMeasurement, IndexKind};
 use crate::run_directory::get_program;
-use crate::{Pgbench, Testbed};
+use crate::{Pgbench, Server, Testbed};
 
+const SETTINGS: &str = "shared_buffers = 32MB";
 const PLACE_COUNT: u32 = 2_000_000;
 const EMBEDDING_COUNT: u32 = 60_000;
 const TRANSACTIONS_PER_SECOND: u32 = 200;
@@ -19,44 +23,34 @@ pub struct DemoOptions {
     keep: bool,
 }
 
+/// The times of one index's rebuild.
+struct RebuildTimes {
+    build: BuildMeasurement,
+    first_query_time: Duration,
+    pgbench_p99_ms: f64,
+}
+
 pub fn run_demo(options: &DemoOptions) -> Result<()> {
-    println!("Starting three store nodes, and PostgreSQL with 32 MB of shared buffers");
-    let mut testbed = Testbed::create("shared_buffers = 32MB")?;
+    println!("Starting three store nodes, PostgreSQL on them, and stock PostgreSQL on local disk");
+    let mut testbed = Testbed::create(SETTINGS)?;
     testbed.start_server()?;
-    let mut session = testbed.connect()?;
+    let mut stock = Server::initialize(testbed.directory.get_path().join("stock"))?;
+    stock.append_settings(SETTINGS)?;
+    stock.start()?;
     println!("Loading {PLACE_COUNT} points and {EMBEDDING_COUNT} vectors, and indexing them");
-    dataset::create_tables(
-        &mut session,
-        PLACE_COUNT,
-        EMBEDDING_COUNT,
-        dataset::DEFAULT_SEED,
-    )?;
-    Pgbench::create_tables(&testbed.server, 10)?;
-    for index in INDEXES {
-        index.create_index(&mut session)?;
-    }
+    std::thread::scope(|scope| {
+        let stock_loader = scope.spawn(|| load_tables(&stock));
+        load_tables(&testbed.server)?;
+        stock_loader.join().expect("loading does not panic")
+    })?;
 
     println!(
-        "Rebuilding both indexes concurrently under {} pgbench clients",
+        "Rebuilding both indexes concurrently under {} pgbench clients, on one server at a time",
         Pgbench::CLIENT_COUNT
     );
-    let pgbench = Pgbench::start(&testbed.server, TRANSACTIONS_PER_SECOND)?;
-    let builds = INDEXES.map(|index| index.rebuild_index(&mut session));
-    let traffic = pgbench.stop()?;
-    for (index, build) in INDEXES.into_iter().zip(builds) {
-        let build = build?;
-        println!(
-            "  {:<20} {:>4} MB in {:>5.1} s, pgbench p99 {:.1} ms",
-            index.get_name(),
-            build.index_bytes / 1_000_000,
-            build.seconds,
-            traffic.compute_p99_ms(&build.interval)
-        );
-    }
-    println!(
-        "  pgbench ran {} transactions without an error",
-        traffic.count_transactions()
-    );
+    let stock_times = rebuild_indexes(&stock)?;
+    stock.stop()?;
+    print_times(&rebuild_indexes(&testbed.server)?, &stock_times);
 
     println!("Killing the server and all store nodes, and restarting them");
     testbed.server.kill()?;
@@ -69,6 +63,56 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
         print_instructions(&testbed);
     }
     Ok(())
+}
+
+fn load_tables(server: &Server) -> Result<()> {
+    let mut session = server.connect()?;
+    dataset::create_tables(
+        &mut session,
+        PLACE_COUNT,
+        EMBEDDING_COUNT,
+        dataset::DEFAULT_DIMENSION_COUNT,
+        dataset::DEFAULT_SEED,
+    )?;
+    Pgbench::create_tables(server, 10)?;
+    session.run_script("CREATE INDEX ON places (id); CREATE INDEX ON embeddings (id)")?;
+    for index in INDEXES {
+        index.create_index(&mut session)?;
+    }
+    session.run_statement("CHECKPOINT")
+}
+
+fn rebuild_indexes(server: &Server) -> Result<Vec<RebuildTimes>> {
+    let mut session = server.connect()?;
+    let rebuild_index = |index: IndexKind| {
+        let pgbench = Pgbench::start(server, TRANSACTIONS_PER_SECOND)?;
+        let build = index.rebuild_index(&mut session)?;
+        Ok(RebuildTimes {
+            first_query_time: index.time_first_queries(&mut session)?,
+            pgbench_p99_ms: pgbench.stop()?.compute_p99_ms(&build.interval),
+            build,
+        })
+    };
+    INDEXES.into_iter().map(rebuild_index).collect()
+}
+
+fn print_times(times: &[RebuildTimes], stock_times: &[RebuildTimes]) {
+    println!(
+        "  {:<30} {:<10} {:>8} {:>18} {:>12}",
+        "", "", "rebuild", "first 200 queries", "pgbench p99"
+    );
+    for (index, (times, stock_times)) in INDEXES.iter().zip(times.iter().zip(stock_times)) {
+        let megabytes = times.build.index_bytes / 1_000_000;
+        let title = format!("{}, {megabytes} MB", index.get_name());
+        for (title, name, times) in [(&*title, "pagestage", times), ("", "stock", stock_times)] {
+            println!(
+                "  {title:<30} {name:<10} {:>6.1} s {:>15} ms {:>9.1} ms",
+                times.build.seconds,
+                times.first_query_time.as_millis(),
+                times.pgbench_p99_ms
+            );
+        }
+    }
 }
 
 fn check_indexes(testbed: &Testbed) -> Result<()> {

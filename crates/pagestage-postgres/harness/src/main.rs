@@ -8,7 +8,7 @@ use pagestage_postgres_harness::{bench, demo, differential, kill_run};
 enum Command {
     /// Rebuild a spatial and a vector index under pgbench traffic, and check the results.
     Demo(demo::DemoOptions),
-    /// Compare build time and foreground latency with stock PostgreSQL.
+    /// Compare index rebuilds, queries and bulk operations with stock PostgreSQL.
     Bench(bench::BenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
     Kill(kill_run::KillOptions),

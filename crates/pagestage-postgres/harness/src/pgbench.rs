@@ -1,4 +1,4 @@
-//! Foreground traffic: pgbench's TPC-B-like transaction.
+//! Foreground traffic from pgbench.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -17,8 +17,15 @@ pub struct Pgbench {
     log_directory: TempDir,
 }
 
-/// The scheduled start and the latency of each transaction. Latency counts from that start.
-pub struct TrafficReport(Vec<(SystemTime, Duration)>);
+pub struct TrafficReport(Vec<Transaction>);
+
+#[derive(Clone, Copy)]
+struct Transaction {
+    script_index: usize,
+    /// The scheduled start, from which `latency` counts.
+    start_time: SystemTime,
+    latency: Duration,
+}
 
 impl Pgbench {
     pub const CLIENT_COUNT: i64 = 64;
@@ -33,22 +40,34 @@ impl Pgbench {
         .map(drop)
     }
 
-    /// Starts open-loop traffic, and returns when all clients are connected.
+    /// Starts open-loop TPC-B-like traffic, and returns when all clients are connected.
     pub fn start(server: &Server, transactions_per_second: u32) -> Result<Self> {
+        Self::start_scripts(
+            server,
+            Self::CLIENT_COUNT,
+            Some(transactions_per_second),
+            &[],
+        )
+    }
+
+    /// Like [`Self::start`], with `scripts` and their weights. Without a rate, the loop is closed.
+    pub fn start_scripts(
+        server: &Server,
+        expected_client_count: i64,
+        transactions_per_second: Option<u32>,
+        scripts: &[(String, u32)],
+    ) -> Result<Self> {
         let log_directory = TempDir::new_in(server.get_directory())?;
-        let process = server
-            .create_client_command("pgbench")
-            .args([
-                "--no-vacuum",
-                "--protocol=prepared",
-                "--jobs=4",
-                "--time=1000000",
-                "--log",
-            ])
-            .args([
-                format!("--client={}", Self::CLIENT_COUNT),
-                format!("--rate={transactions_per_second}"),
-            ])
+        let mut command = server.create_client_command("pgbench");
+        for (index, (script, weight)) in scripts.iter().enumerate() {
+            fs::write(log_directory.path().join(format!("script_{index}")), script)?;
+            command.arg(format!("--file=script_{index}@{weight}"));
+        }
+        let process = command
+            .args(["--no-vacuum", "--protocol=prepared", "--jobs=4"])
+            .args(["--time=1000000", "--log"])
+            .arg(format!("--client={expected_client_count}"))
+            .args(transactions_per_second.map(|rate| format!("--rate={rate}")))
             .current_dir(&log_directory)
             .stdout(Stdio::null())
             .stderr(File::create(log_directory.path().join("errors"))?)
@@ -58,7 +77,7 @@ impl Pgbench {
             let client_count =
                 session.count_rows("pg_stat_activity WHERE application_name = 'pgbench'")?;
             ensure!(
-                client_count >= Self::CLIENT_COUNT,
+                client_count >= expected_client_count,
                 "only {client_count} pgbench clients are connected"
             );
             Ok(())
@@ -80,10 +99,17 @@ impl Pgbench {
             "pgbench failed ({status}):\n{}",
             fs::read_to_string(&errors_path)?
         );
-        fs::remove_file(errors_path)?;
         let mut transactions = Vec::new();
         for entry in fs::read_dir(&self.log_directory)? {
-            for line in fs::read_to_string(entry?.path())?.lines() {
+            let entry = entry?;
+            if !entry
+                .file_name()
+                .as_encoded_bytes()
+                .starts_with(b"pgbench_log")
+            {
+                continue;
+            }
+            for line in fs::read_to_string(entry.path())?.lines() {
                 transactions.push(
                     parse_log_line(line)
                         .with_context(|| format!("failed pgbench transaction: {line}"))?,
@@ -94,7 +120,7 @@ impl Pgbench {
     }
 }
 
-fn parse_log_line(line: &str) -> Option<(SystemTime, Duration)> {
+fn parse_log_line(line: &str) -> Option<Transaction> {
     let fields: Vec<u64> = line
         .split(' ')
         .take(6)
@@ -104,7 +130,7 @@ fn parse_log_line(line: &str) -> Option<(SystemTime, Duration)> {
         _client,
         _number,
         latency_micros,
-        _script,
+        script_index,
         end_seconds,
         end_micros,
     ] = fields[..]
@@ -112,10 +138,11 @@ fn parse_log_line(line: &str) -> Option<(SystemTime, Duration)> {
         return None;
     };
     let start_micros = end_seconds * 1_000_000 + end_micros - latency_micros;
-    Some((
-        SystemTime::UNIX_EPOCH + Duration::from_micros(start_micros),
-        Duration::from_micros(latency_micros),
-    ))
+    Some(Transaction {
+        script_index: script_index as usize,
+        start_time: SystemTime::UNIX_EPOCH + Duration::from_micros(start_micros),
+        latency: Duration::from_micros(latency_micros),
+    })
 }
 
 impl TrafficReport {
@@ -123,13 +150,26 @@ impl TrafficReport {
         self.0.len()
     }
 
-    /// Returns the p99 latency of the transactions scheduled in `interval`; NaN if there are none.
+    /// Returns the transactions of one script.
+    pub fn select_script(&self, script_index: usize) -> Self {
+        let mut transactions = self.0.clone();
+        transactions.retain(|transaction| transaction.script_index == script_index);
+        Self(transactions)
+    }
+
     pub fn compute_p99_ms(&self, interval: &Range<SystemTime>) -> f64 {
-        let in_interval = self.0.iter().filter(|(start, _)| interval.contains(start));
-        let mut latencies: Vec<_> = in_interval.map(|(_, latency)| latency).collect();
+        self.compute_percentile_ms(99, interval)
+    }
+
+    /// Returns a latency of the transactions scheduled in `interval`; NaN if there are none.
+    pub fn compute_percentile_ms(&self, percentile: usize, interval: &Range<SystemTime>) -> f64 {
+        let mut latencies: Vec<_> = (self.0.iter())
+            .filter(|transaction| interval.contains(&transaction.start_time))
+            .map(|transaction| transaction.latency)
+            .collect();
         latencies.sort_unstable();
         latencies
-            .get(latencies.len() * 99 / 100)
+            .get(latencies.len() * percentile / 100)
             .map_or(f64::NAN, |latency| latency.as_secs_f64() * 1e3)
     }
 }

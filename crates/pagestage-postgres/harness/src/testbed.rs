@@ -79,14 +79,7 @@ impl Testbed {
     /// Starts the server for the first time, and creates the tablespace.
     pub fn start_server(&mut self) -> Result<()> {
         self.server.start()?;
-        let location = self.server.get_directory().join("tablespace");
-        fs::create_dir(&location)?;
-        self.connect()?.run_script(&format!(
-            "CREATE EXTENSION pagestage; CREATE EXTENSION amcheck;
-             CREATE TABLESPACE pagestage LOCATION '{}';
-             ALTER DATABASE postgres SET default_tablespace = pagestage",
-            location.display()
-        ))
+        create_store_tablespace(&self.server)
     }
 
     /// Returns the command that restores the store's server as `server`.
@@ -190,4 +183,16 @@ impl Testbed {
         self.check_store_matches_catalog()?;
         self.wait_for_empty_staging()
     }
+}
+
+/// Creates the tablespace in the store, as the default of the database `postgres`.
+pub(crate) fn create_store_tablespace(server: &Server) -> Result<()> {
+    let location = server.get_directory().join("tablespace");
+    fs::create_dir(&location)?;
+    server.connect()?.run_script(&format!(
+        "CREATE EXTENSION pagestage; CREATE EXTENSION amcheck;
+             CREATE TABLESPACE pagestage LOCATION '{}';
+             ALTER DATABASE postgres SET default_tablespace = pagestage",
+        location.display()
+    ))
 }

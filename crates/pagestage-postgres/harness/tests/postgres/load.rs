@@ -19,6 +19,7 @@ fn start_traffic(place_count: u32, embedding_count: u32) -> Result<(Testbed, Ses
         &mut session,
         place_count,
         embedding_count,
+        dataset::DEFAULT_DIMENSION_COUNT,
         dataset::DEFAULT_SEED,
     )?;
     Pgbench::create_tables(&testbed.server, 2)?;

@@ -1,0 +1,122 @@
+//! Compares index rebuilds, queries and bulk operations in the store with stock PostgreSQL.
+
+mod deployment;
+mod operations;
+mod rebuild;
+mod report;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use self::deployment::{Configuration, Deployment};
+use self::operations::Operation;
+use self::report::Report;
+use crate::dataset::{self, IndexKind};
+
+#[derive(clap::Args)]
+pub struct BenchOptions {
+    /// Indexes to rebuild. Without this option and --operations: all of both.
+    #[arg(long, value_delimiter = ',')]
+    indexes: Vec<IndexKind>,
+    /// Other operations to time.
+    #[arg(long, value_delimiter = ',')]
+    operations: Vec<Operation>,
+    /// Configurations to compare. Ratios are to the first.
+    #[arg(long, value_delimiter = ',', default_value = "stock,staged")]
+    configurations: Vec<Configuration>,
+    /// The directory that `pagestage cluster init` wrote for a running store, readable by the
+    /// server's user [default: start a store on this machine].
+    #[arg(long)]
+    cluster: Option<PathBuf>,
+    /// With --cluster, the database of the first configuration that uses the store. Each takes the
+    /// next one, which must be empty and have its `compute-N` directory.
+    #[arg(long, default_value_t = 0, requires = "cluster")]
+    first_database: u32,
+    /// The network (CIDR) of the two standbys of `standbys`, which you start there. The server
+    /// listens on port 5432 and trusts replication connections from it [default: start them on
+    /// this machine].
+    #[arg(long)]
+    standby_network: Option<String>,
+    /// Rows of the spatial table, and of the table of `--operations scans`.
+    #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1000..))]
+    places: u32,
+    /// Rows of the vector table.
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1000..))]
+    embeddings: u32,
+    /// Dimensions of each vector.
+    #[arg(long, default_value_t = dataset::DEFAULT_DIMENSION_COUNT)]
+    dimensions: u32,
+    /// Seed of the tables' contents, from -1 to 1.
+    #[arg(long, default_value_t = dataset::DEFAULT_SEED)]
+    seed: f64,
+    #[arg(long, default_value = "128MB")]
+    shared_buffers: String,
+    /// A line for postgresql.conf. Can be repeated.
+    #[arg(long)]
+    setting: Vec<String>,
+    /// Transactions per second on the indexed table during a rebuild; 0 for none.
+    #[arg(long, default_value_t = 1000)]
+    rate: u32,
+    /// Runs of each index and operation in each configuration. The configurations alternate.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    repeats: u32,
+}
+
+/// The name and the value of each figure of one run.
+type Figures = Vec<(String, f64)>;
+
+pub fn run_bench(options: &BenchOptions) -> Result<()> {
+    let (indexes, operations) = match (&options.indexes[..], &options.operations[..]) {
+        ([], []) => (IndexKind::value_variants(), Operation::value_variants()),
+        selection => selection,
+    };
+    let mut deployments = deployment::start_deployments(options)?;
+    let mut report = Report::new(options.configurations.iter().copied().map(format_value));
+    if !indexes.is_empty() {
+        eprintln!("Loading the tables");
+        run_on_all(&deployments, |deployment| {
+            rebuild::create_tables(&deployment.server, options, indexes)
+        })?;
+    }
+    for &index in indexes {
+        run_on_all(&deployments, |deployment| {
+            let mut session = deployment.server.connect()?;
+            index.create_index(&mut session).map(drop)
+        })?;
+        report.measure_case(&format_value(index), options.repeats, |column| {
+            rebuild::measure_rebuild(&deployments[column].server, index, options.rate)
+        })?;
+        run_on_all(&deployments, |deployment| {
+            index.drop_index(&mut deployment.server.connect()?)
+        })?;
+    }
+    for &operation in operations {
+        report.measure_case(&format_value(operation), options.repeats, |column| {
+            operation.measure(&mut deployments[column].server, options)
+        })?;
+    }
+    report.print_table();
+    Ok(())
+}
+
+/// Runs an untimed `step` on all deployments at once.
+fn run_on_all(
+    deployments: &[Deployment],
+    step: impl Fn(&Deployment) -> Result<()> + Sync,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (deployments.iter())
+            .map(|deployment| scope.spawn(|| step(deployment)))
+            .collect();
+        (threads.into_iter()).try_for_each(|thread| thread.join().expect("a step does not panic"))
+    })
+}
+
+fn format_value(value: impl ValueEnum) -> String {
+    value
+        .to_possible_value()
+        .map(|value| value.get_name().to_owned())
+        .unwrap_or_default()
+}
