@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 
-use crate::pool::{ConnectionPool, Ticket};
+use crate::pool::{ConnectionPool, Ticket, count_requested_blocks};
 use crate::verification::verify_response;
 use crate::{ClientError, Route};
 
@@ -96,7 +96,10 @@ impl<'a> Call<'a> {
         interrupt_check: Option<&InterruptCheck>,
     ) -> Result<Response, ClientError> {
         match self.pool.take_prefetch(self.request) {
-            Some((ticket, None)) => self.track_attempt(ticket),
+            // Otherwise each prefetch that a paused node owes would cost a hedge delay.
+            Some((ticket, None)) if !self.pool.was_silent(ticket.node) => {
+                self.track_attempt(ticket)
+            }
             Some((_, Some(Ok(response)))) => {
                 if let Ok(response) = verify_response(self.request, response) {
                     return Ok(response);
@@ -122,16 +125,15 @@ impl<'a> Call<'a> {
     }
 
     fn postpone_hedge(&mut self) {
+        let block_count = count_requested_blocks(self.request);
         let expected_duration = match *self.request {
-            Request::ReadPages { range, .. } => HEDGE_DELAY_PER_BLOCK * range.block_count,
-            Request::ReadExtent { block_count, .. } => HEDGE_DELAY_PER_BLOCK * block_count,
             Request::WaitForLsn { timeout_ms, .. } => {
                 Duration::from_millis(timeout_ms.into()).min(FALLBACK_DELAY)
             }
-            _ if matches!(self.route, Route::Leader(_)) => {
+            _ if matches!(self.route, Route::Leader(_)) && block_count == 0 => {
                 self.pool.leader_latency.get_hedge_delay()
             }
-            _ => Duration::ZERO,
+            _ => HEDGE_DELAY_PER_BLOCK * block_count,
         };
         self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration;
     }

@@ -23,5 +23,6 @@ pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
 pub use pagestage_transport::{NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker};
+pub use pool::MAX_PREFETCH_COUNT;
 pub use reader_lease::LeaseKeeper;
 pub use routing::Route;

@@ -13,7 +13,13 @@ use crate::read_credit::ReadDebts;
 use crate::routing::RoutingTable;
 
 /// Prefetched requests that are kept; the oldest is forgotten first.
-const MAX_PREFETCH_COUNT: usize = 64;
+pub const MAX_PREFETCH_COUNT: usize = 512;
+/// Bounds the memory of unclaimed responses. A block in an extent can take two requests.
+const MAX_PREFETCH_BLOCKS: u32 = 4096;
+
+/// Responses that the preferred node must owe beyond another's before that one gets a prefetch. A
+/// short scan thus opens no further connection.
+const PREFERRED_NODE_BACKLOG: usize = 2;
 
 /// How long a node that failed is tried last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
@@ -60,6 +66,15 @@ pub(crate) struct ConnectionPool {
     prefetches: VecDeque<Prefetch>,
     next_sequence: u64,
     last_idle_check_time: Instant,
+}
+
+/// Returns the number of blocks that `request` reads.
+pub(crate) fn count_requested_blocks(request: &Request) -> u32 {
+    match request {
+        Request::ReadPages { range, .. } => range.block_count,
+        Request::ReadExtent { block_count, .. } => *block_count,
+        _ => 0,
+    }
 }
 
 /// It probes, because a name lookup without a free descriptor does not report that cause.
@@ -243,6 +258,11 @@ impl ConnectionPool {
         self.failure_times.insert(node, Instant::now());
     }
 
+    /// Like [`Self::is_silent`], as of the last receive.
+    pub(crate) fn was_silent(&self, node: StoreNodeId) -> bool {
+        (self.connections.get(&node)).is_some_and(|entry| entry.silent_since.is_some())
+    }
+
     /// Returns whether `node` has sent nothing since a request to it was abandoned.
     pub(crate) fn is_silent(&mut self, node: StoreNodeId) -> bool {
         if let Some(entry) = self.connections.get(&node)
@@ -276,39 +296,58 @@ impl ConnectionPool {
             .copied()
     }
 
-    /// Sends `request` ahead of its call. The response must be valid at any later time.
-    pub(crate) fn start_prefetch(&mut self, candidates: &[StoreNodeId], request: Request) {
-        if self
-            .prefetches
-            .iter()
-            .any(|prefetch| prefetch.request == request)
-        {
-            return;
+    /// Moves the responses that have arrived from `node` to their prefetches, and returns how many
+    /// it still owes.
+    fn measure_backlog(&mut self, node: StoreNodeId) -> usize {
+        let get_backlog =
+            |pool: &Self| (pool.connections.get(&node)).map_or(0, |entry| entry.pending.len());
+        // No request has this sequence.
+        if get_backlog(self) > 0 && self.poll_response(Ticket { node, sequence: 0 }).is_err() {
+            self.close_connection(node);
         }
-        let Some(node) = self
-            .select_node(candidates)
-            .filter(|node| !self.is_suspect(*node))
-        else {
-            return;
-        };
-        // Responses that nobody claims are drained, so that the queue stays bounded.
-        let overflow = self
-            .connections
-            .get(&node)
-            .filter(|entry| entry.pending.len() >= MAX_PREFETCH_COUNT);
-        if let Some(oldest) = overflow.map(|entry| entry.pending[0]) {
-            self.prefetches.retain(|prefetch| prefetch.ticket != oldest);
-            match self.poll_response(oldest) {
-                Ok(Some(_)) => {}
-                Ok(None) => return,
-                Err(_) => return self.close_connection(node),
+        get_backlog(self)
+    }
+
+    /// Returns the candidate with the least backlog, so that a scan uses each node's connection in
+    /// proportion to its rate. Unclaimed responses are drained, so the queues stay bounded.
+    fn select_prefetch_node(&mut self, candidates: &[StoreNodeId]) -> Option<StoreNodeId> {
+        let mut best: Option<(usize, StoreNodeId)> = None;
+        for &node in candidates {
+            let backlog = self.measure_backlog(node);
+            let cost = backlog + best.map_or(0, |_| PREFERRED_NODE_BACKLOG);
+            if backlog < MAX_PREFETCH_COUNT
+                && best.is_none_or(|(best_cost, _)| cost < best_cost)
+                && !self.is_suspect(node)
+            {
+                best = Some((cost, node));
             }
         }
+        best.map(|(_, node)| node)
+    }
+
+    /// Returns the node to which `request` was sent ahead of its call.
+    pub(crate) fn find_prefetch_node(&self, request: &Request) -> Option<StoreNodeId> {
+        let prefetch = (self.prefetches.iter()).find(|prefetch| prefetch.request == *request)?;
+        Some(prefetch.ticket.node)
+    }
+
+    /// Sends `request` ahead of its call. The response must be valid at any later time.
+    pub(crate) fn start_prefetch(&mut self, candidates: &[StoreNodeId], request: Request) {
+        if self.find_prefetch_node(&request).is_some() {
+            return;
+        }
+        let Some(node) = self.select_prefetch_node(candidates) else {
+            return;
+        };
         let Ok(ticket) = self.send_request(node, &request) else {
             return self.close_connection(node);
         };
-        if self.prefetches.len() == MAX_PREFETCH_COUNT {
-            self.prefetches.pop_front();
+        let count_blocks = |prefetch: &Prefetch| count_requested_blocks(&prefetch.request);
+        let mut block_count: u32 = self.prefetches.iter().map(count_blocks).sum();
+        while (self.prefetches.len() >= MAX_PREFETCH_COUNT || block_count >= MAX_PREFETCH_BLOCKS)
+            && let Some(oldest) = self.prefetches.pop_front()
+        {
+            block_count -= count_blocks(&oldest);
         }
         self.prefetches.push_back(Prefetch {
             request,

@@ -131,7 +131,7 @@ impl StoreClient {
             for range in split_range(range) {
                 self.pool
                     .start_prefetch(&candidates, Request::ReadPages { range, at });
-                self.prefetch_cached_extents(Route::Replica(range.database), range);
+                self.prefetch_cached_extents(Route::Replica(range.database), range, at);
             }
         }
     }
@@ -143,7 +143,7 @@ impl StoreClient {
         at: ReadPoint,
         output: &mut [u8],
     ) -> Result<Lsn, ClientError> {
-        self.prefetch_cached_extents(route, range);
+        self.prefetch_cached_extents(route, range, at);
         let start_time = Instant::now();
         let timeout = self.timeout;
         let can_retry = || timeout.is_none_or(|timeout| start_time.elapsed() < timeout);
@@ -199,7 +199,7 @@ impl StoreClient {
     }
 
     /// Asks the holders for the parts of `range` that the replica is not expected to have.
-    fn prefetch_cached_extents(&mut self, route: Route<'_>, range: PageRange) {
+    fn prefetch_cached_extents(&mut self, route: Route<'_>, range: PageRange, at: ReadPoint) {
         if let Some(
             request @ Request::ListExtents {
                 database, relation, ..
@@ -219,7 +219,10 @@ impl StoreClient {
         }
         for location in self.extent_cache.locate_range(range) {
             let candidates = self.pool.routing.list_candidates(route);
-            let replica = self.pool.select_node(&candidates);
+            let replica = (self
+                .pool
+                .find_prefetch_node(&Request::ReadPages { range, at }))
+            .or_else(|| self.pool.select_node(&candidates));
             if replica.is_none_or(|replica| !location.holders.contains(&replica)) {
                 (self.pool).start_prefetch(&location.holders, location.to_request(range));
             }

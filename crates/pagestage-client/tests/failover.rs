@@ -220,6 +220,33 @@ fn prefetched_pages_are_claimed_in_any_order() {
 }
 
 #[test]
+fn prefetches_go_to_other_replicas_only_while_the_first_has_a_backlog() {
+    let (release, released) = crossbeam_channel::unbounded::<()>();
+    let (report_request, requests) = crossbeam_channel::unbounded();
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        released.recv().unwrap_err();
+        serve_requests(connection, |request| {
+            if let Request::ReadPages { range, .. } = request {
+                report_request.send((range.first_block.0, node)).unwrap();
+            }
+            answer_read(request)
+        })
+    });
+    for block in 0..30 {
+        client.prefetch_pages(create_range(block, 1), AT);
+    }
+    drop(release);
+    let mut requests = Vec::from_iter(requests.iter().take(30));
+    requests.sort_unstable();
+    assert_eq!(requests[..2], [(0, 0), (1, 0)]);
+    for node in 0..3 {
+        let request_count = requests.iter().filter(|request| request.1 == node).count();
+        assert!((9..=11).contains(&request_count), "{requests:?}");
+    }
+    (0..30).for_each(|block| check_read(&mut client, block, 1).unwrap());
+}
+
+#[test]
 fn read_follows_an_extent_to_a_holder_that_has_it() {
     let extent = create_extent();
     let (_servers, mut client) = start_nodes(move |node, _, connection| {

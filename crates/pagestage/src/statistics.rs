@@ -56,6 +56,8 @@ define_statistics! {
     staged_page_writes: Counter(StagedPageWrites),
     /// Pages read from the store.
     remote_page_reads: Counter(RemotePageReads),
+    /// Reads from the store that no prefetch covered. Each waits for a whole round trip.
+    unprefetched_reads: Counter(UnprefetchedReads),
     /// Pages read from the local page cache.
     page_cache_hits: Counter(PageCacheHits),
     /// Pages that a read requested from the store because the local page cache lacked them.

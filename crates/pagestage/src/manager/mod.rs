@@ -161,6 +161,13 @@ impl StorageManager {
         Ok(())
     }
 
+    /// Returns how many appended records the store has not yet acknowledged. A host can put off
+    /// optional writes while it is high.
+    pub fn count_pending_records(&self) -> u64 {
+        let log = &self.inner.node.log;
+        (log.get_last_lsn().0).saturating_sub(log.get_durable_lsn().0)
+    }
+
     /// Returns whether `page_count` pages of `log.foreground_capacity` are free.
     pub fn has_log_space(&self, page_count: usize) -> Result<bool> {
         let node = &self.inner.node;

@@ -5,18 +5,26 @@
 
 use std::collections::VecDeque;
 
-use pagestage_client::{ClientError, StoreClient};
+use pagestage_client::{ClientError, MAX_PREFETCH_COUNT, StoreClient};
 use pagestage_proto::{BlockNumber, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page, PageRange, ReadPoint};
 
-/// Requested ranges that are kept; the oldest is forgotten first.
-const MAX_REQUESTED_RANGE_COUNT: usize = 64;
+/// This many scans can interleave, as those of a table, its index and its TOAST table do.
+const MAX_RECEIVED_RANGE_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct PrefetchBuffer {
+    /// The oldest is forgotten first.
     requested_ranges: VecDeque<(PageRange, ReadPoint)>,
-    /// The range that `pages` holds, and its observed LSN.
-    received_range: Option<(PageRange, Lsn)>,
+    /// Ordered from least to most recently used.
+    received_ranges: Vec<ReceivedRange>,
+}
+
+struct ReceivedRange {
+    range: PageRange,
+    observed_lsn: Lsn,
     pages: Vec<Page>,
+    /// Its last page has been read, so the next response reuses its memory.
+    is_consumed: bool,
 }
 
 /// Returns the index in `container` of the first block of `range`.
@@ -41,7 +49,7 @@ impl PrefetchBuffer {
             client.prefetch_pages(part, at);
             self.requested_ranges
                 .retain(|(requested, _)| *requested != part);
-            if self.requested_ranges.len() == MAX_REQUESTED_RANGE_COUNT {
+            if self.requested_ranges.len() == MAX_PREFETCH_COUNT {
                 self.requested_ranges.pop_front();
             }
             self.requested_ranges.push_back((part, at));
@@ -56,27 +64,45 @@ impl PrefetchBuffer {
         range: PageRange,
         min_lsn: Lsn,
     ) -> Result<&[Page], ClientError> {
-        if self.get_received_pages(range, min_lsn).is_empty()
+        if self.find_received_range(range, min_lsn).is_none()
             && let Some((requested, at)) = self.take_request(range)
         {
-            self.received_range = None;
-            self.pages
-                .resize(requested.block_count as usize, [0; PAGE_SIZE]);
-            match client.read_pages(requested, at, self.pages.as_flattened_mut()) {
-                Ok(lsn) => self.received_range = Some((requested, lsn)),
+            let mut pages = self.take_reusable_pages();
+            pages.resize(requested.block_count as usize, [0; PAGE_SIZE]);
+            match client.read_pages(requested, at, pages.as_flattened_mut()) {
+                Ok(observed_lsn) => self.received_ranges.push(ReceivedRange {
+                    range: requested,
+                    observed_lsn,
+                    pages,
+                    is_consumed: false,
+                }),
                 // The error may concern only blocks outside `range`, such as truncated ones.
                 Err(ClientError::Store(_)) => {}
                 Err(error) => return Err(error),
             }
         }
-        Ok(self.get_received_pages(range, min_lsn))
+        let Some((index, first_page)) = self.find_received_range(range, min_lsn) else {
+            return Ok(&[]);
+        };
+        let received = self.received_ranges.remove(index);
+        let received = self.received_ranges.push_mut(received);
+        let end_page = (received.pages.len()).min(first_page + range.block_count as usize);
+        received.is_consumed = end_page == received.pages.len();
+        Ok(&received.pages[first_page..end_page])
+    }
+
+    fn take_reusable_pages(&mut self) -> Vec<Page> {
+        let is_full = self.received_ranges.len() == MAX_RECEIVED_RANGE_COUNT;
+        let index = (self.received_ranges.iter()).position(|received| received.is_consumed);
+        (index.or(is_full.then_some(0)))
+            .map_or_else(Vec::new, |index| self.received_ranges.remove(index).pages)
     }
 
     /// A host may prefetch single blocks that its readahead has already requested.
     fn is_part_of_longer_range(&self, range: PageRange) -> bool {
         let requested = self.requested_ranges.iter().map(|(range, _)| *range);
-        let mut containers = requested.chain(self.received_range.map(|(range, _)| range));
-        containers.any(|container| {
+        let received = self.received_ranges.iter().map(|received| received.range);
+        requested.chain(received).any(|container| {
             container != range
                 && find_first_block(container, range)
                     .is_some_and(|index| index as u32 + range.block_count <= container.block_count)
@@ -89,11 +115,10 @@ impl PrefetchBuffer {
         self.requested_ranges.remove(index)
     }
 
-    fn get_received_pages(&self, range: PageRange, min_lsn: Lsn) -> &[Page] {
-        let index = (self.received_range)
-            .filter(|(_, lsn)| *lsn >= min_lsn)
-            .and_then(|(received, _)| find_first_block(received, range));
-        let pages = index.map_or(&[][..], |index| &self.pages[index..]);
-        &pages[..pages.len().min(range.block_count as usize)]
+    /// Returns the index of a current range with the first block of `range`, and that of the page.
+    fn find_received_range(&self, range: PageRange, min_lsn: Lsn) -> Option<(usize, usize)> {
+        (self.received_ranges.iter().enumerate())
+            .filter(|(_, received)| received.observed_lsn >= min_lsn)
+            .find_map(|(index, received)| Some((index, find_first_block(received.range, range)?)))
     }
 }

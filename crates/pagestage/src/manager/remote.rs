@@ -28,6 +28,9 @@ pub(super) struct RemoteReader {
     hinted_leader: Option<StoreNodeId>,
     buffer: Vec<Page>,
     prefetches: PrefetchBuffer,
+    read_count: u64,
+    /// Whether no prefetch covered a part of the last read.
+    was_unprefetched: bool,
 }
 
 impl RemoteReader {
@@ -53,6 +56,8 @@ impl RemoteReader {
             hinted_leader: None,
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
+            read_count: 0,
+            was_unprefetched: false,
         })
     }
 
@@ -68,8 +73,10 @@ impl RemoteReader {
         min_lsn: Lsn,
         mut pages: &mut [&mut Page],
     ) -> Result<(), ClientError> {
+        self.read_count += 1;
         while !pages.is_empty() {
             let images = (self.prefetches).receive_pages(&mut self.client, range, min_lsn)?;
+            self.was_unprefetched = images.is_empty();
             if images.is_empty() {
                 return self.read_pages(range, at, pages);
             }
@@ -110,6 +117,14 @@ impl RemoteReader {
             }
         }
         Ok(())
+    }
+}
+
+impl StorageManager {
+    /// Returns how often [`Self::read`] has needed the store on this attachment. A host can use it
+    /// to prefetch only while its reads miss the local page cache.
+    pub fn count_store_reads(&self) -> u64 {
+        self.inner.remote.lock().read_count
     }
 }
 
@@ -207,12 +222,10 @@ impl Attachment {
             block_count: pages.len() as u32,
         };
         loop {
-            let result = self.lock_remote().read_with_prefetches(
-                range,
-                self.get_read_point(min_lsn),
-                min_lsn,
-                pages,
-            );
+            let (mut remote, at) = (self.lock_remote(), self.get_read_point(min_lsn));
+            let result = remote.read_with_prefetches(range, at, min_lsn, pages);
+            let was_unprefetched = remote.was_unprefetched;
+            drop(remote);
             match result {
                 // P5: an outage costs time, not an error.
                 Err(ClientError::Timeout { .. }) => {}
@@ -220,7 +233,9 @@ impl Attachment {
                     self.node.stop(&error.to_string())
                 }
                 Ok(()) => {
-                    if let Some(timer) = timer {
+                    self.add_statistic(Statistic::UnprefetchedReads, was_unprefetched.into());
+                    // The wait for a prefetch includes those that were sent before it.
+                    if let Some(timer) = timer.filter(|_| was_unprefetched) {
                         timer.record_latency(RequestKind::PageRead);
                     }
                     return Ok(());
@@ -239,17 +254,17 @@ impl Attachment {
         block_count: u32,
         min_lsn: Lsn,
     ) {
-        if min_lsn <= self.node.log.get_durable_lsn() {
-            let range = PageRange {
-                database: self.node.config.database,
-                relation,
-                fork,
-                first_block,
-                block_count,
-            };
-            self.lock_remote()
-                .prefetch_pages(range, self.get_read_point(min_lsn));
-        }
+        let range = PageRange {
+            database: self.node.config.database,
+            relation,
+            fork,
+            first_block,
+            block_count,
+        };
+        // One page whose write is in flight must not cost the others their prefetch. Each read
+        // checks the response against its own bound.
+        let min_lsn = min_lsn.min(self.node.log.get_durable_lsn());
+        (self.lock_remote()).prefetch_pages(range, self.get_read_point(min_lsn));
     }
 
     fn get_read_point(&self, min_lsn: Lsn) -> ReadPoint {
