@@ -12,7 +12,7 @@ use pgrx::prelude::*;
 
 use crate::error::OrRaise;
 use crate::interrupt::WaitEvent;
-use crate::{node, relation};
+use crate::{node, relation, tablespace};
 
 /// An admitted write takes two pages, so 256 processes can be between admission and append. Any
 /// others wait in the append.
@@ -21,9 +21,31 @@ pub const WRITE_HEADROOM_PAGE_COUNT: usize = 512;
 /// Log space beyond `pagestage.log_capacity`: for admitted writes, and for the WAL that precedes them.
 pub const HEADROOM_PAGE_COUNT: usize = WRITE_HEADROOM_PAGE_COUNT + 1536;
 
+/// Unacknowledged records in the node's log beyond which hint bits dirty no page. An evicted page
+/// is one record, and commits queue behind it.
+const MAX_HINT_BACKLOG_RECORD_COUNT: u64 = 128;
+
+unsafe extern "C" {
+    /// From `storage/bufmgr.h`.
+    static mut discard_hint_hook: Option<unsafe extern "C-unwind" fn(pg_sys::Oid) -> bool>;
+}
+
 thread_local! {
     /// Whether the server has already obtained admission for this process's next page write.
     static IS_WRITE_ADMITTED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn install_hook() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe { discard_hint_hook = Some(should_discard_hint) };
+}
+
+/// Keeps a scan that sets hint bits from being limited by the log. A later scan sets them again.
+/// It is called under a buffer lock, and cannot panic.
+unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool {
+    tablespace::is_owned(tablespace)
+        && node::get_attached_manager()
+            .is_some_and(|manager| manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT)
 }
 
 #[pg_guard]

@@ -85,10 +85,13 @@ pub extern "C-unwind" fn _PG_init() {
     }
     settings::define_settings();
     settings::raise_wal_level();
+    settings::raise_io_concurrency();
+    admission::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();
     tablespace::install_hook();
     transaction::register_callback();
+    commit_wait::register_callback();
     wal::register_resource_manager();
     service::register_worker();
     // SAFETY: the server keeps the pointer, and the value is static.

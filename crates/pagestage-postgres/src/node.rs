@@ -91,9 +91,12 @@ pub fn get_node() -> &'static Node {
 
 /// Returns this process's storage manager, attaching on first use.
 pub fn get_manager() -> Result<StorageManager> {
-    MANAGER
-        .with_borrow(Clone::clone)
-        .map_or_else(attach_manager, Ok)
+    get_attached_manager().map_or_else(attach_manager, Ok)
+}
+
+/// Returns `None` if this process has not used the storage manager.
+pub fn get_attached_manager() -> Option<StorageManager> {
+    MANAGER.with_borrow(Clone::clone)
 }
 
 #[cold]

@@ -1,11 +1,12 @@
-//! Readahead for sequential reads from the store.
+//! Readahead and prefetches for reads from the store.
 //!
 //! PostgreSQL prefetches only for random access, and leaves sequential access to the kernel.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-use pagestage::{ReadAhead, RelationDescriptor, StorageManager};
-use pagestage_proto::{BlockNumber, Fork};
+use pagestage::{Persistence, ReadAhead, RelationDescriptor, StorageManager};
+use pagestage_proto::{BlockNumber, Fork, Page};
 use pgrx::pg_sys::RelFileLocator;
 use pgrx::prelude::*;
 
@@ -13,6 +14,11 @@ use crate::{relation, settings};
 
 thread_local! {
     static READ_AHEAD: RefCell<ReadAhead> = RefCell::default();
+}
+
+unsafe extern "C" {
+    /// From `storage/prefetch.h`. Index scans prefetch table pages after it is set.
+    static mut smgr_read_stalled: bool;
 }
 
 #[pg_guard]
@@ -26,24 +32,71 @@ pub unsafe extern "C-unwind" fn begin_chunk(
     READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.begin_chunk(fork, blocks));
 }
 
-/// Precedes a read. If the read continues a sequence, prefetches it and the following blocks.
-pub fn prefetch_sequence(
+/// Serves a prefetch of the server. Dense ones continue a sequence, like reads.
+pub fn prefetch_blocks(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+    fork: Fork,
+    blocks: Range<u32>,
+) -> pagestage::Result<()> {
+    let key = (descriptor.relation.number, fork);
+    if descriptor.persistence == Persistence::Permanent {
+        READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.announce_read(key, blocks.start));
+        prefetch_sequence(manager, descriptor, fork, blocks.clone())?;
+    }
+    prefetch_range(manager, descriptor, fork, blocks)
+}
+
+/// Reads pages of a logged relation, with readahead unless the server has prefetched them.
+pub fn read_blocks(
     manager: &StorageManager,
     descriptor: &RelationDescriptor,
     fork: Fork,
     first_block: u32,
-    block_count: u32,
+    pages: &mut [&mut Page],
+) -> pagestage::Result<()> {
+    let key = (descriptor.relation.number, fork);
+    let is_announced =
+        READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.take_announcement(key, first_block));
+    if !is_announced {
+        let blocks = first_block..first_block + pages.len() as u32;
+        prefetch_sequence(manager, descriptor, fork, blocks)?;
+    }
+    let store_read_count = manager.count_store_reads();
+    manager.read(descriptor.relation, fork, BlockNumber(first_block), pages)?;
+    // SAFETY: writes a process-local flag.
+    unsafe { smgr_read_stalled = !is_announced && manager.count_store_reads() != store_read_count };
+    Ok(())
+}
+
+/// If `blocks` continue a sequence, prefetches them and the following blocks.
+fn prefetch_sequence(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+    fork: Fork,
+    blocks: Range<u32>,
 ) -> pagestage::Result<()> {
     let ranges = READ_AHEAD.with_borrow_mut(|read_ahead| {
         read_ahead.plan_prefetches(
             (descriptor.relation.number, fork),
-            first_block..first_block + block_count,
+            blocks,
             settings::READAHEAD_DEPTH.get().unsigned_abs(),
             || descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0),
         )
     });
-    ranges.into_iter().try_for_each(|blocks| {
-        let (first_block, block_count) = (BlockNumber(blocks.start), blocks.len() as u32);
-        manager.prefetch(descriptor.relation, fork, first_block, block_count)
-    })
+    (ranges.into_iter()).try_for_each(|blocks| prefetch_range(manager, descriptor, fork, blocks))
+}
+
+fn prefetch_range(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+    fork: Fork,
+    blocks: Range<u32>,
+) -> pagestage::Result<()> {
+    let (first_block, block_count) = (BlockNumber(blocks.start), blocks.len() as u32);
+    match manager.prefetch(descriptor.relation, fork, first_block, block_count) {
+        // A bitmap scan may prefetch blocks past the end of the table, but does not read them.
+        Err(pagestage::Error::BlockOutOfRange { .. }) => Ok(()),
+        result => result,
+    }
 }

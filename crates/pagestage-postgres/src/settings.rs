@@ -33,7 +33,7 @@ enum PublishModeSetting {
 
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
-pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(8);
+pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
 static CLUSTER: TextSetting = TextSetting::new(None);
@@ -53,6 +53,9 @@ static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 /// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
 static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
+
+/// Pages in one round trip of 2 ms at 500 MB/s.
+const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
 
 pub fn define_settings() {
     define_text_settings();
@@ -79,7 +82,7 @@ pub fn define_settings() {
         c"",
         &READAHEAD_DEPTH,
         0,
-        32,
+        64,
         GucContext::Userset,
         GucFlags::empty(),
     );
@@ -148,6 +151,21 @@ pub fn raise_wal_level() {
                 c"replica".as_ptr(),
                 pg_sys::GucContext::PGC_POSTMASTER,
                 pg_sys::GucSource::PGC_S_OVERRIDE,
+            );
+        }
+    }
+}
+
+/// The server's defaults, 1 and 10, suit a local disk. Any value that the user sets still applies.
+pub fn raise_io_concurrency() {
+    for name in [c"effective_io_concurrency", c"maintenance_io_concurrency"] {
+        // SAFETY: the arguments are C strings.
+        unsafe {
+            pg_sys::SetConfigOption(
+                name.as_ptr(),
+                DEFAULT_IO_CONCURRENCY.as_ptr(),
+                pg_sys::GucContext::PGC_POSTMASTER,
+                pg_sys::GucSource::PGC_S_DYNAMIC_DEFAULT,
             );
         }
     }

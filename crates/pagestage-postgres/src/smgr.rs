@@ -269,17 +269,9 @@ unsafe extern "C-unwind" fn prefetch_blocks(
     block_count: i32,
 ) -> bool {
     if fork != INIT_FORKNUM {
-        let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
-        match manager.prefetch(
-            relation,
-            Fork(fork as u8),
-            BlockNumber(first_block),
-            block_count as u32,
-        ) {
-            // A bitmap scan may prefetch blocks past the end of the table, but does not read them.
-            Err(pagestage::Error::BlockOutOfRange { .. }) => {}
-            result => result.or_raise(),
-        }
+        let (manager, descriptor) = resolve_and_join(handle);
+        let blocks = first_block..first_block.saturating_add(block_count as u32);
+        readahead::prefetch_blocks(&manager, &descriptor, Fork(fork as u8), blocks).or_raise();
     }
     true
 }
@@ -304,8 +296,7 @@ unsafe extern "C-unwind" fn read_blocks(
         unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
     let fork = Fork(fork as u8);
     if descriptor.persistence == Persistence::Permanent {
-        readahead::prefetch_sequence(&manager, &descriptor, fork, first_block, block_count)
-            .or_raise();
+        return readahead::read_blocks(&manager, &descriptor, fork, first_block, pages).or_raise();
     }
     manager
         .read(descriptor.relation, fork, BlockNumber(first_block), pages)

@@ -15,7 +15,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::intent::{Intent, IntentKind};
-use crate::{admission, interrupt, node, participant, relation, tablespace, wal};
+use crate::{admission, commit_wait, interrupt, node, participant, relation, tablespace, wal};
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits, each with the
@@ -159,10 +159,14 @@ fn expose_committed(numbers: &[RelationNumber]) {
         }
         expose_relations(&manager, &relations)
     };
-    let result = expose_all();
+    finish_exposure(expose_all());
+    pagestage_fault::hit("postgres.commit.exposed");
+}
+
+/// Reports the `result` of a wait for an exposure, which cannot fail the committed transaction.
+pub fn finish_exposure(result: Result<()>) {
     interrupt::discard_pending_cancel();
     result.or_warn("The transaction has committed. Other nodes see its relations after the next checkpoint at the latest.");
-    pagestage_fault::hit("postgres.commit.exposed");
 }
 
 pub fn lookup_provisional(
@@ -188,6 +192,5 @@ pub fn expose_relations(manager: &StorageManager, relations: &[RelationId]) -> R
             Err(error) => return Err(error.into()),
         }
     }
-    manager.flush_log()?;
-    Ok(())
+    commit_wait::flush_log(manager)
 }

@@ -139,16 +139,19 @@ impl Run {
 
     /// Reads and deletes one row in 500, which is about one per eight pages.
     fn measure_scattered_access(&mut self, id_sum: i64) -> Result<()> {
+        // The second scan selects other rows, because the first leaves its pages in the buffers.
         let predicate = "name < '0083'";
-        let query = format!("SELECT sum(id) FROM events WHERE {predicate}");
+        let [query, other_query] = [predicate, "name > 'ff7d'"]
+            .map(|predicate| format!("SELECT sum(id) FROM events WHERE {predicate}"));
         let expected = self.session.query_value(&query)?;
+        let other_expected = self.session.query_value(&other_query)?;
         self.session.run_script(
             "CREATE INDEX ON events (name); SET max_parallel_workers_per_gather = 0;
              SET enable_seqscan = off; SET enable_bitmapscan = off",
         )?;
         self.time_query("index scan", &query, expected)?;
         (self.session).run_script("RESET enable_bitmapscan; SET enable_indexscan = off")?;
-        self.time_query("bitmap scan", &query, expected)?;
+        self.time_query("bitmap scan", &other_query, other_expected)?;
         (self.session).run_script(&format!("DELETE FROM events WHERE {predicate}; RESET ALL"))?;
         self.time_statement("VACUUM after DELETE", "VACUUM (INDEX_CLEANUP on) events")?;
         self.check_query("SELECT sum(id) FROM events", id_sum - expected)

@@ -7,6 +7,7 @@ mod load;
 mod old_disks;
 mod operations;
 mod outages;
+mod prefetches;
 mod page_cache;
 mod recovery;
 mod refusals;

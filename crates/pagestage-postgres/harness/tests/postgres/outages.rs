@@ -98,6 +98,38 @@ fn cancelled_commit_that_created_a_relation_is_not_acknowledged_but_completes() 
 }
 
 #[test]
+fn statement_that_commits_several_times_waits_for_the_store_at_its_end() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "SET default_tablespace = pg_default; CREATE TABLE local AS SELECT 1 AS id;
+         CREATE INDEX rebuilt ON local (id); CREATE INDEX dropped ON local (id)",
+    )?;
+    let old_oid: u32 = session.query_value("SELECT 'rebuilt'::regclass::oid")?;
+    testbed.cluster.kill_all_nodes()?;
+    let mut scripts = Vec::new();
+    for (statement, condition) in [
+        (
+            "REINDEX INDEX CONCURRENTLY rebuilt",
+            format!("NOT EXISTS (SELECT FROM pg_class WHERE oid = {old_oid})"),
+        ),
+        (
+            "REINDEX SCHEMA public",
+            "NOT EXISTS (SELECT FROM pg_class WHERE relname = 'dropped' AND relfilenode = oid)"
+                .into(),
+        ),
+    ] {
+        let script = BackgroundScript::start(&testbed, statement)?;
+        wait_for_event(&mut session, &format!("pid = {}", script.pid), "SyncRep")?;
+        assert!(session.query_value::<bool>(&format!("SELECT {condition}"))?);
+        scripts.push(script);
+    }
+    assert!(scripts.iter().all(|script| !script.thread.is_finished()));
+    testbed.cluster.up()?;
+    scripts.into_iter().try_for_each(BackgroundScript::join)
+}
+
+#[test]
 fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
