@@ -115,11 +115,17 @@ impl ChunkPool {
     }
 
     pub(super) fn has_free_chunks(&self, class: LogClass, chunk_count: usize) -> bool {
+        let range = &self.ranges[class as usize];
         let cursor = self.classes[class as usize].cursor.load(Relaxed);
-        self.iter_free_chunks(class, cursor)
-            .take(chunk_count)
-            .count()
-            == chunk_count
+        let (before, after) = self.headers[range.start as usize..range.end as usize]
+            .split_at(cursor as usize % range.len());
+        // A host can ask for thousands before each write, so the inner loop has no branch.
+        let mut free_count = 0;
+        after.chunks(64).chain(before.chunks(64)).any(|headers| {
+            let is_free = |header: &ChunkHeader| usize::from(header.owner.load(Relaxed) == FREE);
+            free_count += headers.iter().map(is_free).sum::<usize>();
+            free_count >= chunk_count
+        })
     }
 
     /// Allocates all of `chunk_count` chunks or none: waiting with a part of them could deadlock.

@@ -12,8 +12,9 @@ use super::{DURABILITY_EVENT_COUNT, NodeLog};
 const MIN_BATCH_BYTES: usize = 128 << 10;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
-/// Batches grow to this fraction of the unacknowledged bytes, so that the limit on batches in
-/// flight, which is larger, does not limit sustained throughput.
+/// Batches grow to this fraction of the unacknowledged bytes, read or not. Otherwise the limit on
+/// batches in flight would limit sustained throughput, as would the one thread that compresses a
+/// small batch.
 const BATCHES_PER_BACKLOG: usize = 8;
 
 /// Reads records in LSN order and frees them once they are durable. A log has one reader.
@@ -49,8 +50,12 @@ impl LogReader {
     pub(super) fn read_batch(&mut self) -> Result<Vec<Record>, DecodeError> {
         let mut batch = Vec::new();
         let mut batch_size = 0;
-        let target_size = (self.owned_chunks.len() * PAGE_SIZE / BATCHES_PER_BACKLOG)
-            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        let read_position = self.log.state.read_position.load(Acquire);
+        let unread_count = self.log.sequence.get_end_position() - read_position;
+        // An unread record counts as one page.
+        let backlog_bytes = (self.owned_chunks.len() + unread_count as usize) * PAGE_SIZE;
+        let target_size =
+            (backlog_bytes / BATCHES_PER_BACKLOG).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
         while batch_size < target_size
             && let Some(record) = self.read_record()?
         {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -49,14 +50,21 @@ impl LogWriter {
             threads: Vec::new(),
         };
         let waker = Waker::new()?;
-        let (sender_waker, failure) = (waker.clone(), Arc::clone(&writer.failure));
+        let (requests, request_receiver) = mpsc::sync_channel(1);
+        let notifier = AppendNotifier {
+            waker: waker.clone(),
+            requests,
+        };
+        let failure = Arc::clone(&writer.failure);
         writer.spawn_thread("log-writer", move |log| {
-            if let Err(error) = send_records(log, reader, appender, &sender_waker, filter_record) {
+            if let Err(error) = send_records(log, reader, appender, &notifier, filter_record) {
                 tracing::error!(%error, "the log writer has stopped");
                 failure.get_or_init(|| error);
             }
         })?;
-        writer.spawn_thread("log-waker", move |log| forward_notifications(log, &waker))?;
+        writer.spawn_thread("log-waker", move |log| {
+            forward_notifications(log, &waker, &request_receiver)
+        })?;
         Ok(writer)
     }
 
@@ -99,11 +107,18 @@ impl Drop for CloseOnDrop {
     }
 }
 
+/// The sending thread's side of [`forward_notifications`].
+struct AppendNotifier {
+    waker: Waker,
+    /// Each asks for one wake-up. Appends make no system call while none is requested.
+    requests: SyncSender<()>,
+}
+
 fn send_records(
     log: &NodeLog,
     mut reader: LogReader,
     mut appender: LogAppender,
-    waker: &Waker,
+    notifier: &AppendNotifier,
     mut filter_record: impl FnMut(&mut Record),
 ) -> Result<(), LogWriterError> {
     let can_submit = |appender: &LogAppender| {
@@ -125,12 +140,18 @@ fn send_records(
                 .wait_until(Duration::MAX, || log.has_unread_record() || log.is_closed());
             continue;
         }
+        // Read first: a record that arrives after `can_submit` must cause a wake-up.
+        let is_drained = !log.has_unread_record();
         let timeout = if can_submit(&appender) {
             Duration::ZERO
         } else {
+            if is_drained {
+                // A full channel already holds a request.
+                let _ = notifier.requests.try_send(());
+            }
             ACKNOWLEDGEMENT_TIMEOUT
         };
-        let durable_lsn = appender.wait_for_progress(timeout, Some(waker))?;
+        let durable_lsn = appender.wait_for_progress(timeout, Some(&notifier.waker))?;
         // Every append reads this cache line, so it is written only after a change.
         let is_store_full = u32::from(appender.is_store_full());
         if log.state.is_store_full.load(SeqCst) != is_store_full {
@@ -148,15 +169,10 @@ fn send_records(
 }
 
 /// Wakes the sending thread after appends, because one thread cannot wait on a futex and a socket.
-fn forward_notifications(log: &NodeLog, waker: &Waker) {
-    while !log.is_closed() {
-        let last_lsn = log.get_last_lsn();
-        if log.has_unread_record() {
-            waker.wake();
-        }
-        log.state.record_appended.wait_until(Duration::MAX, || {
-            log.get_last_lsn() != last_lsn || log.is_closed()
-        });
+fn forward_notifications(log: &NodeLog, waker: &Waker, requests: &Receiver<()>) {
+    for () in requests {
+        (log.state.record_appended)
+            .wait_until(Duration::MAX, || log.has_unread_record() || log.is_closed());
+        waker.wake();
     }
-    waker.wake();
 }
