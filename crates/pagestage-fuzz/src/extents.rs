@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use pagestage_proto::BlockNumber;
 use pagestage_proto::extent_format::{Codec, ExtentIndex, merge_copies};
-use pagestage_proto::{BlockNumber, PAGE_SIZE, hash_page};
 use twox_hash::XxHash3_64;
 
 use crate::Target;
@@ -78,12 +78,8 @@ fn check_extent(extent: &[u8]) {
     let frames = index
         .locate_blocks(header.first_block, header.block_count)
         .unwrap();
-    let mut pages = vec![0xff; header.block_count as usize * PAGE_SIZE];
-    let hashes = frames
-        .decode_pages(&extent[frames.bytes.clone()], &mut pages)
-        .ok();
-    assert_eq!(
-        hashes,
-        is_verified.then(|| pages.chunks(PAGE_SIZE).map(hash_page).collect())
-    );
+    let images = frames.to_images(&extent[frames.bytes.clone()]).unwrap();
+    assert_eq!(images.len(), header.block_count as usize);
+    let is_decoded = images.iter().all(|image| image.decompress().is_some());
+    assert_eq!(is_decoded, is_verified);
 }

@@ -62,10 +62,12 @@ pub fn read_blocks(
         let blocks = first_block..first_block + pages.len() as u32;
         prefetch_sequence(manager, descriptor, fork, blocks)?;
     }
-    let store_read_count = manager.count_store_reads();
+    let store_read_count = manager.get_remote_read_count();
     manager.read(descriptor.relation, fork, BlockNumber(first_block), pages)?;
     // SAFETY: writes a process-local flag.
-    unsafe { smgr_read_stalled = !is_announced && manager.count_store_reads() != store_read_count };
+    unsafe {
+        smgr_read_stalled = !is_announced && manager.get_remote_read_count() != store_read_count
+    };
     Ok(())
 }
 

@@ -273,28 +273,6 @@ impl ExtentIndex {
 }
 
 impl FrameRange<'_> {
-    /// Decodes `frames`, the extent's bytes at [`Self::bytes`], into `pages`. Checks each page
-    /// against its hash, and returns the hashes.
-    ///
-    /// # Panics
-    /// If `frames` or `pages` does not have the size of this range.
-    pub fn decode_pages(
-        &self,
-        frames: &[u8],
-        pages: &mut [u8],
-    ) -> Result<Vec<PageHash>, ExtentFormatError> {
-        assert_eq!(frames.len(), self.bytes.len());
-        assert_eq!(pages.len(), self.frame_lengths.len() * PAGE_SIZE);
-        self.iter()
-            .zip(pages.chunks_exact_mut(PAGE_SIZE))
-            .map(|((block, bytes), page)| {
-                let input = &frames[bytes.start - self.bytes.start..][..bytes.len()];
-                let frame = Frame::parse(self.id, block, input)?;
-                frame.decode(page).map(|()| frame.hash)
-            })
-            .collect()
-    }
-
     /// Returns the pages of `frames`, the extent's bytes at [`Self::bytes`], without decompressing
     /// them. Checks the checksum of each frame.
     ///

@@ -54,8 +54,8 @@ proptest! {
         let page_count = 1 + range_length.index(pages.len() - start);
         let first_block = BlockNumber(FIRST_BLOCK + start as u32);
         let range = index.locate_blocks(first_block, page_count as u32).unwrap();
-        let mut decoded = vec![0xff; page_count * PAGE_SIZE];
-        range.decode_pages(&extent[range.bytes.clone()], &mut decoded)?;
+        let images = range.to_images(&extent[range.bytes.clone()])?;
+        let decoded = Vec::from_iter(images.iter().flat_map(|image| image.decompress().unwrap().data));
         prop_assert!(decoded == pages[start..][..page_count].concat());
     }
 }
@@ -114,7 +114,7 @@ fn intact_frame_of_another_block_or_extent_is_rejected() {
             .unwrap()
     });
     for frame in [&extent[second.bytes], &other_extent[first.bytes.clone()]] {
-        let result = first.decode_pages(frame, &mut [0; PAGE_SIZE]);
+        let result = first.to_images(frame);
         assert_eq!(
             result,
             Err(ExtentFormatError::DamagedFrame(BlockNumber(FIRST_BLOCK)))

@@ -28,7 +28,6 @@ pub(super) struct RemoteReader {
     hinted_leader: Option<StoreNodeId>,
     buffer: Vec<Page>,
     prefetches: PrefetchBuffer,
-    read_count: u64,
     /// Whether no prefetch covered a part of the last read.
     was_unprefetched: bool,
 }
@@ -56,7 +55,6 @@ impl RemoteReader {
             hinted_leader: None,
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
-            read_count: 0,
             was_unprefetched: false,
         })
     }
@@ -73,7 +71,6 @@ impl RemoteReader {
         min_lsn: Lsn,
         mut pages: &mut [&mut Page],
     ) -> Result<(), ClientError> {
-        self.read_count += 1;
         while !pages.is_empty() {
             let images = (self.prefetches).receive_pages(&mut self.client, range, min_lsn)?;
             self.was_unprefetched = images.is_empty();
@@ -117,14 +114,6 @@ impl RemoteReader {
             }
         }
         Ok(())
-    }
-}
-
-impl StorageManager {
-    /// Returns how often [`Self::read`] has needed the store on this attachment. A host can use it
-    /// to prefetch only while its reads miss the local page cache.
-    pub fn count_store_reads(&self) -> u64 {
-        self.inner.remote.lock().read_count
     }
 }
 

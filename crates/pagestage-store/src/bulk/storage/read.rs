@@ -6,9 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use pagestage_proto::extent_format::ExtentIndex;
-use pagestage_proto::{BlockNumber, ExtentId, PAGE_SIZE, PageImage, StoreError};
+use pagestage_proto::{BlockNumber, ExtentId, PageImage, StoreError};
 
 use super::file::{open_direct, open_for_random_reads};
 use super::{ExtentStorage, StoredExtent};
@@ -17,7 +16,7 @@ use super::{ExtentStorage, StoredExtent};
 const COPY_READ_CHUNK_BYTES: usize = 256 << 10;
 
 impl ExtentStorage {
-    /// Reads, decompresses and verifies consecutive pages with one system call.
+    /// Reads consecutive pages with one system call and checks their frames. They stay compressed.
     pub fn read_pages(
         &self,
         id: ExtentId,
@@ -43,17 +42,10 @@ impl ExtentStorage {
                 file.read_exact_at(&mut frames, extent.offset + range.bytes.start as u64)
             })
             .map_err(|error| self.report_damage(&extent, error))?;
-        let mut pages = vec![0; block_count as usize * PAGE_SIZE];
-        let hashes = (range.decode_pages(&frames, &mut pages))
-            .map_err(|error| self.report_damage(&extent, error))?;
-
+        let images =
+            (range.to_images(&frames)).map_err(|error| self.report_damage(&extent, error))?;
         self.metrics.read_pages.inc_by(block_count.into());
-        let mut pages = Bytes::from(pages);
-        let to_image = |hash| PageImage {
-            hash,
-            data: pages.split_to(PAGE_SIZE),
-        };
-        Ok(hashes.into_iter().map(to_image).collect())
+        Ok(images)
     }
 
     /// Reads the whole copy from the disk into the aligned `buffer`, which has its size. Unreadable

@@ -380,7 +380,7 @@ impl TestCluster {
         for (block, image) in (extent.first_block.0..).zip(images) {
             assert!(image.is_intact());
             assert!(
-                image.data[..] == GeneratedPages(seed).generate_page(block),
+                image.decompress().unwrap().data[..] == GeneratedPages(seed).generate_page(block),
                 "block {block}"
             );
         }

@@ -71,7 +71,7 @@ fn read_outside_an_extent_is_refused() {
         (cluster.get_store(0)).read_extent_pages(extent.id, BlockNumber(first_block), block_count)
     };
     assert_eq!(
-        read_pages(13, 1).unwrap()[0].data[..],
+        read_pages(13, 1).unwrap()[0].decompress().unwrap().data[..],
         GeneratedPages(0).generate_page(13)
     );
     for (first_block, block_count) in [(7, 2), (15, 2), (8, u32::MAX), (u32::MAX, 1)] {
