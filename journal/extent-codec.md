@@ -115,3 +115,30 @@ three times under valid checksums. By the table, this costs 40 to 50% of the enc
 
 Not built: a dictionary per build. It stores 13% fewer GiST bytes and little else, encodes 13 to 33% slower,
 and an extent could no longer be decoded by itself.
+
+## A codec per extent
+
+The choice above holds where a link or a disk binds. On two cores zstd binds instead. The 16 workers form a closed queue, so
+their time collects at the bottleneck, and the share of it that they spend compressing (the wait for a core included) says
+whether that is the CPU. An extent uses lz4 while the decayed share exceeds a threshold. Cheaper extents lower the share, so the
+mix settles between the codecs. Reading the staged file is not counted: lz4 cannot speed up a slow disk.
+
+Idle clusters with TLS and three store nodes; three alternating runs in MB/s. "Bytes" is the traffic or store disk
+writes relative to zstd's.
+
+| Setup | Pages | zstd | Threshold 0.4 | Threshold 0.2 | lz4 | Bytes at 0.2 |
+|---|---|---|---|---|---|---|
+| 8-core compute machine, 8-core stores, 2 GiB | spatial | 614, 476, 496 | 597, 515, 600 | 568, 485, 543 | 429, 382, 442 | 1.01 |
+| | vector | 372, 328, 335 | 380, 331, 378 | 411, 369, 340 | 360, 357, 347 | 1.00 |
+| 2-core compute machine, 1 GiB | spatial | 225, 232, 210 | 246, 239, 234 | 273, 258, 275 | 260, 253, 278 | 1.24 |
+| | vector | 170, 156, 150 | 187, 185, 178 | 207, 193, 210 | 232, 242, 213 | 1.06 |
+| One machine, 2 cores for the compute node, 1 GiB | spatial | 405, 402, 368 | 607, 632, 635 | 587, 646, 609 | 582, 586, 606 | 1.26 |
+| | vector | 348, 317, 343 | 535, 491, 454 | 500, 494, 475 | 587, 498, 480 | 1.06 |
+
+The threshold is 0.25. The choice gains 20 to 55% on two cores, and avoids the 15 to 30% that fixed lz4 loses on spatial pages where the
+network binds. Its cost is store space for as long as the index lives, so it has a switch.
+
+Wrong guess: that the share alone suffices. In overlapped mode, passes of one or two extents had a high share although
+most workers were idle, and the whole index was stored with lz4. The choice now also requires a queue of extents.
+
+Not solved: a publish that waits for its own node's scheduler stays with zstd, even if its CPU use is what delays the queries.
