@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
+use pagestage_proto::{
+    MAX_READ_PACING_DELAY, Request, Response, ResponseResult, StoreError, StoreNodeId,
+};
 use pagestage_transport::TransportError;
 
 use crate::pool::{ConnectionPool, Ticket, count_requested_blocks};
@@ -135,7 +137,8 @@ impl<'a> Call<'a> {
             }
             _ => HEDGE_DELAY_PER_BLOCK * block_count,
         };
-        self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration;
+        let pacing_delay = MAX_READ_PACING_DELAY * self.pool.is_paced.into();
+        self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration + pacing_delay;
     }
 
     fn track_attempt(&mut self, ticket: Ticket) {

@@ -84,6 +84,17 @@ impl StoreClient {
         self.interrupt_check = Some(Box::new(check));
     }
 
+    /// Makes the page reads of this client and its later clones background work: they share each
+    /// store node's rate with publishes, and so slow down when they delay queries (R6).
+    pub fn enable_read_pacing(&mut self) {
+        self.set_read_pacing(true);
+    }
+
+    /// Like [`Self::enable_read_pacing`], and false makes later reads foreground requests again.
+    pub fn set_read_pacing(&mut self, is_paced: bool) {
+        self.pool.is_paced = is_paced;
+    }
+
     /// Calls `reclaim` when a connection fails for lack of a file descriptor, and tries again at
     /// once if it returns true.
     pub fn set_descriptor_reclaimer(&mut self, reclaim: impl Fn() -> bool + Send + 'static) {
@@ -295,9 +306,7 @@ impl Clone for StoreClient {
         let mut routing = self.pool.routing.clone();
         routing.synchronize_map();
         let mut client = Self::from_parts(self.pool.connector.clone(), routing, self.timeout);
-        if self.pool.read_debts.is_some() {
-            client.enable_read_pacing();
-        }
+        client.pool.is_paced = self.pool.is_paced;
         client
     }
 }

@@ -13,7 +13,6 @@ mod extent_cache;
 mod log_compression;
 mod pool;
 mod read;
-mod read_credit;
 mod reader_lease;
 mod routing;
 mod verification;

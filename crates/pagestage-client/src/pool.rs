@@ -9,7 +9,6 @@ use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_r
 use rustix::io::Errno;
 
 use crate::call::LeaderLatency;
-use crate::read_credit::ReadDebts;
 use crate::routing::RoutingTable;
 
 /// Prefetched requests that are kept; the oldest is forgotten first.
@@ -46,6 +45,8 @@ struct NodeConnection {
     /// When a request was abandoned, if the node has been silent since.
     silent_since: Option<Instant>,
     last_request_time: Instant,
+    /// The value of the last [`Request::SetReadPacing`].
+    is_paced: bool,
 }
 
 struct Prefetch {
@@ -58,8 +59,8 @@ pub(crate) struct ConnectionPool {
     pub(crate) connector: Connector,
     pub(crate) routing: RoutingTable,
     pub(crate) reclaim_descriptor: Box<dyn Fn() -> bool + Send>,
-    /// `None` unless reads are paced.
-    pub(crate) read_debts: Option<ReadDebts>,
+    /// Whether reads are background work.
+    pub(crate) is_paced: bool,
     pub(crate) leader_latency: LeaderLatency,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
@@ -93,7 +94,7 @@ impl ConnectionPool {
             connector,
             routing,
             reclaim_descriptor: Box::new(|| false),
-            read_debts: None,
+            is_paced: false,
             leader_latency: LeaderLatency::default(),
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),
@@ -140,11 +141,18 @@ impl ConnectionPool {
                     pending: VecDeque::new(),
                     silent_since: None,
                     last_request_time: now,
+                    is_paced: false,
                 },
             );
         }
         if std::mem::take(&mut self.routing.is_stale) {
             self.send_request(node, &Request::GetClusterMap)?;
+        }
+        let is_paced = self.is_paced;
+        if (self.connections.get_mut(&node))
+            .is_some_and(|entry| std::mem::replace(&mut entry.is_paced, is_paced) != is_paced)
+        {
+            self.send_request(node, &Request::SetReadPacing(is_paced))?;
         }
         self.next_sequence += 1;
         let ticket = Ticket {
@@ -186,9 +194,6 @@ impl ConnectionPool {
             let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);
-            }
-            if let (Some(debts), Ok(response)) = (&mut self.read_debts, &response) {
-                debts.record_response(ticket.node, response);
             }
             if answered == ticket {
                 return Ok(Some(response));

@@ -165,7 +165,7 @@ impl StoreClient {
                     failed_runs = Some(runs)
                 }
                 Err(error) => return Err(error),
-                Ok(()) => return self.acquire_read_credits(range.get_build()).map(|()| lsn),
+                Ok(()) => return Ok(lsn),
             }
         }
     }

@@ -402,43 +402,22 @@ fn appender_resends_unacknowledged_batches_to_the_new_leader() {
 }
 
 #[test]
-fn paced_read_obtains_credit_for_its_pages_from_the_node_that_sent_them() {
-    let requests = Arc::new(Mutex::new(Vec::new()));
-    let recorded_requests = requests.clone();
+fn client_announces_each_change_of_read_pacing_once() {
+    let changes = Arc::new(Mutex::new(Vec::new()));
+    let recorded_changes = changes.clone();
     let (_servers, mut client) = start_nodes(move |node, _, connection| {
         serve_requests(connection, |request| match request {
-            Request::AcquireReadCredit { byte_count, .. } => {
-                let mut requests = recorded_requests.lock();
-                requests.push((node, byte_count));
-                Ok([Response::Done, Response::Throttled][requests.len() % 2].clone())
+            Request::SetReadPacing(is_paced) if node == 1 => {
+                recorded_changes.lock().push(is_paced);
+                Ok(Response::Done)
             }
             request if node == 1 => answer_read(request),
             request => answer_corrupt_read(request),
         })
     });
-    check_read(&mut client, 0, 256).unwrap();
-    assert!(requests.lock().is_empty());
-
-    client.enable_read_pacing();
-    check_read(&mut client, 0, 256).unwrap();
-    assert_eq!(*requests.lock(), [(1, 1 << 20); 4]);
-}
-
-#[test]
-fn paced_read_succeeds_if_its_node_fails_before_the_credit() {
-    static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
-    let (_servers, mut client) = start_nodes(|_, _, connection| {
-        serve_requests(connection, |request| match request {
-            Request::AcquireReadCredit { .. } => {
-                REQUEST_COUNT.fetch_add(1, SeqCst);
-                Err(StoreError::Unavailable {
-                    detail: String::new(),
-                })
-            }
-            request => answer_read(request),
-        })
-    });
-    client.enable_read_pacing();
-    check_read(&mut client, 0, 128).unwrap();
-    assert!(REQUEST_COUNT.load(SeqCst) > 0);
+    for is_paced in [false, true, true, false, false] {
+        client.set_read_pacing(is_paced);
+        check_read(&mut client, 0, 256).unwrap();
+    }
+    assert_eq!(*changes.lock(), [true, false]);
 }

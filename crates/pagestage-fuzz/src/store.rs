@@ -74,7 +74,7 @@ fn send_bulk_request(
     mut extent: Vec<u8>,
 ) -> io::Result<BulkResult> {
     match (request, session.send_request(request, &[])?) {
-        (BulkRequest::AcquireExtentCredit(credit), Ok(BulkResponse::CreditGranted)) => {
+        (BulkRequest::AcquireExtentCredit(credit), Ok(BulkResponse::CreditGranted { .. })) => {
             extent.resize(credit.byte_count as usize, 0);
             session.send_request(&BulkRequest::PutExtent { verify_pages: true }, &extent)
         }

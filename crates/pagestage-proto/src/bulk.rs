@@ -104,7 +104,10 @@ pub enum BulkRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulkResponse {
     Done,
-    CreditGranted,
+    CreditGranted {
+        /// The node's rate in bytes per second, if it has a limit. The sender spaces its chunks by it.
+        rate: Option<u64>,
+    },
     /// No credit became available within the node's wait. The client may ask again at once.
     Throttled,
     NodeState(BulkNodeState),

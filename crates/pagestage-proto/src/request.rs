@@ -20,6 +20,9 @@ use crate::{
 /// Most blocks in one read request.
 pub const MAX_READ_BLOCKS: u32 = 256;
 
+/// Longest wait of a node between two responses on a connection whose reads are paced.
+pub const MAX_READ_PACING_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+
 /// Most relations in one [`Response::Relations`].
 pub const MAX_LISTED_RELATIONS: usize = 16_384;
 
@@ -212,9 +215,9 @@ pub enum Request {
     /// Asks a full store to accept a backlog's pages (R5); answers [`Response::Done`], or
     /// [`StoreError::StoreFull`] if the backlog frees too little or is too large.
     AdmitBacklog(Backlog),
-    /// Asks for credit for pages that this node has sent to a bulk reader (R6); answers
-    /// [`Response::Done`] or [`Response::Throttled`]. `build` is the generation that was read.
-    AcquireReadCredit { build: BuildId, byte_count: u32 },
+    /// Sets whether the later reads of this connection are background work (R6); answers
+    /// [`Response::Done`]. The node then waits up to [`MAX_READ_PACING_DELAY`] after each MiB.
+    SetReadPacing(bool),
     /// Any replica answers [`Response::Lsn`] with its applied LSN once that exceeds `after`. After
     /// `timeout_ms` the leader answers all the same, and a follower with [`StoreError::NotLeader`].
     WaitForLsn {
@@ -267,8 +270,6 @@ pub enum Response {
     Builds(Vec<BuildStatus>),
     Admin(AdminResponse),
     Extents(Vec<ExtentDescriptor>),
-    /// No credit became available within the node's wait. The client may ask again at once.
-    Throttled,
     Lsn(Lsn),
 }
 

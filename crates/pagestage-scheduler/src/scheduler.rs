@@ -104,17 +104,22 @@ impl Scheduler {
     }
 
     /// Calls `send_chunk` with consecutive chunks of `data`, for which the caller has credit. While
-    /// there is a rate they are spaced, so that no whole extent queues ahead of a request.
+    /// this node or the receiver has a rate they are spaced, so that no burst queues ahead of a request.
     pub fn send_in_chunks<E>(
         &self,
         data: &[u8],
+        receiver_rate: Option<u64>,
         mut send_chunk: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut send_time = Instant::now();
         data.chunks(CHUNK_BYTES).try_for_each(|chunk| {
             std::thread::sleep(send_time - Instant::now());
             yield_cpu_if_due();
-            let seconds = (self.get_rate())
+            let rates = [
+                self.get_rate(),
+                receiver_rate.map(|rate| rate.max(1) as f64),
+            ];
+            let seconds = (rates.into_iter().flatten().reduce(f64::min))
                 .map_or(0.0, |rate| chunk.len() as f64 / (CHUNK_RATE_FACTOR * rate));
             send_time = Instant::now() + Duration::from_secs_f64(seconds).min(MAX_CHUNK_INTERVAL);
             send_chunk(chunk)
@@ -132,7 +137,7 @@ impl Scheduler {
             return write_chunk(data, 0);
         }
         let mut offset = 0;
-        self.send_in_chunks(data, |chunk| {
+        self.send_in_chunks(data, None, |chunk| {
             self.write_slots.0.send(()).expect("self owns the receiver");
             let result = write_chunk(chunk, offset);
             self.write_slots.1.recv().expect("self owns the sender");

@@ -221,7 +221,10 @@ impl ProgressRow {
             WaitReason::Fence { pid } => Some(format!("process {pid} to leave the fence")),
         });
         let details = [
-            self.paused.then(|| "paused".to_owned()),
+            self.paused.then(|| match self.phase {
+                BuildPhase::Writing => "will pause before its publish".to_owned(),
+                _ => "paused".to_owned(),
+            }),
             wait_target.map(|target| format!("waiting for {target}")),
             self.rate_cap
                 .map(|rate_cap| format!("capped at {}/s", ByteSize(rate_cap))),

@@ -12,8 +12,9 @@ pub fn send_chunks(
     connection: &mut Connection,
     extent: &[u8],
     scheduler: &Scheduler,
+    receiver_rate: Option<u64>,
 ) -> Result<(), TransportError> {
-    scheduler.send_in_chunks(extent, |chunk| {
+    scheduler.send_in_chunks(extent, receiver_rate, |chunk| {
         connection.send_raw(chunk, Instant::now() + RESPONSE_TIMEOUT)
     })
 }

@@ -40,6 +40,8 @@ struct PendingCopy<'a> {
     stage: CopyStage,
     /// Time spent polling for the next response. Time spent sending other copies does not count.
     wait_time: Duration,
+    /// The rate that the node reported with its credit.
+    node_rate: Option<u64>,
 }
 
 enum CopyProgress {
@@ -158,6 +160,7 @@ impl<'a> Transfer<'a> {
                     connection,
                     stage: CopyStage::AwaitingCredit,
                     wait_time: Duration::ZERO,
+                    node_rate: None,
                 }),
                 Err(error) => self.handle_failure(&lease, error.into())?,
             }
@@ -194,7 +197,8 @@ impl<'a> Transfer<'a> {
             (_, None) if copy.has_timed_out() => return Err(TransportError::Timeout.into()),
             (_, None) => {}
             (AwaitingCredit, Some(BulkResponse::Throttled)) => return Ok(CopyProgress::Throttled),
-            (AwaitingCredit, Some(BulkResponse::CreditGranted)) => {
+            (AwaitingCredit, Some(BulkResponse::CreditGranted { rate })) => {
+                copy.node_rate = rate;
                 pagestage_fault::hit("upload.extent.granted");
                 self.put_copy(copy)?;
             }
@@ -245,7 +249,12 @@ impl<'a> Transfer<'a> {
         copy.connection
             .send(&request, Instant::now() + RESPONSE_TIMEOUT)?;
         if stage != CopyStage::Fetching {
-            send_chunks(&mut copy.connection, self.extent, &self.control.scheduler)?;
+            send_chunks(
+                &mut copy.connection,
+                self.extent,
+                &self.control.scheduler,
+                copy.node_rate,
+            )?;
         }
         Ok(())
     }

@@ -238,12 +238,6 @@ impl BulkStore {
         prepare::verify_manifest(&self.node, build, manifest)
     }
 
-    /// Waits briefly for credit for a bulk read, and returns whether it was granted (R6).
-    pub fn acquire_read_credit(&self, build: BuildId, byte_count: u32) -> Result<bool, StoreError> {
-        let credit = server::acquire_credit(&self.node, Work::Scan(build), byte_count, 1)?;
-        Ok(credit.is_some())
-    }
-
     /// Returns whether the node refuses new bulk data for lack of space (R5).
     pub fn is_full(&self) -> bool {
         self.node.storage.is_full()

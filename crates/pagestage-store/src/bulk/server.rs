@@ -156,7 +156,8 @@ impl Session<'_> {
 
     fn send_grant(&mut self) -> Result<(), RequestError> {
         if !pagestage_fault::is_triggered("bulk.credit.drop_reply") {
-            self.send_result(Ok(BulkResponse::CreditGranted))?;
+            let rate = self.node.scheduler.get_rate().map(|rate| rate as u64);
+            self.send_result(Ok(BulkResponse::CreditGranted { rate }))?;
         }
         pagestage_fault::hit("bulk.credit.granted");
         Ok(())
@@ -259,6 +260,7 @@ impl Session<'_> {
             &mut self.connection,
             copy,
             &self.node.scheduler,
+            None,
         )?)
     }
 
@@ -312,22 +314,12 @@ fn acquire_write_credit(
     byte_count: u32,
     priority: u8,
 ) -> Result<Credit<'_>, RequestError> {
-    if byte_count as usize <= MAX_EXTENT_BYTES && node.storage.is_full() {
-        return Err(StoreError::StoreFull.into());
-    }
-    acquire_credit(node, work, byte_count, priority)?.ok_or(RequestError::Throttled)
-}
-
-/// Returns `None` if no credit became available within [`CREDIT_WAIT`].
-pub(super) fn acquire_credit(
-    node: &BulkNode,
-    work: Work,
-    byte_count: u32,
-    priority: u8,
-) -> Result<Option<Credit<'_>>, StoreError> {
     if byte_count as usize > MAX_EXTENT_BYTES {
         let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
-        return Err(StoreError::InvalidRequest { detail });
+        return Err(StoreError::InvalidRequest { detail }.into());
+    }
+    if node.storage.is_full() {
+        return Err(StoreError::StoreFull.into());
     }
     let needs_buffer = matches!(work, Work::Upload(_) | Work::Repair);
     let slot_limits = needs_buffer.then(|| node.config.get_slot_limits());
@@ -341,7 +333,7 @@ pub(super) fn acquire_credit(
     if credit.is_none() {
         node.metrics.throttled_requests.inc();
     }
-    Ok(credit)
+    credit.ok_or(RequestError::Throttled)
 }
 
 fn validate_upload(

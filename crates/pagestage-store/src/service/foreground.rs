@@ -2,8 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{BuildId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult};
-use pagestage_scheduler::RequestKind;
+use pagestage_proto::{
+    BuildId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request, Response,
+    ResponseResult,
+};
+use pagestage_scheduler::{RequestKind, Scheduler, Work};
 use pagestage_transport::{Connection, Peer, Role, TransportError};
 
 use super::{
@@ -35,6 +38,27 @@ fn is_urgent(request: &Request) -> bool {
     )
 }
 
+/// Paced reads take credit in steps of this size. A single page would otherwise wait for a whole extent.
+const SCAN_STEP_BYTES: u64 = 1 << 20;
+
+/// Whether the reads of one connection are background work, and what they have not paid for (R6).
+#[derive(Default)]
+struct ReadPacing {
+    is_paced: bool,
+    /// That of the last paced read.
+    work: Option<Work>,
+    unpaid_bytes: u64,
+}
+
+impl ReadPacing {
+    fn wait_for_credit(&mut self, scheduler: &Scheduler) {
+        if let Some(work) = self.work.filter(|_| self.unpaid_bytes >= SCAN_STEP_BYTES) {
+            let byte_count = std::mem::take(&mut self.unpaid_bytes);
+            scheduler.acquire(work, byte_count, MAX_READ_PACING_DELAY);
+        }
+    }
+}
+
 impl Service {
     pub(super) fn serve_requests(
         &self,
@@ -46,6 +70,7 @@ impl Service {
         } else {
             IDLE_TIMEOUT
         };
+        let mut pacing = ReadPacing::default();
         loop {
             let mut request =
                 match refuse_malformed(connection.receive(Instant::now() + idle_timeout)) {
@@ -61,7 +86,8 @@ impl Service {
                 )));
             }
             let is_refused = request.is_err();
-            let response = request.and_then(|request| self.handle_request(request, peer.role));
+            let response =
+                request.and_then(|request| self.handle_request(request, peer.role, &mut pacing));
             if pagestage_fault::is_triggered("store.request.reply") {
                 return Ok(());
             }
@@ -69,10 +95,16 @@ impl Service {
             if is_refused {
                 return Ok(());
             }
+            pacing.wait_for_credit(self.groups.context.directory.get_scheduler());
         }
     }
 
-    fn handle_request(&self, request: Request, role: Role) -> ResponseResult {
+    fn handle_request(
+        &self,
+        request: Request,
+        role: Role,
+        pacing: &mut ReadPacing,
+    ) -> ResponseResult {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let find_replica = |database| self.groups.route_request(database, deadline);
         match request {
@@ -110,13 +142,13 @@ impl Service {
                 check_write_permission(role, build.database)?;
                 self.prepare_build(build, manifest, deadline)
             }
-            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline),
+            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline, pacing),
             Request::ReadExtent {
                 extent,
                 first_block,
                 block_count,
             } => self
-                .measure_read(block_count, || {
+                .measure_read(extent.build, block_count, pacing, || {
                     self.bulk
                         .read_extent_pages(extent, first_block, block_count)
                 })
@@ -176,13 +208,9 @@ impl Service {
                 self.admit_backlog(&backlog, deadline)
                     .map(|()| Response::Done)
             }
-            Request::AcquireReadCredit { build, byte_count } => {
-                let is_granted = self.bulk.acquire_read_credit(build, byte_count)?;
-                Ok(if is_granted {
-                    Response::Done
-                } else {
-                    Response::Throttled
-                })
+            Request::SetReadPacing(is_paced) => {
+                pacing.is_paced = is_paced;
+                Ok(Response::Done)
             }
             Request::WaitForLsn {
                 database,
@@ -219,10 +247,16 @@ impl Service {
         Ok(Response::ClusterMap(map))
     }
 
-    fn read_pages(&self, range: &PageRange, at: ReadPoint, deadline: Instant) -> ResponseResult {
+    fn read_pages(
+        &self,
+        range: &PageRange,
+        at: ReadPoint,
+        deadline: Instant,
+        pacing: &mut ReadPacing,
+    ) -> ResponseResult {
         let replica = self.groups.route_request(range.database, deadline)?;
         let view = replica.open_view(at, deadline)?;
-        let runs = self.measure_read(range.block_count, || {
+        let runs = self.measure_read(range.get_build(), range.block_count, pacing, || {
             // Without a good local copy, the client gets the extent's holders instead.
             view.read_pages(range, |extent, first_block, block_count| {
                 self.bulk
@@ -236,16 +270,21 @@ impl Service {
         })
     }
 
-    /// Runs `read` and reports its duration to the scheduler (R6).
+    /// Runs `read` and charges it as background work, or reports its duration to the scheduler (R6).
     fn measure_read<T, E>(
         &self,
+        build: BuildId,
         block_count: u32,
+        pacing: &mut ReadPacing,
         read: impl FnOnce() -> Result<T, E>,
     ) -> Result<T, E> {
         let start = Instant::now();
         let result = read()?;
         let duration = start.elapsed();
-        if block_count <= MAX_POINT_READ_BLOCKS {
+        if pacing.is_paced {
+            pacing.work = Some(Work::Scan(build));
+            pacing.unpaid_bytes += u64::from(block_count) * PAGE_SIZE as u64;
+        } else if block_count <= MAX_POINT_READ_BLOCKS {
             (self.groups.context.metrics)
                 .record_foreground_latency(RequestKind::PageRead, duration);
         }

@@ -327,26 +327,3 @@ fn an_operator_aborts_the_build_of_a_dead_writer() {
     });
     assert_eq!(outcome, BuildOutcome::Aborted(AbortReason::EpochEnded));
 }
-
-#[test]
-fn read_credits_follow_the_bulk_rate() {
-    let cluster =
-        TestCluster::start_with_config(1, |config| config.pacing.max_rate = Some(ByteSize(1)));
-    let build = BuildId {
-        database: DatabaseId(0),
-        generation: Generation(1),
-    };
-    let acquire_credit = |byte_count| -> ResponseResult {
-        exchange_message(
-            &cluster,
-            Channel::Foreground,
-            &Request::AcquireReadCredit { build, byte_count },
-        )
-    };
-    assert!(matches!(
-        acquire_credit(u32::MAX),
-        Err(StoreError::InvalidRequest { .. })
-    ));
-    assert_eq!(acquire_credit(1 << 20), Ok(Response::Done));
-    assert_eq!(acquire_credit(1 << 20), Ok(Response::Throttled));
-}

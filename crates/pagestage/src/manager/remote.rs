@@ -177,7 +177,10 @@ impl Attachment {
     /// Returns the reader, with any cluster map or leader that the service has found since its
     /// last use. Without the latter, each process would wait for a paused leader itself.
     fn lock_remote(&self) -> MutexGuard<'_, RemoteReader> {
+        let is_building = !self.joined_builds.lock().is_empty();
         let mut remote = self.remote.lock();
+        // A builder's scan is background work of the store (R6).
+        remote.client.set_read_pacing(is_building);
         if let Some(map) = self.node.store_map.read_if_changed(&mut remote.map_stamp) {
             remote.client.update_cluster_map(&map);
         }

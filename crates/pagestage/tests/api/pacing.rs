@@ -1,4 +1,4 @@
-//! Deletion of staged files while the node serves queries.
+//! Background work: scans of builders, and deletion of staged files while the node serves queries.
 
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
@@ -49,6 +49,42 @@ fn wait_for_file_count(node: &TestNode, expected_count: usize) {
         count if count == expected_count => Ok(()),
         count => Err(format!("{count} staged files instead of {expected_count}")),
     });
+}
+
+#[test]
+fn only_the_reads_of_a_builder_take_credits() {
+    const PAGE_COUNT: usize = 256;
+    let node = TestNode::start_with_cluster(TestCluster::start(1), |_| {});
+    let mut registry = prometheus_client::registry::Registry::default();
+    node.cluster.get_node(0).register_metrics(&mut registry);
+    let has_granted_credit = || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        !text.contains("\nbulk_granted_bytes_total 0\n")
+    };
+    let table = (node.manager.create(TABLE_NUMBER, RelationKind::Permanent)).unwrap();
+    (node.manager.zero_extend(table, MAIN, PAGE_COUNT as u32)).unwrap();
+    node.manager.flush_log().unwrap();
+    let scan_table = || {
+        let mut pages = vec![[0; PAGE_SIZE]; PAGE_COUNT];
+        let (database, mut pages) = (DatabaseId(0), Vec::from_iter(&mut pages));
+        (node.manager.read_remote(
+            database,
+            table,
+            MAIN,
+            BlockNumber(0),
+            ReadPoint::Latest,
+            &mut pages,
+        ))
+        .unwrap();
+    };
+    (0..20).for_each(|_| scan_table());
+    thread::sleep(Duration::from_millis(100));
+    assert!(!has_granted_credit());
+
+    let _build = node.stage_build(NUMBER, 1);
+    scan_table();
+    wait_until(|| has_granted_credit().then_some(()).ok_or("no credit"));
 }
 
 #[test]
