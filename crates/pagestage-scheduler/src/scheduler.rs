@@ -16,8 +16,12 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// Most bytes that a request finds ahead of it per transfer, on a link or a disk.
 pub const CHUNK_BYTES: usize = 256 << 10;
 
-/// The chunks of one transfer move this many times faster than the rate, so that transfers do not queue.
-const CHUNK_RATE_FACTOR: f64 = 2.0;
+/// Multiple of the rate at which one extent is sent. A few slow transfers overlap to a steady stream,
+/// where one fast transfer would fill the link's queue.
+const SEND_RATE_FACTOR: f64 = 0.4;
+
+/// The same for a write to the disk, whose queue [`MAX_CONCURRENT_WRITES`] bounds.
+const WRITE_RATE_FACTOR: f64 = 2.0;
 
 /// Bounds the duration of a transfer if the rate falls after its grant.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_millis(10);
@@ -109,21 +113,14 @@ impl Scheduler {
         &self,
         data: &[u8],
         receiver_rate: Option<u64>,
-        mut send_chunk: impl FnMut(&[u8]) -> Result<(), E>,
+        send_chunk: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut send_time = Instant::now();
-        data.chunks(CHUNK_BYTES).try_for_each(|chunk| {
-            std::thread::sleep(send_time - Instant::now());
-            yield_cpu_if_due();
-            let rates = [
-                self.get_rate(),
-                receiver_rate.map(|rate| rate.max(1) as f64),
-            ];
-            let seconds = (rates.into_iter().flatten().reduce(f64::min))
-                .map_or(0.0, |rate| chunk.len() as f64 / (CHUNK_RATE_FACTOR * rate));
-            send_time = Instant::now() + Duration::from_secs_f64(seconds).min(MAX_CHUNK_INTERVAL);
-            send_chunk(chunk)
-        })
+        let rates = [
+            self.get_rate(),
+            receiver_rate.map(|rate| rate.max(1) as f64),
+        ];
+        let rate = rates.into_iter().flatten().reduce(f64::min);
+        space_chunks(data, rate.map(|rate| SEND_RATE_FACTOR * rate), send_chunk)
     }
 
     /// Like [`Self::send_in_chunks`] for a disk. `write_chunk` gets each chunk's offset in `data`, and
@@ -133,11 +130,11 @@ impl Scheduler {
         data: &[u8],
         mut write_chunk: impl FnMut(&[u8], u64) -> Result<(), E>,
     ) -> Result<(), E> {
-        if self.get_rate().is_none() {
+        let Some(rate) = self.get_rate() else {
             return write_chunk(data, 0);
-        }
+        };
         let mut offset = 0;
-        self.send_in_chunks(data, None, |chunk| {
+        space_chunks(data, Some(WRITE_RATE_FACTOR * rate), |chunk| {
             self.write_slots.0.send(()).expect("self owns the receiver");
             let result = write_chunk(chunk, offset);
             self.write_slots.1.recv().expect("self owns the sender");
@@ -145,6 +142,22 @@ impl Scheduler {
             result
         })
     }
+}
+
+fn space_chunks<E>(
+    data: &[u8],
+    rate: Option<f64>,
+    mut transfer_chunk: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let seconds = rate.map_or(0.0, |rate| CHUNK_BYTES as f64 / rate);
+    let interval = Duration::from_secs_f64(seconds).min(MAX_CHUNK_INTERVAL);
+    let mut due_time = Instant::now();
+    data.chunks(CHUNK_BYTES).try_for_each(|chunk| {
+        std::thread::sleep(due_time - Instant::now());
+        yield_cpu_if_due();
+        due_time = Instant::now() + interval;
+        transfer_chunk(chunk)
+    })
 }
 
 fn compute_rates(config: &PacingConfig, adaptive_rate: Option<f64>) -> Rates {

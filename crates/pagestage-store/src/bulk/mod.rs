@@ -70,9 +70,6 @@ pub trait ClusterView: Send + Sync {
     /// [`BuildExtents::Undecided`] if the node has no replica. Must not block.
     fn get_build_extents(&self, build: BuildId) -> BuildExtents;
 
-    /// Returns whether the node leads `database`, and so serves its reads.
-    fn is_leader(&self, database: DatabaseId) -> bool;
-
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 

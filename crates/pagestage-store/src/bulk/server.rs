@@ -17,7 +17,6 @@ use super::BulkNode;
 use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
-use super::storage::IoMode;
 use crate::database::BuildExtents;
 use crate::disk::is_disk_full;
 use crate::error::build_unavailable_error;
@@ -198,17 +197,8 @@ impl Session<'_> {
             self.send_result(Ok(BulkResponse::Received { is_retained }))?;
         }
         if !is_duplicate {
-            // Queries will read this copy, and their reads from the disk would delay commits in a way
-            // that no pacing can undo. Without queries, direct I/O publishes faster.
-            let is_cached = node.scheduler.has_foreground_load()
-                && node.cluster.is_leader(request.build.database);
-            let mode = if is_cached {
-                IoMode::Cached
-            } else {
-                IoMode::Direct
-            };
             node.storage
-                .append_extent(index, &extent, mode, &node.scheduler)?;
+                .append_extent(index, &extent, &node.scheduler)?;
         }
         Ok(())
     }
@@ -380,7 +370,7 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
     let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy)?;
     drop(peer_copy);
     node.storage
-        .append_extent(index, &extent, IoMode::Direct, &node.scheduler)?;
+        .append_extent(index, &extent, &node.scheduler)?;
     node.metrics.repaired_extents.inc();
     Ok(())
 }

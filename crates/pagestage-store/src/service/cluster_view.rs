@@ -36,11 +36,6 @@ impl ClusterView for Groups {
             })
     }
 
-    fn is_leader(&self, database: DatabaseId) -> bool {
-        (self.get_database(database))
-            .is_some_and(|replica| replica.group.check_leadership().is_ok())
-    }
-
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let led_replicas = self
             .list_databases()

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use pagestage_fault::{DurableFile, Mutation, check_io, is_mutated};
 use pagestage_proto::BuildId;
 use pagestage_scheduler::{Scheduler, Truncation, truncate_step};
-use pagestage_shmem::{start_writeback, wait_for_writeback};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
@@ -47,20 +46,9 @@ pub(super) fn describe_error(operation: &str, path: &Path) -> impl FnOnce(io::Er
     }
 }
 
-/// Whether data passes through the page cache, and stays there.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::bulk) enum IoMode {
-    Direct,
-    Cached,
-}
-
 /// A file system without direct I/O stays cached.
-fn set_io_mode(file: &File, mode: IoMode) -> io::Result<()> {
-    let flags = match mode {
-        IoMode::Direct => OFlags::DIRECT,
-        IoMode::Cached => OFlags::empty(),
-    };
-    match rustix::fs::fcntl_setfl(file, flags) {
+fn enable_direct_io(file: &File) -> io::Result<()> {
+    match rustix::fs::fcntl_setfl(file, OFlags::DIRECT) {
         Ok(()) | Err(Errno::INVAL) => Ok(()),
         Err(errno) => Err(errno.into()),
     }
@@ -69,7 +57,7 @@ fn set_io_mode(file: &File, mode: IoMode) -> io::Result<()> {
 /// Opens `path` for reads that bypass the page cache.
 pub(super) fn open_direct(path: &Path) -> io::Result<File> {
     let file = File::open(path)?;
-    set_io_mode(&file, IoMode::Direct)?;
+    enable_direct_io(&file)?;
     Ok(file)
 }
 
@@ -119,6 +107,7 @@ impl FileAppender {
             id.to_path(directory),
             File::options().write(true).create_new(true),
         )?;
+        enable_direct_io(file.as_file())?;
         // Without this, a power loss could remove the name of a file with acknowledged extents.
         sync_directory(directory)?;
         Ok(Self {
@@ -133,13 +122,8 @@ impl FileAppender {
     }
 
     /// Appends `extent` durably.
-    pub fn append(
-        mut self,
-        extent: &[u8],
-        mode: IoMode,
-        scheduler: &Scheduler,
-    ) -> io::Result<Self> {
-        if let Err(error) = self.write_and_sync(extent, mode, scheduler) {
+    pub fn append(mut self, extent: &[u8], scheduler: &Scheduler) -> io::Result<Self> {
+        if let Err(error) = self.write_and_sync(extent, scheduler) {
             // A failed fsync is never retried (R7). If the truncation fails too, recovery reads the
             // last extent from the disk before it trusts it.
             let _ = self.file.set_len(self.length);
@@ -149,20 +133,10 @@ impl FileAppender {
         Ok(self)
     }
 
-    fn write_and_sync(&self, extent: &[u8], mode: IoMode, scheduler: &Scheduler) -> io::Result<()> {
+    fn write_and_sync(&self, extent: &[u8], scheduler: &Scheduler) -> io::Result<()> {
         check_io("bulk.extent.write")?;
-        let file = self.file.as_file();
-        set_io_mode(file, mode)?;
-        scheduler.write_in_chunks(extent, |chunk, chunk_offset| {
-            let (offset, byte_count) = (self.length + chunk_offset, chunk.len() as u64);
-            self.file.write_all_at(chunk, offset)?;
-            if mode == IoMode::Cached {
-                // The sync would otherwise send the whole extent to the disk at once. These calls
-                // consume a write error, which the sync then no longer reports.
-                start_writeback(file, offset, byte_count)?;
-                wait_for_writeback(file, offset, byte_count)?;
-            }
-            io::Result::Ok(())
+        scheduler.write_in_chunks(extent, |chunk, offset| {
+            self.file.write_all_at(chunk, self.length + offset)
         })?;
         check_io("bulk.extent.fsync")?;
         if is_mutated(Mutation::CommitBeforeExtentsDurable) {

@@ -22,7 +22,6 @@ use parking_lot::{Mutex, RwLock};
 use super::BulkConfig;
 use super::buffer::ExtentBuffer;
 use super::metrics::BulkMetrics;
-pub(super) use file::IoMode;
 use file::{FileAppender, FileId, describe_error};
 use recovery::BuildListing;
 
@@ -166,7 +165,6 @@ impl ExtentStorage {
         &self,
         index: ExtentIndex,
         extent: &[u8],
-        mode: IoMode,
         scheduler: &Scheduler,
     ) -> io::Result<()> {
         let build_id = index.header.id.build;
@@ -186,7 +184,7 @@ impl ExtentStorage {
         let appender = self.take_appender(build_id, &build)?;
         let stored_extent = StoredExtent::new(index, appender.id, appender.length);
         let path = appender.id.to_path(&self.directory);
-        let appender = (appender.append(extent, mode, scheduler)).map_err(|error| {
+        let appender = (appender.append(extent, scheduler)).map_err(|error| {
             if stored_extent.offset == 0 {
                 self.discard_file(&build, stored_extent.file);
             }

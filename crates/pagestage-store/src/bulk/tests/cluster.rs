@@ -97,10 +97,6 @@ impl ClusterView for NodeView {
             .unwrap_or(BuildExtents::Undecided)
     }
 
-    fn is_leader(&self, _: DatabaseId) -> bool {
-        self.has_replica
-    }
-
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         match self.get_build_extents(BUILD) {
             BuildExtents::Retained(manifest) => vec![(BUILD, manifest)],
