@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use pagestage::{PacingConfig, Service};
+use pagestage::Service;
 use pagestage_buffer::{BufferPool, Checkpointer};
 use prometheus_client::registry::Registry;
 
@@ -43,9 +43,10 @@ impl ComputeNode {
         self.service.check_health()
     }
 
-    /// Replaces the `pacing` settings of the running node.
-    pub fn set_pacing(&self, pacing: PacingConfig) -> pagestage::Result<()> {
-        self.service.set_pacing(pacing)
+    /// Applies `pacing` and `publish.rate_cap` of `config` to the running node.
+    pub fn set_rates(&self, config: &ComputeConfig) -> pagestage::Result<()> {
+        self.service
+            .set_rates(config.pacing, config.publish.rate_cap)
     }
 
     /// Registers the metrics of the storage manager and the buffer pool.

@@ -62,6 +62,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     unsafe {
         // Checkpoints need the service until the end, so only the postmaster's SIGUSR2 stops it.
         pg_sys::pqsignal(libc::SIGTERM, Some(ignore_signal));
+        pg_sys::pqsignal(libc::SIGHUP, Some(SignalHandlerForConfigReload));
         pg_sys::pqsignal(libc::SIGUSR2, Some(SignalHandlerForShutdownRequest));
         pg_sys::BackgroundWorkerUnblockSignals();
     }
@@ -86,6 +87,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
 unsafe extern "C-unwind" {
     /// Declared without `pgrx`'s guard, which is not async-signal-safe.
     fn SignalHandlerForShutdownRequest(signal: i32);
+    fn SignalHandlerForConfigReload(signal: i32);
 }
 
 extern "C-unwind" fn ignore_signal(_signal: i32) {}
@@ -128,7 +130,13 @@ fn start_service(
 fn supervise_service(node: &Node, service: Service, shipper: JoinHandle<Result<()>>) {
     node.set_flag(Flag::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
-        if let Err(error) = service.check_health() {
+        reload_config_if_requested();
+        // The node's configuration has the values of the postmaster's start, also after a reset.
+        let (pacing, rate_cap) = settings::get_rates();
+        if let Err(error) = service
+            .set_rates(pacing, rate_cap)
+            .and(service.check_health())
+        {
             FATAL!("pagestage: {error}");
         }
         if shipper.is_finished() {
@@ -140,6 +148,16 @@ fn supervise_service(node: &Node, service: Service, shipper: JoinHandle<Result<(
     if let Err(error) = service.shutdown() {
         // The shutdown checkpoint has already made every write durable.
         log!("pagestage: could not stop the service cleanly: {error}");
+    }
+}
+
+fn reload_config_if_requested() {
+    // SAFETY: this is the main thread, and only its signal handler also sets the flag.
+    unsafe {
+        if (&raw const pg_sys::ConfigReloadPending).read_volatile() != 0 {
+            (&raw mut pg_sys::ConfigReloadPending).write_volatile(0);
+            pg_sys::ProcessConfigFile(pg_sys::GucContext::PGC_SIGHUP);
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage::{NodeConfig, PublishMode};
+use pagestage::{NodeConfig, PacingConfig, PublishMode};
 use pagestage_client::ClientConfig;
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{layout, state_file};
@@ -60,6 +60,7 @@ const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
 pub fn define_settings() {
     define_text_settings();
     define_integer_settings();
+    define_rate_settings();
     GucRegistry::define_bool_guc(
         c"pagestage.staging",
         c"Builds indexes in local files and publishes them when they are complete.",
@@ -134,10 +135,28 @@ fn define_integer_settings() {
         c"Limit on local copies of the tablespace's pages; 0 disables the cache.");
     define_integer(c"pagestage.log_capacity", &LOG_CAPACITY_KIB, 32, GucFlags::UNIT_KB,
         c"Shared memory for page writes that the store has not yet acknowledged.");
-    define_integer(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, 0, GucFlags::UNIT_KB,
+}
+
+#[rustfmt::skip]
+fn define_rate_settings() {
+    let define_rate = |name: &'static CStr, setting, unit, description| {
+        GucRegistry::define_int_guc(name, description, c"", setting, 0, i32::MAX, GucContext::Sighup, unit);
+    };
+    define_rate(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, GucFlags::UNIT_KB,
         c"Limit per second on each publish; 0 for none.");
-    define_integer(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, 0, GucFlags::empty(),
-        c"Microseconds that builds may add to queries' page reads before they are slowed.");
+    define_rate(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
+        c"Microseconds that background work may add to queries' page reads before it is slowed.");
+}
+
+/// Returns the current values of `pacing` and `publish.rate_cap`.
+pub fn get_rates() -> (PacingConfig, Option<ByteSize>) {
+    let get_integer = |setting: &IntegerSetting| u64::from(setting.get().unsigned_abs());
+    let pacing = PacingConfig {
+        latency_slack: Duration::from_micros(get_integer(&LATENCY_SLACK_MICROS)),
+        ..PacingConfig::default()
+    };
+    let rate_cap = ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB));
+    (pacing, (rate_cap.0 > 0).then_some(rate_cap))
 }
 
 /// With `minimal`, the WAL lacks the contents of new local relations, which a restore needs (P6).
@@ -247,9 +266,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
         + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
-    config.publish.rate_cap =
-        Some(ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB).into())).filter(|cap| cap.0 > 0);
-    config.pacing.latency_slack = Duration::from_micros(get_integer(&LATENCY_SLACK_MICROS).into());
+    (config.pacing, config.publish.rate_cap) = get_rates();
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config
         .staging

@@ -33,8 +33,8 @@ trait RunningNode: Send + Sync + 'static {
     fn check_readiness(&self) -> Result<(), String>;
     /// Fails once the node cannot continue without a restart.
     fn check_failure(&self) -> Result<()>;
-    /// Applies the `pacing` table of `file`, if the whole file is valid.
-    fn reload_pacing(&self, file: &ConfigFile) -> Result<()>;
+    /// Applies the rate settings of `file`, if the whole file is valid.
+    fn reload_rates(&self, file: &ConfigFile) -> Result<()>;
     fn shutdown(self) -> Result<()>;
 }
 
@@ -52,7 +52,7 @@ impl RunningNode for StoreNode {
             .map_or(Ok(()), |failure| Err(anyhow!(failure)))
     }
 
-    fn reload_pacing(&self, file: &ConfigFile) -> Result<()> {
+    fn reload_rates(&self, file: &ConfigFile) -> Result<()> {
         (self.set_pacing(parse_store_config(file)?.0.pacing)).map_err(|message| anyhow!(message))
     }
 
@@ -75,8 +75,8 @@ impl RunningNode for ComputeNode {
         Ok(self.check_health()?)
     }
 
-    fn reload_pacing(&self, file: &ConfigFile) -> Result<()> {
-        Ok(self.set_pacing(parse_compute_config(file)?.0.pacing)?)
+    fn reload_rates(&self, file: &ConfigFile) -> Result<()> {
+        Ok(self.set_rates(&parse_compute_config(file)?.0)?)
     }
 
     fn shutdown(self) -> Result<()> {
@@ -160,7 +160,7 @@ fn initialize_process(config: &MonitoringConfig) -> Result<()> {
 }
 
 /// Runs `node` until it fails, or until SIGTERM or SIGINT arrives. At each of `config_signals` it
-/// reloads the `pacing` table of `config_path`.
+/// reloads the rate settings of `config_path`.
 ///
 /// Before this call those signals end the process at once, as a node is safe to kill at any time.
 fn supervise_node<N: RunningNode>(
@@ -194,10 +194,10 @@ fn supervise_node<N: RunningNode>(
             node.check_failure()?;
             if config_signals.pending().count() > 0 {
                 let file = ConfigFile::read(config_path).map_err(Into::into);
-                match file.and_then(|file| node.reload_pacing(&file)) {
-                    Ok(()) => tracing::info!("SIGHUP: the pacing settings are in use"),
+                match file.and_then(|file| node.reload_rates(&file)) {
+                    Ok(()) => tracing::info!("SIGHUP: the rate settings are in use"),
                     Err(error) => {
-                        tracing::error!(%error, "SIGHUP: the previous pacing settings remain")
+                        tracing::error!(%error, "SIGHUP: the previous rate settings remain")
                     }
                 }
             }

@@ -31,7 +31,7 @@ fn reload_nodes(cluster: &TestCluster, expected_message: &str) {
 }
 
 #[test]
-fn sighup_applies_valid_pacing_settings_only() {
+fn sighup_applies_valid_rate_settings_only() {
     let cluster = TestCluster::start();
     let append_to_configs = |text: &str| {
         for node in cluster.list_nodes() {
@@ -44,10 +44,10 @@ fn sighup_applies_valid_pacing_settings_only() {
         metrics.contains("pagestage_bulk_credit_rate_bytes 7000000\n")
     };
     append_to_configs("\n[pacing]\nmax_rate = '7 MB'\n");
-    reload_nodes(&cluster, "the pacing settings are in use");
+    reload_nodes(&cluster, "the rate settings are in use");
     wait_until("the store node has the new rate", has_rate);
     append_to_configs("min_rate = 0\n");
-    reload_nodes(&cluster, "the previous pacing settings remain");
+    reload_nodes(&cluster, "the previous rate settings remain");
     assert!(has_rate());
 }
 

@@ -287,6 +287,11 @@ impl Core {
         self.update_all_builds(|record| record.abort(&self.node, reason));
     }
 
+    pub(super) fn apply_control_to_all_builds(&self, control: BuildControl) {
+        let registry = self.registry.lock();
+        (registry.builds.values()).for_each(|record| record.context.apply_control(control));
+    }
+
     pub(super) fn list_builds(&self) -> Vec<BuildProgress> {
         let registry = self.registry.lock();
         let is_running =

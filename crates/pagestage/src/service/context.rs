@@ -85,7 +85,7 @@ impl BuildContext {
     ) -> Self {
         let node = &core.node;
         let control = Arc::new(PublishControl::new(core.scheduler.clone()));
-        let rate_cap = node.config.publish.rate_cap.map(|cap| cap.0);
+        let rate_cap = core.publish_rate_cap.lock().map(|cap| cap.0);
         control.set_rate_cap(rate_cap);
         Self {
             id: node.get_build_id(relation),
@@ -150,6 +150,9 @@ impl BuildContext {
         let wait_reason = activity.wait_reason.or(self.control.get_wait_reason());
         let delay_reason = wait_reason.filter(|_| is_sending);
         (self.history.lock()).add_time(Instant::now(), activity.phase, delay_reason);
+        // A pause does not stop the builder, whose scan still reads from the store.
+        let is_current = |reason: &WaitReason| is_sending || *reason != WaitReason::Paused;
+        let wait_reason = wait_reason.filter(is_current);
         (activity, wait_reason)
     }
 

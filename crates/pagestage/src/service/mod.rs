@@ -30,9 +30,10 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use pagestage_client::{LogAppender, StoreClient};
 use pagestage_fault::hit;
-use pagestage_proto::{AbortReason, Epoch, ReadPoint};
+use pagestage_proto::{AbortReason, BuildControl, Epoch, ReadPoint};
 use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex};
@@ -67,6 +68,8 @@ pub(crate) struct Core {
     directories: NodeDirectories,
     /// Admits all background work of the node (R6).
     scheduler: Arc<Scheduler>,
+    /// The current value of `publish.rate_cap`.
+    publish_rate_cap: Mutex<Option<ByteSize>>,
     log_writer: LogWriter,
     /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
     client: Mutex<StoreClient>,
@@ -118,13 +121,18 @@ impl Service {
         self.core.node.check_not_stopped()
     }
 
-    /// Replaces the `pacing` settings of the running node.
-    pub fn set_pacing(&self, pacing: PacingConfig) -> Result<()> {
-        pacing.validate().map_err(|detail| Error::InvalidConfig {
-            key: "pacing".into(),
-            detail,
-        })?;
+    /// Replaces `pacing` and `publish.rate_cap` of the running node. A changed cap also applies to
+    /// the running builds.
+    pub fn set_rates(&self, pacing: PacingConfig, rate_cap: Option<ByteSize>) -> Result<()> {
+        let mut config = NodeConfig::clone(&self.core.node.config);
+        (config.pacing, config.publish.rate_cap) = (pacing, rate_cap);
+        config.validate()?;
         self.core.scheduler.set_config(pacing);
+        let old_cap = std::mem::replace(&mut *self.core.publish_rate_cap.lock(), rate_cap);
+        if old_cap != rate_cap {
+            let control = BuildControl::SetRateCap(rate_cap.map(|cap| cap.0));
+            self.core.apply_control_to_all_builds(control);
+        }
         Ok(())
     }
 
@@ -231,6 +239,7 @@ impl Core {
         let registry = Mutex::new(registry);
         Ok((
             Self {
+                publish_rate_cap: Mutex::new(node.config.publish.rate_cap),
                 scheduler: Arc::new(Scheduler::new(node.config.pacing)),
                 node,
                 process,

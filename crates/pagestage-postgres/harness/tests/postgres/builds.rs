@@ -286,6 +286,20 @@ fn view_shows_a_throttled_build_and_an_operator_can_abort_it() -> Result<()> {
 }
 
 #[test]
+fn reload_removes_the_rate_cap_of_a_running_build() -> Result<()> {
+    let (testbed, mut session) = start_with_items("pagestage.publish_rate_cap = 1kB")?;
+    session.run_statement(&format_insert("items", 1, 5 * ITEM_COUNT))?;
+    let build = BackgroundScript::start(&testbed, "CREATE INDEX ON items (name, id)")?;
+    let is_capped = "EXISTS (SELECT FROM pagestage_builds WHERE wait_reason = 'rate cap')";
+    wait_until(&mut session, is_capped)?;
+    session.run_statement("ALTER SYSTEM SET pagestage.publish_rate_cap = 0")?;
+    session.run_statement("SELECT pg_reload_conf()")?;
+    wait_until(&mut session, &format!("NOT {is_capped}"))?;
+    build.join()?;
+    testbed.check_consistency()
+}
+
+#[test]
 fn staging_error_fails_the_builder_but_not_the_evictor() -> Result<()> {
     let (testbed, mut session) = start_with_items("bgwriter_lru_maxpages = 0")?;
     let pause = testbed.arm_point("postgres.build.pages_written", Action::Pause)?;
