@@ -33,12 +33,15 @@ const PROBE_PERIOD_WINDOWS: u32 = 100;
 const DRAIN_TICKS: u32 = 8;
 
 /// Rate of the first work under load. Later work starts where the last one ended.
-const INITIAL_RATE: f64 = (256 << 20) as f64;
+const INITIAL_RATE: f64 = (128 << 20) as f64;
 
 /// A window multiplies the rate by (threshold / latency) to this power, within the bounds below.
 const GAIN: f64 = 0.5;
 const MIN_RATE_FACTOR: f64 = 0.7;
-const MAX_RATE_FACTOR: f64 = 1.2;
+const MAX_RATE_FACTOR: f64 = 1.4;
+
+/// The power until latency first exceeds the threshold.
+const INITIAL_GAIN: f64 = 1.5;
 
 /// Each window also adds this. Nodes that share a resource get the same factors, and would otherwise
 /// keep any difference between their rates.
@@ -50,7 +53,7 @@ const MAX_UNUSED_RATE_FACTOR: f64 = 1.5;
 /// A write of the log is one part of a commit, and may slow down by this multiple of the allowance.
 const LOG_WRITE_ALLOWANCE_FACTOR: f64 = 3.0;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Clone)]
 struct Window {
     samples: LatencySamples,
     tick_count: u32,
@@ -74,7 +77,7 @@ impl Window {
 }
 
 /// The state of the loop for one kind of request.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Signal {
     kind: RequestKind,
     /// The request count of each tick of the last second, newest first.
@@ -84,7 +87,10 @@ struct Signal {
     /// Newest first.
     quiet_latencies: VecDeque<f64>,
     windows_since_quiet: u32,
+    gain: f64,
     rate: f64,
+    /// The rate at the last window that used most of it. An unused rate returns to this value.
+    proven_rate: f64,
 }
 
 impl Signal {
@@ -96,7 +102,9 @@ impl Signal {
             work_window: Window::default(),
             quiet_latencies: VecDeque::new(),
             windows_since_quiet: 0,
+            gain: INITIAL_GAIN,
             rate: INITIAL_RATE,
+            proven_rate: INITIAL_RATE,
         }
     }
 
@@ -152,11 +160,18 @@ impl Signal {
         if self.kind == RequestKind::LogWrite {
             allowance *= LOG_WRITE_ALLOWANCE_FACTOR;
         }
-        let factor = ((baseline + allowance) / latency).powf(GAIN);
-        let max_rate = (self.rate.max(INITIAL_RATE)).max(MAX_UNUSED_RATE_FACTOR * used_rate);
+        if latency > baseline + allowance {
+            self.gain = GAIN;
+        }
+        let factor = ((baseline + allowance) / latency).powf(self.gain);
+        let is_used = MAX_UNUSED_RATE_FACTOR * used_rate >= self.rate;
+        let max_rate = (MAX_UNUSED_RATE_FACTOR * used_rate).max(self.proven_rate);
         self.rate = (self.rate * factor.clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR) + RATE_INCREMENT)
             .min(max_rate)
             .max(config.min_rate.0 as f64);
+        if is_used {
+            self.proven_rate = self.rate;
+        }
         tracing::trace!(kind = ?self.kind, baseline, latency, used_rate, self.rate, "measured a window");
     }
 }
@@ -165,6 +180,8 @@ impl Signal {
 #[derive(Debug)]
 pub(crate) struct Controller {
     signals: [Signal; RequestKind::ALL.len()],
+    /// `signals` at the start of the current disturbance.
+    saved_signals: Option<[Signal; RequestKind::ALL.len()]>,
     floor_tick_count: u32,
 }
 
@@ -172,12 +189,28 @@ impl Default for Controller {
     fn default() -> Self {
         Self {
             signals: RequestKind::ALL.map(Signal::new),
+            saved_signals: None,
             floor_tick_count: 0,
         }
     }
 }
 
 impl Controller {
+    /// See [`crate::Scheduler::set_disturbed`].
+    pub fn set_disturbed(&mut self, is_disturbed: bool) {
+        if is_disturbed {
+            self.saved_signals
+                .get_or_insert_with(|| self.signals.clone());
+        } else if let Some(saved_signals) = self.saved_signals.take() {
+            for (signal, saved) in self.signals.iter_mut().zip(saved_signals) {
+                *signal = Signal {
+                    request_counts: std::mem::take(&mut signal.request_counts),
+                    ..saved
+                };
+            }
+        }
+    }
+
     /// Processes the tick that has just ended. Returns the rate for the next one, or `None` if there
     /// are no foreground requests to protect.
     pub fn advance(

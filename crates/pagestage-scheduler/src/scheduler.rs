@@ -61,6 +61,12 @@ impl Scheduler {
         self.control.lock().0 = config;
     }
 
+    /// Tells whether work that is not scheduled, such as a builder, raises the node's latency. The
+    /// baseline and the rate from before such a period apply again after it.
+    pub fn set_disturbed(&self, is_disturbed: bool) {
+        self.control.lock().1.set_disturbed(is_disturbed);
+    }
+
     /// Empties `histograms` and adapts the rate. The node calls it every [`TICK_INTERVAL`]. Returns
     /// the cost in bytes of the work that was admitted since the last call.
     pub fn advance(&self, histograms: &LatencyHistograms) -> u64 {

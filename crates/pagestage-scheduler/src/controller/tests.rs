@@ -88,7 +88,7 @@ fn rate_settles_at_the_allowance_for_any_request_rate() {
 #[test]
 fn limit_ends_with_the_load() {
     let mut simulation = Simulation::new(1000.0);
-    assert!(simulation.run(2, |_| 100.0) < 256.0);
+    assert!(simulation.run(2, |_| 100.0) < 128.0);
     simulation.requests_per_second = 5.0;
     simulation.run(2, |_| 100.0);
     assert_eq!(simulation.rate, None);
@@ -116,6 +116,17 @@ fn load_that_starts_during_the_work_gets_a_baseline_first() {
     simulation.requests_per_second = 1000.0;
     simulation.run(3, create_model(4.0, 100.0));
     assert_near(simulation.run(10, create_model(4.0, 100.0)), 100.0);
+}
+
+#[test]
+fn latency_of_a_disturbance_is_no_baseline_after_it() {
+    let mut simulation = Simulation::new(1000.0);
+    simulation.controller.set_disturbed(true);
+    simulation.has_work = false;
+    simulation.run(10, |_| 12.0);
+    simulation.controller.set_disturbed(false);
+    simulation.has_work = true;
+    assert_near(simulation.run(5, create_model(4.0, 200.0)), 200.0);
 }
 
 #[test]

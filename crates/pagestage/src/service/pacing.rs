@@ -20,6 +20,7 @@ shared_struct! {
 pub(super) fn run_scheduler(core: &Core) -> Result<()> {
     let load = &core.node.load;
     while !core.node.wait_for_stop(TICK_INTERVAL) {
+        core.scheduler.set_disturbed(core.has_writing_build());
         core.scheduler.advance(&load.latencies);
         (load.is_present).store(core.scheduler.has_foreground_load().into(), Relaxed);
     }
