@@ -214,6 +214,12 @@ fn write_error_reaches_the_builder_or_the_reader_and_never_the_evictor() {
             ..
         }
     );
+    node.manager.truncate(local, MAIN, 1).unwrap();
+    assert_eq!(node.manager.get_block_count(local, MAIN), Ok(1));
+    assert_error!(
+        read_versions(&node.manager, local, 0..1),
+        Error::LocalRelationFailed { .. }
+    );
     node.manager.drop_relation(local).unwrap();
 }
 

@@ -8,7 +8,7 @@ use super::{Attachment, StorageManager, check_fork};
 use crate::catalog::CatalogIndex;
 use crate::mailbox::{Request, Response};
 use crate::state::State;
-use crate::{Persistence, RelationDescriptor, RelationKind, Result};
+use crate::{Error, Persistence, RelationDescriptor, RelationKind, Result};
 
 impl StorageManager {
     /// Creates a relation with an empty main fork. Like every logged change, it is durable after
@@ -20,11 +20,17 @@ impl StorageManager {
     }
 
     /// Shrinks a fork to at most `block_count`. The host first discards the buffers past it.
+    ///
+    /// It also succeeds for a local-only relation whose write has failed (C6), because a host may
+    /// truncate where it cannot handle an error. The relation's reads still fail.
     pub fn truncate(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
         check_fork(fork)?;
         // See `wait_for_other_threads`.
         let _handles = self.inner.handles.lock();
-        self.check_modifiable(relation)?;
+        match self.check_modifiable(relation) {
+            Err(Error::LocalRelationFailed { .. }) => {}
+            result => result?,
+        }
         self.inner
             .call_service(Request::Truncate {
                 relation,

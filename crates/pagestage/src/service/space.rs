@@ -241,7 +241,12 @@ impl StagingSpace {
             |end| count_tree_nodes(end) - count_tree_nodes(requested.start) <= free_node_count;
 
         let requested_bytes = count_extra_bytes(requested.end);
-        let mut padded_end = add_surplus(node, entry, requested.end);
+        // Local-only relations that a host recreates at their former sizes must fit again.
+        let mut padded_end = if requested.start == 0 && !account.is_build {
+            requested.end
+        } else {
+            add_surplus(node, entry, requested.end)
+        };
         if requested_bytes == 0 {
             padded_end -= count_extra_bytes(padded_end).div_ceil(convert_to_bytes(1_u32)) as u32;
         }

@@ -207,3 +207,12 @@ fn evicted_pages_are_published_without_the_page_cache_and_still_verified() {
         );
     }
 }
+
+#[test]
+fn local_only_relations_that_are_created_at_their_size_can_fill_the_quota() {
+    let node = TestNode::start(|config| config.staging.quota = convert_to_size(15));
+    for number in [1, 2, 3].map(RelationNumber) {
+        let relation = (node.manager.create(number, RelationKind::LocalOnly)).unwrap();
+        node.manager.zero_extend(relation, MAIN, 5).unwrap();
+    }
+}
