@@ -172,4 +172,6 @@ export PGRX_PG_CONFIG_PATH=$prefix/bin/pg_config
 export LIBCLANG_PATH=$packages/lib
 # The libclang package has no compiler headers (stddef.h), so bindgen uses those of cc.
 BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include)"
+# pgrx does not watch the server's headers, but generates its bindings again if this variable changes.
+BINDGEN_EXTRA_CLANG_ARGS+=" -DPATCHES_CHECKSUM=$(cat "$repository"/postgres/patches/*.patch | cksum | cut -d' ' -f1)"
 export BINDGEN_EXTRA_CLANG_ARGS
