@@ -13,7 +13,6 @@ use pgrx::prelude::*;
 
 use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
-use crate::intent::IntentKind;
 use crate::participant::{BuilderGuard, is_participant};
 use crate::{admission, node, relation, service, settings, tablespace, transaction};
 
@@ -115,10 +114,6 @@ fn stage_index(
     let existing = relation::resolve_number(&manager, number)?;
     if existing.persistence != Persistence::Permanent || existing.fork_sizes[0] != Some(0) {
         return Ok(None);
-    }
-    if existing.visibility == Visibility::Public {
-        // A concurrent build: an earlier transaction created the storage.
-        transaction::expose_at_commit(IntentKind::Build, number)?;
     }
     let options = BuildOptions {
         replace: true,

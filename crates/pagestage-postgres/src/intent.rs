@@ -22,23 +22,32 @@ pub enum IntentKind {
     Create,
     /// Like [`Self::Create`], in the new database of a CREATE DATABASE.
     Copy,
-    /// Expose the relation after a commit. After an abort it is an invalid index and stays hidden.
+    /// Drop the relation after an abort. After a commit it is an invalid index and stays hidden.
+    Hidden,
+    /// Expose the relation, a concurrently built index, after a commit.
     Build,
     /// Drop the relation after a commit.
     Drop,
 }
 
 impl IntentKind {
-    const ALL: [Self; 4] = [Self::Create, Self::Copy, Self::Build, Self::Drop];
+    const ALL: [Self; 5] = [
+        Self::Create,
+        Self::Copy,
+        Self::Hidden,
+        Self::Build,
+        Self::Drop,
+    ];
 
     pub fn is_creation(self) -> bool {
-        matches!(self, Self::Create | Self::Copy)
+        matches!(self, Self::Create | Self::Copy | Self::Hidden)
     }
 
     fn get_name(self) -> &'static str {
         match self {
             Self::Create => "create",
             Self::Copy => "copy",
+            Self::Hidden => "hidden",
             Self::Build => "build",
             Self::Drop => "drop",
         }

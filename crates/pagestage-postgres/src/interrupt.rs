@@ -34,7 +34,16 @@ impl Drop for WaitEvent {
 ///
 /// It ignores `InterruptHoldoffCount`, which every buffer lock raises: a storage manager callback
 /// may fail under such locks, as it does on a disk error. In a critical section it may not.
+///
+/// It also absorbs a barrier, for which DROP DATABASE and similar commands wait.
 pub fn is_interrupted() -> bool {
+    // SAFETY: reads a process-local flag. No call of the storage manager is made from within `md`,
+    // and closing the server's files does not call the storage manager.
+    unsafe {
+        if (&raw const pg_sys::ProcSignalBarrierPending).read_volatile() != 0 {
+            pg_sys::smgr_absorb_barrier();
+        }
+    }
     // SAFETY: reads process-local flags; signal handlers set the volatile ones.
     let is_cancelled = unsafe {
         let flags = [

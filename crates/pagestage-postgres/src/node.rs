@@ -9,7 +9,7 @@ use pagestage_shmem::{Region, Shared, shared_struct};
 use pgrx::prelude::*;
 
 use crate::build_table::BuildTable;
-use crate::error::{Error, Result};
+use crate::error::{Error, PathContext, Result};
 use crate::wal_shipper::WalProgress;
 
 /// How often the startup process checks for a shutdown request while the service starts.
@@ -103,6 +103,8 @@ pub fn get_attached_manager() -> Option<StorageManager> {
 fn attach_manager() -> Result<StorageManager> {
     let node = get_node();
     wait_for_flag(Flag::ServiceReady)?;
+    pagestage_fault::check_io("postgres.attach.started")
+        .with_path("attach to", &node.config.data_directory)?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
     reserve_descriptors(node.config);

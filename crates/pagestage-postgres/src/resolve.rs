@@ -1,7 +1,5 @@
 //! Carries out the intents of finished transactions, at startup and at every checkpoint.
 
-use std::collections::BTreeSet;
-
 use pagestage_pgdata::state_file;
 use pagestage_proto::RelationNumber;
 use pgrx::prelude::*;
@@ -44,46 +42,23 @@ pub fn resolve_intents(phase: Phase) -> Result<()> {
             (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
                 drop_relation(number, phase)?
             }
-            (IntentKind::Copy, Outcome::Aborted) | (IntentKind::Drop, Outcome::Committed) => {
-                drop_relation(number, phase)?
-            }
+            (IntentKind::Copy | IntentKind::Hidden, Outcome::Aborted)
+            | (IntentKind::Drop, Outcome::Committed) => drop_relation(number, phase)?,
             (IntentKind::Create | IntentKind::Copy, _)
             | (IntentKind::Build, Outcome::Committed) => {
                 provisional.extend(transaction::lookup_provisional(&manager, number)?);
             }
-            (IntentKind::Build | IntentKind::Drop, _) => {}
+            (IntentKind::Hidden | IntentKind::Build | IntentKind::Drop, _) => {}
         }
         resolved.push(intent);
     }
-    // A concurrent build may have replaced the generation that a committed transaction created.
-    // Its intent precedes its generation, so it is listed after the lookups above.
-    let uncommitted_builds: BTreeSet<_> = intent::list_intents()?
-        .into_iter()
-        .filter(|intent| {
-            intent.kind == IntentKind::Build && get_outcome(intent, phase) != Outcome::Committed
-        })
-        .map(|intent| intent.number)
-        .collect();
-    provisional.retain(|relation| !uncommitted_builds.contains(&relation.number));
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
     transaction::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
-    remove_intents(resolved)
-}
-
-fn remove_intents(intents: Vec<Intent>) -> Result<()> {
-    // Build intents go last. Otherwise a crash could leave only the create intent of an aborted
-    // concurrent build, which would expose it.
-    let (builds, others): (Vec<_>, Vec<_>) = intents
-        .into_iter()
-        .partition(|intent| intent.kind == IntentKind::Build);
-    for group in [others, builds] {
-        group.iter().try_for_each(Intent::remove_file)?;
-        // Pending intents must survive without their WAL records, and removed ones must not
-        // return after their relation numbers have been reused.
-        state_file::sync_directory(intent::DIRECTORY)?;
-    }
-    Ok(())
+    resolved.iter().try_for_each(Intent::remove_file)?;
+    // Pending intents must survive without their WAL records, and removed ones must not return
+    // after their relation numbers have been reused.
+    Ok(state_file::sync_directory(intent::DIRECTORY)?)
 }
 
 fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {

@@ -100,7 +100,8 @@ pub unsafe extern "C-unwind" fn create_storage(
             IntentKind::Copy
         };
         // The intent is durable first, so that a crash leaves no relation without one.
-        transaction::expose_at_commit(kind, number).or_raise();
+        transaction::record_creation(kind, number).or_raise();
+        pagestage_fault::hit("postgres.create.intent_logged");
     }
     let kind = match persistence as u8 {
         pg_sys::RELPERSISTENCE_PERMANENT => RelationKind::Provisional,
@@ -136,10 +137,12 @@ unsafe extern "C-unwind" fn has_fork(handle: SMgrRelation, fork: ForkNumber) -> 
     match node::get_manager()
         .and_then(|manager| Ok(manager.lookup_newest_relation(get_number(handle))?))
     {
-        // A commit or abort asks before it discards buffers, and cannot handle an error from a
-        // stopped node. `true` only makes it scan all buffers.
-        // SAFETY: reads the process's transaction state.
-        Err(_) if !unsafe { pg_sys::IsTransactionState() } => true,
+        // A commit or abort, also of a prepared transaction, asks before it discards buffers, and
+        // cannot handle an error. `true` only makes it scan all buffers.
+        // SAFETY: reads the process's own state.
+        Err(_) if unsafe { pg_sys::InterruptHoldoffCount > 0 || !pg_sys::IsTransactionState() } => {
+            true
+        }
         result => result
             .or_raise()
             .is_some_and(|descriptor| descriptor.fork_sizes[fork as usize].is_some()),
@@ -372,6 +375,20 @@ unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumb
     }
     let manager = node::get_manager().or_raise();
     relation::get_block_count(&manager, get_number(handle), Fork(fork as u8)).or_raise()
+}
+
+/// Replaces a local-only relation that has lost a write (C6) by an empty one, which is usable.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn prepare_full_truncation(handle: SMgrRelation) {
+    let (manager, RelationDescriptor { relation, .. }) = resolve_handle(handle);
+    if let Err(pagestage::Error::LocalRelationFailed { .. }) = manager.check_readable(relation) {
+        // SAFETY: the array has one valid handle, whose relation the caller has locked exclusively.
+        unsafe { pg_sys::DropRelationsAllBuffers([handle].as_mut_ptr(), 1) };
+        manager.drop_relation(relation).or_raise();
+        manager
+            .create(relation.number, RelationKind::LocalOnly)
+            .or_raise();
+    }
 }
 
 /// Runs in a critical section, after [`admission::admit_write`] has waited for log space.

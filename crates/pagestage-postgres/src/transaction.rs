@@ -3,8 +3,11 @@
 //! A logged relation starts as provisional, with an intent. Normally its backend exposes it after
 //! the commit, and the server unlinks it after an abort. If a crash or an outage prevents that,
 //! [`crate::resolve`] does it at the next start or checkpoint.
+//!
+//! A concurrent index build commits several times. Its index is exposed by the transaction that
+//! marks it as valid.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_void;
 
@@ -24,6 +27,8 @@ thread_local! {
         const { RefCell::new(Vec::new()) };
     /// Relations that the current transaction has truncated to zero blocks.
     static TRUNCATED: RefCell<BTreeSet<RelationNumber>> = const { RefCell::new(BTreeSet::new()) };
+    /// The index that a concurrent build is about to create.
+    static CONCURRENT_INDEX: Cell<Option<RelationNumber>> = const { Cell::new(None) };
 }
 
 pub fn register_callback() {
@@ -31,7 +36,26 @@ pub fn register_callback() {
     unsafe { pg_sys::RegisterXactCallback(Some(handle_event), std::ptr::null_mut()) };
 }
 
-pub fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_concurrent_index(locator: RelFileLocator) {
+    CONCURRENT_INDEX.set(Some(relation::get_number(locator)));
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn validate_concurrent_index(locator: RelFileLocator) {
+    expose_at_commit(IntentKind::Build, relation::get_number(locator)).or_raise();
+}
+
+/// Records the intent of a new relation. It has `kind` unless a concurrent build creates it.
+pub fn record_creation(kind: IntentKind, number: RelationNumber) -> Result<()> {
+    if CONCURRENT_INDEX.take() == Some(number) {
+        record_intents(IntentKind::Hidden, &[number])
+    } else {
+        expose_at_commit(kind, number)
+    }
+}
+
+fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
     record_intents(kind, &[number])?;
     // SAFETY: storage is created only inside a transaction.
     let xid = unsafe {
@@ -86,6 +110,7 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
             expose_committed(&numbers.collect::<Vec<_>>());
         }
         XactEvent::XACT_EVENT_ABORT | XactEvent::XACT_EVENT_PREPARE => {
+            CONCURRENT_INDEX.take();
             TRUNCATED.take();
             PROVISIONAL.take();
         }

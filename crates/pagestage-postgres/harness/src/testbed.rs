@@ -135,14 +135,14 @@ impl Testbed {
             let rows = session.query_rows(&format!(
                 "SELECT relname::text, pagestage_relation_number(oid)::bigint,
                         pg_relation_size(oid) / {PAGE_SIZE},
-                        oid IN (SELECT indexrelid FROM pg_index WHERE NOT indisready)
+                        oid IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)
                  FROM {relations} AND relpersistence = 'p'"
             ))?;
             for row in rows {
                 let (name, number, expected, is_unfinished): (String, i64, i64, bool) =
                     (row.get(0), row.get(1), row.get(2), row.get(3));
                 let actual = visible.remove(&(number as u64)).map(i64::from);
-                // A concurrent build that failed after its upload stays hidden.
+                // The index of a failed concurrent build stays hidden.
                 ensure!(
                     actual == Some(expected) || (is_unfinished && actual.is_none()),
                     "{name} has {expected} blocks, but {actual:?} in the store"

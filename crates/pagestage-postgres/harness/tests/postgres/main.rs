@@ -1,8 +1,12 @@
 //! Tests of the extension in a real server on a real store cluster. Run `postgres/run-tests`.
 
+mod barriers;
 mod builds;
 mod commands;
+mod concurrent_builds;
 mod differential;
+mod file_checks;
+mod late_errors;
 mod load;
 mod old_disks;
 mod operations;

@@ -205,7 +205,7 @@ fn checkpoint_does_not_complete_before_the_store_has_its_writes() -> Result<()> 
     Ok(())
 }
 
-fn wait_for_event(session: &mut Session, process_condition: &str, event: &str) -> Result<()> {
+pub fn wait_for_event(session: &mut Session, process_condition: &str, event: &str) -> Result<()> {
     wait_until(
         session,
         &format!(
@@ -214,14 +214,14 @@ fn wait_for_event(session: &mut Session, process_condition: &str, event: &str) -
     )
 }
 
-fn cancel_script(session: &mut Session, script: BackgroundScript) -> Result<()> {
+pub fn cancel_script(session: &mut Session, script: BackgroundScript) -> Result<()> {
     session.run_statement(&format!("SELECT pg_cancel_backend({})", script.pid))?;
     assert_eq!(script.join_error()?, SqlState::QUERY_CANCELED);
     Ok(())
 }
 
 /// Extends the table `filler` until the node's log is full. The store must be unavailable.
-fn fill_log(testbed: &Testbed, session: &mut Session) -> Result<()> {
+pub fn fill_log(testbed: &Testbed, session: &mut Session) -> Result<()> {
     let writer = BackgroundScript::start(testbed, &format_insert("filler", 1, ITEM_COUNT))?;
     wait_for_event(session, &format!("pid = {}", writer.pid), "DataFileExtend")?;
     session.run_statement("SET statement_timeout = '1s'")?;
