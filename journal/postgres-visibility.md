@@ -25,7 +25,7 @@ Cases that shaped the details, each with a test:
 - `VACUUM FULL pg_class` takes effect when the relation map is written, before the commit. After a
   crash in between, the aborted transaction's file is the live catalog, so the map is checked first.
 - A concurrent build commits its empty relation in an earlier transaction. That transaction's intent
-  must not expose the later, uncommitted generation.
+  must not expose the later generation; see [postgres-source-audit.md](postgres-source-audit.md).
 - A failed `CREATE DATABASE ... OID n` leaves intents whose relation numbers a retry reuses at once.
 
 The first design wrote the intent's file before its WAL record. A transaction ID that is not in the

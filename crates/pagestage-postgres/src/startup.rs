@@ -18,7 +18,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{ffi, redo, tablespace, upgrade};
+use crate::{ffi, redo, tablespace, unlogged, upgrade};
 
 /// How long a data directory that is behind waits for the lease of its previous run to expire.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(25);
@@ -33,6 +33,10 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *const ControlFileDa
             .and_then(DataDirectory::begin_run)
             .or_raise();
         node::get_node().set_flag(Flag::DirectoryAccepted);
+        if control_file.state == DBState::DB_SHUTDOWNED {
+            // A later failure would count as a crash, and empty all unlogged relations.
+            unlogged::load_relations().or_raise();
+        }
     } else if control_file.state != DBState::DB_SHUTDOWNED {
         // The store may have WAL that the directory has lost.
         Error::SingleUserMode.raise();

@@ -19,6 +19,7 @@ mod regression;
 mod restores;
 mod rewrites;
 mod transactions;
+mod unlogged;
 mod wal_order;
 
 use std::thread::{self, JoinHandle};

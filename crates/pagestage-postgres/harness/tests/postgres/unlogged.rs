@@ -1,0 +1,102 @@
+//! Unlogged tables survive a clean stop, whatever happens to other tables or to a start.
+
+use pagestage_fault::Action;
+
+use super::*;
+
+/// Creates the unlogged tables `local` in `pg_default` and `stored` in the store.
+fn start_with_unlogged_tables(settings: &str) -> Result<(Testbed, Session)> {
+    let testbed = Testbed::start(&format!("autovacuum = off\n{settings}"))?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "CREATE UNLOGGED TABLE stored (id int, name text STORAGE PLAIN); {};
+         CREATE UNLOGGED TABLE local TABLESPACE pg_default AS TABLE stored",
+        format_insert("stored", 1, ITEM_COUNT)
+    ))?;
+    Ok((testbed, session))
+}
+
+fn check_unlogged_tables(session: &mut Session) -> Result<()> {
+    for table in ["stored", "local"] {
+        assert_eq!(session.count_rows(table)?, ITEM_COUNT, "{table}");
+    }
+    Ok(())
+}
+
+#[test]
+fn start_that_lacks_staging_space_keeps_all_unlogged_tables() -> Result<()> {
+    let (mut testbed, _) = start_with_unlogged_tables("")?;
+    for (limit, default) in [
+        (
+            "staging_min_free_space = 1000TB",
+            "staging_min_free_space = 0",
+        ),
+        ("staging_quota = 1MB", "staging_quota = 4GB"),
+    ] {
+        testbed.server.stop()?;
+        (testbed.server).append_settings(&format!("pagestage.{limit}"))?;
+        assert_fails_with(testbed.server.start(), "startup process");
+        (testbed.server).append_settings(&format!("pagestage.{default}"))?;
+        testbed.server.start()?;
+        check_unlogged_tables(&mut testbed.connect()?)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn start_whose_staging_write_fails_keeps_all_unlogged_tables() -> Result<()> {
+    let (mut testbed, _) = start_with_unlogged_tables("")?;
+    testbed.server.stop()?;
+    let failure = testbed.arm_point("manager.segment.write", Action::Error(nix::libc::EIO))?;
+    assert_fails_with(testbed.server.start(), "startup process");
+    drop(failure);
+    testbed.server.start()?;
+    check_unlogged_tables(&mut testbed.connect()?)
+}
+
+#[test]
+fn unlogged_tables_that_fill_the_quota_fit_again() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("pagestage.segment_size = 1GB")?;
+    for index in 0..4 {
+        session.run_statement(&format!(
+            "CREATE UNLOGGED TABLE copy_{index} AS TABLE stored"
+        ))?;
+    }
+    let total_bytes: i64 =
+        session.query_value("SELECT sum(total_bytes)::bigint FROM pagestage_relations")?;
+    testbed.server.stop()?;
+    (testbed.server).append_settings(&format!(
+        "pagestage.staging_quota = {}kB",
+        total_bytes / 1024
+    ))?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("copy_3")?, ITEM_COUNT);
+    check_unlogged_tables(&mut session)
+}
+
+#[test]
+fn unlogged_table_that_lost_a_write_does_not_fail_the_shutdown() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+    // A file copy flushes unlogged buffers, so the failed write is one of `damaged`.
+    session.run_script(
+        "CREATE UNLOGGED TABLE damaged (LIKE stored); VACUUM FREEZE stored;
+         CREATE DATABASE flushed STRATEGY FILE_COPY",
+    )?;
+    let failure = testbed.arm_point("manager.segment.write", Action::Error(nix::libc::EIO))?;
+    session.expect_error(&format_insert("damaged", 1, ITEM_COUNT))?;
+    drop(failure);
+    for _ in 0..2 {
+        testbed.server.stop()?;
+        testbed.server.start()?;
+        session = testbed.connect()?;
+        check_unlogged_tables(&mut session)?;
+        assert_eq!(
+            *session.expect_error("TABLE damaged")?.code(),
+            SqlState::UNDEFINED_FILE
+        );
+    }
+    session.run_script("TRUNCATE damaged; INSERT INTO damaged VALUES (1, '')")?;
+    assert_eq!(session.count_rows("damaged")?, 1);
+    Ok(())
+}
