@@ -18,6 +18,7 @@ mod refusals;
 mod regression;
 mod restores;
 mod rewrites;
+mod stale_records;
 mod transactions;
 mod unlogged;
 mod wal_order;
