@@ -184,7 +184,12 @@ impl Server {
         children
             .into_iter()
             .try_for_each(|pid| wait_for_state(pid, 'Z'))?;
-        self.wait_for_memory_release()
+        self.wait_for_memory_release()?;
+        // If another process has taken the postmaster's pid, its lock files would block a start.
+        fs::remove_file(self.directory.join(".s.PGSQL.5432.lock")).ok();
+        Ok(fs::remove_file(
+            self.get_data_directory().join("postmaster.pid"),
+        )?)
     }
 
     /// Returns its children. A paused postmaster neither starts nor reaps any, so the list is exact.
