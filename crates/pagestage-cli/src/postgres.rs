@@ -13,7 +13,7 @@ use crate::output::Report;
 
 #[derive(clap::Subcommand)]
 pub enum PostgresCommand {
-    /// Create a data directory from the store; the database's previous server stops for good
+    /// Create a data directory from the store; without --standby, the previous server stops permanently
     Restore(RestoreArguments),
 }
 
@@ -30,6 +30,9 @@ pub struct RestoreArguments {
     /// Create the tablespace that was in the directory OLD in NEW; can be repeated
     #[arg(long, value_name = "OLD=NEW")]
     tablespace_mapping: Vec<String>,
+    /// Create a hot standby, and leave the database's server running
+    #[arg(long)]
+    standby: bool,
     /// The certificate for the restore and the restored server [default: from client.toml]
     #[arg(long, value_name = "FILE", requires = "tls_private_key")]
     tls_certificate: Option<PathBuf>,
@@ -53,6 +56,7 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
     let [certificate, private_key] = tls_values;
     let report = restore_data_directory(&RestoreOptions {
         store,
+        is_standby: arguments.standby,
         database: arguments.database,
         data_directory: arguments.pgdata.clone(),
         tablespace_mapping: TablespaceMapping::parse(&arguments.tablespace_mapping)?,

@@ -2,10 +2,11 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_client::TlsCredentials;
+use parking_lot::RwLock;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -34,7 +35,7 @@ pub struct Monitor {
     process_registry: Registry,
     is_started: Gauge,
     tls: Option<Arc<TlsCredentials>>,
-    started_node: OnceLock<(Registry, ReadinessCheck)>,
+    started_node: RwLock<Option<(Registry, ReadinessCheck)>>,
 }
 
 impl Monitor {
@@ -59,7 +60,7 @@ impl Monitor {
             process_registry,
             is_started,
             tls,
-            started_node: OnceLock::new(),
+            started_node: RwLock::default(),
         });
         let Some(address) = address else {
             return Ok(monitor);
@@ -122,14 +123,13 @@ impl Monitor {
         )
     }
 
-    /// Connects the endpoints to the started node.
+    /// Connects the endpoints to the started node, in place of any earlier one.
     pub fn set_node(
         &self,
         registry: Registry,
         check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) {
-        self.started_node
-            .get_or_init(|| (registry, Box::new(check_readiness)));
+        *self.started_node.write() = Some((registry, Box::new(check_readiness)));
         self.is_started.set(1);
     }
 
@@ -193,7 +193,7 @@ impl Monitor {
     fn encode_metrics(&self) -> io::Result<String> {
         let mut text = String::new();
         encode_registry(&mut text, &self.process_registry).map_err(io::Error::other)?;
-        if let Some((registry, _)) = self.started_node.get() {
+        if let Some((registry, _)) = &*self.started_node.read() {
             encode_registry(&mut text, registry).map_err(io::Error::other)?;
         }
         encode_eof(&mut text).map_err(io::Error::other)?;
@@ -201,7 +201,7 @@ impl Monitor {
     }
 
     fn get_health(&self) -> Health {
-        let reason = match self.started_node.get() {
+        let reason = match &*self.started_node.read() {
             Some((_, check_readiness)) => check_readiness().err(),
             None => Some(self.startup_reason.to_owned()),
         };
@@ -318,7 +318,7 @@ mod tests {
             process_registry: Registry::default(),
             is_started: Gauge::default(),
             tls: Some(TlsCredentials::load(&node_tls).unwrap()),
-            started_node: OnceLock::new(),
+            started_node: RwLock::default(),
         };
         let response =
             request_health(&monitor, &issue_certificate("cluster", Role::Reader)).unwrap();

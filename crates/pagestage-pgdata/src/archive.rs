@@ -31,9 +31,10 @@ const EMPTIED_DIRECTORIES: [&str; 8] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 8] = [
+const OMITTED_PATHS: [&str; 9] = [
     CONTROL_FILE,
     "current_logfiles",
+    "pagestage/overlay",
     "pagestage/run",
     "pagestage/sequence",
     "pagestage/tablespace-mapping",
@@ -49,8 +50,19 @@ pub struct ServerPaths {
     pub ident_file: PathBuf,
     /// Directories whose files no restore needs, such as logs and staged builds.
     pub emptied_directories: Vec<PathBuf>,
+    /// The key with which the server writes to the store. Every reader can fetch the base copy.
+    pub private_key: Option<PathBuf>,
     /// The subdirectory of each tablespace that belongs to this server version.
     pub tablespace_version_name: String,
+}
+
+impl ServerPaths {
+    fn is_private_key(&self, path: &Path) -> bool {
+        (self.private_key.as_ref()).is_some_and(|key| {
+            key.file_name() == path.file_name()
+                && key.canonicalize().ok() == path.canonicalize().ok()
+        })
+    }
 }
 
 /// The contents of the configuration files, by their path in a restored data directory.
@@ -230,7 +242,7 @@ impl<W: Write> Packer<W> {
         } else if metadata.is_dir() {
             self.add_directory(path)?;
             self.add_children(paths, path)
-        } else if !metadata.is_file() || is_configuration_file(path) {
+        } else if !metadata.is_file() || is_configuration_file(path) || paths.is_private_key(path) {
             Ok(())
         } else if path.starts_with("pg_twophase") {
             self.add_prepared_transaction(path)

@@ -27,6 +27,8 @@ pub enum Error {
          when it starts"
     )]
     NoBaseCopy(DatabaseId),
+    #[error("store database {database} has reclaimed the WAL at byte position {position}")]
+    WalReclaimed { database: DatabaseId, position: u64 },
     #[error("directory {0:?} is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error(

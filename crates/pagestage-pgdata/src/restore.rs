@@ -34,8 +34,10 @@ const VERSION_FILE: &str = "PG_VERSION";
 const PENDING_VERSION_FILE: &str = "PG_VERSION.pending";
 
 pub struct RestoreOptions {
-    /// Needs the database's writer certificate.
+    /// Needs the database's writer certificate, or for a standby a reader's.
     pub store: ClientConfig,
+    /// Creates a standby, which leaves the database's server running.
+    pub is_standby: bool,
     pub database: DatabaseId,
     pub data_directory: PathBuf,
     pub tablespace_mapping: TablespaceMapping,
@@ -51,8 +53,8 @@ pub struct RestoreReport {
     pub wal_bytes: u64,
 }
 
-/// Fences the database's server, which can then neither commit nor start again. After an error,
-/// the destination directories are empty.
+/// Except for a standby, it fences the database's server, which can then neither commit nor start
+/// again. After an error, the destination directories are empty.
 pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport> {
     let directory = &options.data_directory;
     if !state_file::list_directory(directory)?.is_empty() {
@@ -74,7 +76,7 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
     })
 }
 
-fn get_archives(snapshot: &Snapshot) -> Result<(Control, BaseCopy, Archive)> {
+pub(crate) fn get_archives(snapshot: &Snapshot) -> Result<(Control, BaseCopy, Archive)> {
     match snapshot.control {
         StoredControl::Current(
             control @ Control {
@@ -94,23 +96,56 @@ fn restore_files(
 ) -> Result<RestoreReport> {
     let directory = &options.data_directory;
     // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
+    let unpack = |client: &mut StoreClient, snapshot: &Snapshot, archive| {
+        let input = snapshot.open_archive(client, archive);
+        unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+            let is_version_file = name == Path::new(VERSION_FILE);
+            Some(if is_version_file {
+                PENDING_VERSION_FILE.into()
+            } else {
+                name.to_owned()
+            })
+        })
+    };
     let (_, first_copy, _) = get_archives(snapshot)?;
-    unpack_archive(options, snapshot.open_archive(client, first_copy.archive))?;
+    unpack(client, snapshot, first_copy.archive)?;
 
-    let writer_id = pagestage::generate_writer_id();
-    let attachment = Attachment::attach(client, options.database, writer_id, true)?;
-    let snapshot = &attachment.snapshot;
-    let (control, base_copy, configuration) = get_archives(snapshot)?;
-    let run_id = RunId::generate();
-    let checkpoint_lsn = attachment
-        .submit_control(client, [], &Control { run_id, ..control })
-        .wait_until_durable(options.store.timeout)?;
-    if base_copy != first_copy {
-        // The server has replaced the copy meanwhile, and reclaimed the WAL that the first needs.
-        empty_directory(directory)?;
-        unpack_archive(options, snapshot.open_archive(client, base_copy.archive))?;
-    }
-    unpack_archive(options, snapshot.open_archive(client, configuration))?;
+    let attachment;
+    let (snapshot, state) = if options.is_standby {
+        let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
+        File::create(&path).with_path("create", &path)?;
+        let state = RunState {
+            checkpoint_lsn: snapshot.lsn,
+            is_standby: true,
+            ..RunState::default()
+        };
+        (snapshot, state)
+    } else {
+        let writer_id = pagestage::generate_writer_id();
+        attachment = Attachment::attach(client, options.database, writer_id, true)?;
+        let (control, base_copy, _) = get_archives(&attachment.snapshot)?;
+        let run_id = RunId::generate();
+        let checkpoint_lsn = attachment
+            .submit_control(client, [], &Control { run_id, ..control })
+            .wait_until_durable(options.store.timeout)?;
+        if base_copy != first_copy {
+            // The server has replaced the copy meanwhile, and reclaimed the WAL that the first needs.
+            empty_directory(directory)?;
+            unpack(client, &attachment.snapshot, base_copy.archive)?;
+        }
+        pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
+        let state = RunState {
+            run_id,
+            next_run_id: run_id,
+            checkpoint_lsn,
+            checkpoint_wal_end: base_copy.redo_position,
+            is_restored: true,
+            is_standby: false,
+        };
+        (&attachment.snapshot, state)
+    };
+    let (_, base_copy, configuration) = get_archives(snapshot)?;
+    unpack(client, snapshot, configuration)?;
     edit_settings(&directory.join("postgresql.conf"), &LOCATION_SETTINGS, &[])?;
     edit_settings(
         &directory.join("postgresql.auto.conf"),
@@ -118,25 +153,22 @@ fn restore_files(
         &options.settings,
     )?;
 
-    pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
     options.tablespace_mapping.write(directory)?;
-    let state = RunState {
-        run_id,
-        next_run_id: run_id,
-        checkpoint_lsn,
-        checkpoint_wal_end: base_copy.redo_position,
-        is_restored: true,
-    };
     state.write(directory)?;
     let report = RestoreReport {
         file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
         wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
     };
-    complete_directory(directory).map(|()| report)
+    complete_directory(directory, PENDING_VERSION_FILE, VERSION_FILE).map(|()| report)
 }
 
-fn unpack_archive(options: &RestoreOptions, input: impl Read) -> Result<()> {
-    let directory = &options.data_directory;
+/// `select_name` returns the name under which an entry is created, if at all.
+pub(crate) fn unpack_archive(
+    directory: &Path,
+    mapping: &TablespaceMapping,
+    input: impl Read,
+    select_name: impl Fn(&Path) -> Option<PathBuf>,
+) -> Result<()> {
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
     archive.set_preserve_mtime(false);
@@ -156,19 +188,16 @@ fn unpack_archive(options: &RestoreOptions, input: impl Read) -> Result<()> {
                 "the archive with the path {name:?}"
             )));
         }
-        let is_version_file = name == Path::new(VERSION_FILE);
-        let path = directory.join(if is_version_file {
-            Path::new(PENDING_VERSION_FILE)
-        } else {
-            &name
-        });
+        let Some(path) = select_name(&name).map(|name| directory.join(name)) else {
+            continue;
+        };
         match entry.link_name().with_path("unpack", &path)? {
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
                 // Redo keeps the link of a dropped tablespace if a later one has its location.
                 if locations.insert(location.to_path_buf()) {
-                    options.tablespace_mapping.check_unused(&location)?;
+                    mapping.check_unused(&location)?;
                 }
-                options.tablespace_mapping.create_link(&location, &path)?;
+                mapping.create_link(&location, &path)?;
             }
             _ => {
                 // The configuration's archive has no entries for directories.
@@ -220,44 +249,66 @@ fn list_tablespaces(directory: &Path) -> Result<Vec<PathBuf>> {
         .collect())
 }
 
-fn complete_directory(directory: &Path) -> Result<()> {
-    // After power loss, a directory with the version file must have all other files.
-    for path in list_tablespaces(directory)?
-        .iter()
-        .map(PathBuf::as_path)
-        .chain([directory])
-    {
-        File::open(path)
-            .and_then(|file| Ok(rustix::fs::syncfs(file)?))
-            .with_path("sync", path)?;
+/// Makes all files durable, and then renames `pending_name`, which marks the directory as complete.
+pub(crate) fn complete_directory(directory: &Path, pending_name: &str, name: &str) -> Result<()> {
+    (list_tablespaces(directory)?.iter()).try_for_each(|tablespace| sync_tree(tablespace))?;
+    sync_tree(directory)?;
+    let path = directory.join(name);
+    fs::rename(directory.join(pending_name), &path).with_path("create", &path)?;
+    state_file::sync_directory(path.with_file_name(""))
+}
+
+/// Follows no link below `path`. `syncfs` would also wait for the writes of all other programs.
+fn sync_tree(path: &Path) -> Result<()> {
+    for name in state_file::list_directory(path)? {
+        let path = path.join(name);
+        let file_type = path
+            .symlink_metadata()
+            .with_path("stat", &path)?
+            .file_type();
+        if file_type.is_dir() {
+            sync_tree(&path)?;
+        } else if file_type.is_file() {
+            File::open(&path)
+                .and_then(|file| file.sync_all())
+                .with_path("fsync", &path)?;
+        }
     }
-    let path = directory.join(VERSION_FILE);
-    fs::rename(directory.join(PENDING_VERSION_FILE), &path).with_path("create", &path)?;
-    state_file::sync_directory(directory)
+    // The target of a stale link has been removed.
+    if path.exists() {
+        state_file::sync_directory(path)
+    } else {
+        Ok(())
+    }
+}
+
+/// Removes this server's subdirectory of each tablespace.
+pub(crate) fn empty_tablespaces(directory: &Path) -> Result<()> {
+    // A link exists only if its target had no such entry.
+    (list_tablespaces(directory)?.iter())
+        .try_for_each(|tablespace| remove_entries(tablespace, |name| name.starts_with("PG_")))
+}
+
+pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<()> {
+    let names = state_file::list_directory(directory)?;
+    names
+        .iter()
+        .filter(|name| is_selected(name))
+        .try_for_each(|name| {
+            let path = directory.join(name);
+            if path.is_dir() {
+                fs::remove_dir_all(&path)
+            } else {
+                fs::remove_file(&path)
+            }
+            .with_path("remove", path)
+        })
 }
 
 /// Removes what the restore has created in `directory` and in its tablespaces.
 fn empty_directory(directory: &Path) -> Result<()> {
-    for tablespace in list_tablespaces(directory)? {
-        // A link exists only if its target had no such entry.
-        remove_entries(&tablespace, "PG_")?;
-    }
-    remove_entries(directory, "")
-}
-
-/// Removes the entries of `directory` whose names start with `prefix`.
-fn remove_entries(directory: &Path, prefix: &str) -> Result<()> {
-    let names = state_file::list_directory(directory)?;
-    for name in names.iter().filter(|name| name.starts_with(prefix)) {
-        let path = directory.join(name);
-        if path.is_dir() {
-            fs::remove_dir_all(&path)
-        } else {
-            fs::remove_file(&path)
-        }
-        .with_path("remove", &path)?;
-    }
-    Ok(())
+    empty_tablespaces(directory)?;
+    remove_entries(directory, |_| true)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use pagestage_proto::{
     ReadPoint, Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility, WriterId,
 };
 
-use crate::layout::{self, CONTROL_RELATION, MAX_WAL_BATCH_PAGES, WAL_RELATION_BYTES};
+use crate::layout::{self, CONTROL_RELATION, WAL_RELATION_BYTES};
 use crate::{Archive, Control, Error, Result, StoredControl};
 
 /// The client pipelines the requests of one read.
@@ -36,13 +36,18 @@ impl Snapshot {
         }
     }
 
-    fn read(client: &mut StoreClient, database: DatabaseId, lsn: Lsn) -> Result<Self> {
-        let mut snapshot = Self {
+    pub(crate) fn create_empty(database: DatabaseId, lsn: Lsn) -> Self {
+        Self {
             database,
             lsn,
             relations: BTreeMap::new(),
             control: StoredControl::Missing,
-        };
+        }
+    }
+
+    /// The caller holds a lease on `lsn`, or finishes within the store's retention period.
+    pub fn read(client: &mut StoreClient, database: DatabaseId, lsn: Lsn) -> Result<Self> {
+        let mut snapshot = Self::create_empty(database, lsn);
         if lsn > Lsn(0) {
             let (_, relations) = client.list_relations(database, ReadPoint::ProvisionalAt(lsn))?;
             snapshot.relations.extend(
@@ -51,12 +56,16 @@ impl Snapshot {
                     .map(|info| (info.relation.number, info)),
             );
         }
-        if snapshot.count_blocks(CONTROL_RELATION) > 0 {
-            let mut page = [0; PAGE_SIZE];
-            snapshot.read_pages(client, CONTROL_RELATION, BlockNumber(0), &mut page)?;
-            snapshot.control = StoredControl::decode(&page)?;
-        }
+        snapshot.control = snapshot.read_control(client)?;
         Ok(snapshot)
+    }
+
+    pub(crate) fn read_control(&self, client: &mut StoreClient) -> Result<StoredControl> {
+        let mut page = [0; PAGE_SIZE];
+        if self.count_blocks(CONTROL_RELATION) > 0 {
+            self.read_pages(client, CONTROL_RELATION, BlockNumber(0), &mut page)?;
+        }
+        StoredControl::decode(&page)
     }
 
     /// Returns the size of the main fork; 0 if the relation does not exist.
@@ -82,26 +91,6 @@ impl Snapshot {
         };
         client.read_pages(range, ReadPoint::ProvisionalAt(self.lsn), output)?;
         Ok(())
-    }
-
-    /// Returns a position up to which the store has the WAL, and after which it has only zeros.
-    pub fn find_wal_end(&self, client: &mut StoreClient) -> Result<u64> {
-        let last_relation = (self.relations.keys().rev())
-            .find_map(|&number| Some((number, layout::get_wal_range(number)?.start)));
-        let Some((number, start)) = last_relation else {
-            return Ok(0);
-        };
-        // The blocks of the last batch may exist without their contents.
-        let end = start + u64::from(self.count_blocks(number)) * PAGE_SIZE as u64;
-        let mut wal_end =
-            start.max(end.saturating_sub(((MAX_WAL_BATCH_PAGES + 1) * PAGE_SIZE) as u64));
-        self.read_wal(client, wal_end..end, |position, bytes| {
-            if let Some(index) = bytes.iter().rposition(|&byte| byte != 0) {
-                wal_end = position + index as u64 + 1;
-            }
-            Ok(())
-        })?;
-        Ok(wal_end)
     }
 
     /// Passes the WAL pages that overlap `positions` to `consume`, in order and with their position.

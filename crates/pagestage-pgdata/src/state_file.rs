@@ -11,6 +11,9 @@ use crate::{Error, PathContext, Result, RunId};
 /// Relative to the data directory, which is every server process's working directory.
 pub const DIRECTORY: &str = "pagestage";
 
+/// PostgreSQL starts as a standby if the data directory has this file.
+pub const STANDBY_SIGNAL_FILE: &str = "standby.signal";
+
 /// Starts the contents of every file, which continue with decimal numbers.
 const VERSION_PREFIX: &str = "v1 ";
 
@@ -28,6 +31,8 @@ pub struct RunState {
     pub checkpoint_wal_end: u64,
     /// Whether the directory is from a restore, and no server has accepted it yet.
     pub is_restored: bool,
+    /// Whether all WAL in the directory is from the store.
+    pub is_standby: bool,
 }
 
 impl RunState {
@@ -39,6 +44,7 @@ impl RunState {
             checkpoint_lsn,
             checkpoint_wal_end,
             is_restored,
+            is_standby,
         ] = read_numbers(&get_path(data_directory, RUN_FILE_NAME))?;
         Ok(Self {
             run_id: RunId(run_id),
@@ -46,6 +52,7 @@ impl RunState {
             checkpoint_lsn: Lsn(checkpoint_lsn),
             checkpoint_wal_end,
             is_restored: is_restored != 0,
+            is_standby: is_standby != 0,
         })
     }
 
@@ -56,6 +63,7 @@ impl RunState {
             self.checkpoint_lsn.0,
             self.checkpoint_wal_end,
             self.is_restored.into(),
+            self.is_standby.into(),
         ];
         write_numbers(&get_path(data_directory, RUN_FILE_NAME), &numbers)
     }

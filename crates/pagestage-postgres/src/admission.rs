@@ -12,7 +12,7 @@ use pgrx::prelude::*;
 
 use crate::error::OrRaise;
 use crate::interrupt::WaitEvent;
-use crate::{node, relation, tablespace};
+use crate::{node, relation, standby, tablespace};
 
 /// An admitted write takes two pages, so 256 processes can be between admission and append. Any
 /// others wait in the append.
@@ -40,16 +40,21 @@ pub fn install_hook() {
     unsafe { discard_hint_hook = Some(should_discard_hint) };
 }
 
-/// Keeps a scan that sets hint bits from being limited by the log. A later scan sets them again.
-/// It is called under a buffer lock, and cannot panic.
+/// Keeps a scan that sets hint bits from being limited by the log, and from filling a standby's
+/// overlay. A later scan sets them again. It is called under a buffer lock, and cannot panic.
 unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool {
     tablespace::is_owned(tablespace)
-        && node::get_attached_manager()
-            .is_some_and(|manager| manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT)
+        && (standby::is_active()
+            || node::get_attached_manager().is_some_and(|manager| {
+                manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT
+            }))
 }
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait: bool) -> bool {
+    if standby::is_active() {
+        return true;
+    }
     let manager = node::get_manager().or_raise();
     // The relation may have been dropped, because a waiting caller holds no pin.
     let is_logged = manager

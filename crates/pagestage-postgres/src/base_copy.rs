@@ -56,6 +56,7 @@ pub struct BaseCopier {
     control_relation: RelationId,
     control: Control,
     stored_configuration: Option<Configuration>,
+    is_copy_outdated: bool,
 }
 
 impl BaseCopier {
@@ -84,6 +85,7 @@ impl BaseCopier {
                     control_relation,
                     control,
                     stored_configuration: None,
+                    is_copy_outdated: false,
                 })
             }
             _ => Err(mismatch()),
@@ -99,7 +101,10 @@ impl BaseCopier {
         let has_moved = || {
             Ok(TablespaceMapping::read(Path::new(""))?.is_some_and(|mapping| !mapping.is_empty()))
         };
-        let result = has_moved().and_then(|has_moved| self.update_copies(has_moved));
+        let result = has_moved().and_then(|has_moved| {
+            self.is_copy_outdated = has_moved;
+            self.update_copies()
+        });
         if let Err(error) = result.and_then(|()| self.drop_unused_relations()) {
             tracing::error!(%error, "could not store the base copy");
             return self.node.set_flag(Flag::ServiceFailed);
@@ -107,7 +112,7 @@ impl BaseCopier {
         self.node.set_flag(Flag::BaseCopyStored);
         while self.manager.check_health().is_ok() {
             thread::sleep(CHECK_INTERVAL);
-            if let Err(error) = self.update_copies(false)
+            if let Err(error) = self.update_copies()
                 && self.manager.check_health().is_ok()
             {
                 tracing::warn!(%error, "could not renew the base copy; the store keeps the WAL");
@@ -116,7 +121,7 @@ impl BaseCopier {
         }
     }
 
-    fn update_copies(&mut self, is_forced: bool) -> Result<()> {
+    fn update_copies(&mut self) -> Result<()> {
         let configuration = Configuration::read(&self.paths)?;
         if self.stored_configuration.as_ref() != Some(&configuration) {
             let previous = self.control.configuration;
@@ -138,7 +143,9 @@ impl BaseCopier {
         });
         let is_valid = || redo_position >= self.node.header.min_redo_position.load(SeqCst);
         // With the state of a shutdown, a restored server would replay nothing.
-        if !(is_due || is_forced) || !is_valid() || control_file.state != DBState::DB_IN_PRODUCTION
+        if !(is_due || self.is_copy_outdated)
+            || !is_valid()
+            || control_file.state != DBState::DB_IN_PRODUCTION
         {
             return Ok(());
         }
@@ -153,6 +160,7 @@ impl BaseCopier {
         }
         // The files depend on all WAL up to now (W1).
         self.node.header.wal.wait_until_shipped(&self.manager)?;
+        self.is_copy_outdated = false;
         self.write_control(Control {
             wal_start: layout::align_down(redo_position, control_file.xlog_seg_size.into()),
             base_copy: Some(BaseCopy {
@@ -235,7 +243,7 @@ impl BaseCopier {
 }
 
 /// Returns the file's bytes and their meaning. A read that overlaps a write is repeated.
-fn read_control_file() -> Result<(Vec<u8>, ControlFileData)> {
+pub fn read_control_file() -> Result<(Vec<u8>, ControlFileData)> {
     for _ in 0..100 {
         let bytes = std::fs::read(CONTROL_FILE).with_path("read", CONTROL_FILE)?;
         if let Some(fields) = bytes.get(..size_of::<ControlFileData>())

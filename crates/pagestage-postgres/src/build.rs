@@ -6,7 +6,7 @@
 
 use std::ffi::CStr;
 
-use pagestage::{Build, BuildOptions, Persistence};
+use pagestage::{Build, BuildOptions, BuildReport, Persistence};
 use pagestage_proto::{RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
@@ -14,6 +14,7 @@ use pgrx::prelude::*;
 use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::participant::{BuilderGuard, is_participant};
+use crate::wal::{self, Publication};
 use crate::{admission, node, relation, service, settings, tablespace, transaction};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
@@ -158,6 +159,7 @@ unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relati
         drop(Box::from_raw(staged));
         report
     };
+    log_publication(&report).or_raise();
     debug1!(
         "pagestage: build {} published {} pages in {:?}",
         report.build_id,
@@ -165,6 +167,17 @@ unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relati
         report.publish_time
     );
     pagestage_fault::hit("postgres.build.published");
+}
+
+/// Tells standbys where the pages are (W4). No record about them precedes this one.
+fn log_publication(report: &BuildReport) -> Result<()> {
+    let descriptor = relation::resolve_number(&node::get_manager()?, report.relation.number)?;
+    wal::log_publication(Publication {
+        relation: report.relation,
+        commit_lsn: report.commit_lsn,
+        fork_sizes: descriptor.fork_sizes,
+    });
+    Ok(())
 }
 
 /// Replaces an unknown commit outcome by its cause, a cancel request or a stopped node. The

@@ -23,15 +23,31 @@ pub enum Error {
     #[error("invalid value for {name}: {detail}")]
     InvalidSetting { name: &'static str, detail: String },
     #[error(
-        "file {0:?} requests a standby, archive recovery or a backup restore; none is supported, \
+        "file {0:?} requests archive recovery or a backup restore; neither is supported, \
          because WAL and base backups do not contain all pages of the store; use `pagestage \
          postgres restore`"
     )]
     UnsupportedRecovery(&'static str),
+    #[error(
+        "standby.signal exists, but the data directory is not that of a standby; `pagestage postgres \
+         restore --standby` creates one"
+    )]
+    NotStandby,
+    #[error(
+        "the data directory is that of a standby; create standby.signal, start the server, and use \
+         `pg_ctl promote`"
+    )]
+    NotPromoted,
+    #[error("a standby cannot write to the store")]
+    ReadOnly,
+    #[error("a standby can be promoted only after all WAL, and not at a recovery target")]
+    IncompleteReplay,
     #[error("the store, which crash recovery also needs, is not accessible in single-user mode")]
     SingleUserMode,
     #[error("the service process could not start; its error is earlier in the server log")]
     ServiceFailed,
+    #[error("a thread of the service process panicked")]
+    ServicePanicked,
     #[error("relation {0} does not exist in the store")]
     RelationNotFound(RelationNumber),
     #[error(
@@ -74,6 +90,8 @@ impl Error {
     pub fn raise(self) -> ! {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
             raise_pending_cancel();
+        } else if matches!(self, Self::Manager(pagestage::Error::NodeStopped { .. })) {
+            crate::standby::wait_for_reset();
         }
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }
@@ -90,8 +108,13 @@ impl Error {
             Self::UnsupportedRecovery(_) | Self::SingleUserMode | Self::SecondTablespace(_) => {
                 ERRCODE_FEATURE_NOT_SUPPORTED
             }
+            Self::ReadOnly => ERRCODE_READ_ONLY_SQL_TRANSACTION,
             Self::NotPreloaded
+            | Self::NotStandby
+            | Self::NotPromoted
+            | Self::IncompleteReplay
             | Self::ServiceFailed
+            | Self::ServicePanicked
             | Self::ForeignDatabase(_)
             | Self::WalTooShort { .. }
             | Self::MissingChecksums

@@ -13,6 +13,11 @@ pub use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 unsafe extern "C-unwind" {
     pub fn HandleStartupProcInterrupts();
     pub fn StandbyTransactionIdIsPrepared(xid: TransactionId) -> bool;
+    pub fn PrescanPreparedTransactions(
+        xids: *mut *mut TransactionId,
+        xid_count: *mut c_int,
+    ) -> TransactionId;
+    pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
 
@@ -58,6 +63,9 @@ unsafe extern "C-unwind" {
 /// Results of [`TransactionIdGetStatus`], from `access/clog.h`.
 pub const TRANSACTION_STATUS_COMMITTED: c_int = 1;
 pub const TRANSACTION_STATUS_ABORTED: c_int = 2;
+
+/// From `storage/pmsignal.h`.
+pub const PMSIGNAL_RECOVERY_STARTED: c_int = 0;
 
 /// Index of `XactTruncationLock` in `MainLWLockArray`, from `storage/lwlocklist.h`.
 pub const XACT_TRUNCATION_LOCK_INDEX: usize = 44;

@@ -16,7 +16,7 @@ use crate::error::{Error, PathContext, Result};
 
 pub const DIRECTORY: &str = "pagestage/intents";
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum IntentKind {
     /// Expose the relation after a commit, and drop it after an abort.
     Create,
@@ -54,7 +54,7 @@ impl IntentKind {
     }
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Intent {
     pub kind: IntentKind,
     pub number: RelationNumber,

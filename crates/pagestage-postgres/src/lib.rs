@@ -10,6 +10,7 @@
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
 //! | `wal_shipper`, `wal_files`, `commit_wait`, `base_copy` | the copy of the WAL and the local files in the store |
 //! | `startup`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
+//! | `standby` | a hot standby on the primary's pages, and its promotion |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
@@ -40,6 +41,7 @@ mod service;
 mod settings;
 mod shared_memory;
 mod smgr;
+mod standby;
 mod startup;
 mod tablespace;
 mod transaction;
@@ -77,6 +79,9 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     wal_written: Some(wal_shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
     file_copy_logged: Some(base_copy::record_file_copy),
+    get_received_wal: Some(standby::get_received_wal),
+    begin_promotion: Some(standby::promotion::begin_promotion),
+    complete_promotion: Some(standby::promotion::complete_promotion),
 };
 
 /// Entry point of the library.
@@ -92,6 +97,7 @@ pub extern "C-unwind" fn _PG_init() {
     admission::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();
+    standby::install_hook();
     tablespace::install_hook();
     transaction::register_callback();
     commit_wait::register_callback();

@@ -10,11 +10,11 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{admission, intent, tablespace, unlogged, wal};
+use crate::{admission, intent, standby, tablespace, unlogged, wal};
 
-/// Refuses every kind of recovery but crash recovery, and creates the extension's directories.
+/// Refuses archive recovery, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
-    for name in ["standby.signal", "recovery.signal", "backup_label"] {
+    for name in ["recovery.signal", "backup_label"] {
         if Path::new(name).exists() {
             return Err(Error::UnsupportedRecovery(name));
         }
@@ -47,14 +47,21 @@ pub fn check_data_checksums() -> Result<()> {
 pub unsafe extern "C-unwind" fn finish_startup() {
     // SAFETY: reads a process-local flag.
     if unsafe { pg_sys::IsUnderPostmaster } {
-        recover_relations().or_raise();
+        complete_startup().or_raise();
     }
 }
 
-fn recover_relations() -> Result<()> {
-    node::get_manager()?;
+/// Follows redo, and precedes the first transaction that can write.
+pub fn recover_relations() -> Result<()> {
     resolve::resolve_intents(Phase::Startup)?;
-    unlogged::restore_relations()?;
+    unlogged::restore_relations()
+}
+
+fn complete_startup() -> Result<()> {
+    // The sessions of a promoted standby can write already, so its promotion has done this.
+    if node::get_node().read_only.is_none() {
+        recover_relations()?;
+    }
     node::get_node().set_flag(Flag::StartupComplete);
     wal::log_marker();
     // No commit may be acknowledged before the store can restore it (P6).
@@ -74,16 +81,25 @@ fn sync_store(flags: u32) -> Result<()> {
     let is_shutdown = flags & pg_sys::CHECKPOINT_IS_SHUTDOWN != 0;
     pagestage_fault::hit("postgres.checkpoint.buffers_written");
     // In single-user mode, no process can have written. The next start stores a new base copy.
-    if node.has_flag(Flag::DirectoryAccepted) {
+    if node.has_flag(Flag::DirectoryAccepted) && !standby::is_active() {
+        if node.read_only.is_some() {
+            node::wait_for_flag(Flag::OverlayDrained)?;
+        }
         record_checkpoint()?;
     }
     // Until this flag is set, the startup process owns the intents.
     if node.has_flag(Flag::StartupComplete) {
-        resolve::resolve_intents(Phase::Running)?;
+        let pending_intents = resolve::resolve_intents(Phase::Running)?;
         if is_shutdown {
             unlogged::save_relations()?;
         } else {
-            wal::log_marker();
+            // SAFETY: in the checkpointer, it is the redo position of this checkpoint.
+            let redo_position = unsafe { pg_sys::GetRedoRecPtr() };
+            wal::log_checkpoint(
+                node::get_manager()?.flush_log()?,
+                redo_position,
+                &pending_intents,
+            );
         }
     } else {
         // Redo will not recreate the intents that it has created so far.

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use pagestage::Service;
 use pagestage_client::TlsCredentials;
 use pagestage_cluster::{METRIC_PREFIX, Monitor};
 use pgrx::prelude::*;
@@ -13,6 +12,7 @@ use crate::node::Node;
 use crate::settings;
 
 /// The endpoints, unless they could not be started.
+#[derive(Clone)]
 pub struct Endpoints(Option<Arc<Monitor>>);
 
 impl Endpoints {
@@ -31,11 +31,11 @@ impl Endpoints {
         Self(monitor.ok())
     }
 
-    /// Reports the node as ready from now on: the process exits as soon as `service` fails.
-    pub fn register_service(&self, service: &Service) {
+    /// Reports the node as ready from now on: the process exits as soon as its service fails.
+    pub fn register_service(&self, register_metrics: impl FnOnce(&mut Registry)) {
         if let Some(monitor) = &self.0 {
             let mut registry = Registry::with_prefix(METRIC_PREFIX);
-            service.register_metrics(&mut registry);
+            register_metrics(&mut registry);
             monitor.set_node(registry, || Ok(()));
         }
     }

@@ -4,12 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use pagestage::{NodeConfig, StorageManager};
+use pagestage::{NodeConfig, ReadOnlyConfig, StorageManager};
 use pagestage_shmem::{Region, Shared, shared_struct};
 use pgrx::prelude::*;
 
 use crate::build_table::BuildTable;
 use crate::error::{Error, PathContext, Result};
+use crate::standby::ReceiverProgress;
 use crate::wal_shipper::WalProgress;
 
 /// How often the startup process checks for a shutdown request while the service starts.
@@ -28,6 +29,14 @@ pub enum Flag {
     DirectoryAccepted = 16,
     /// The store has all that a restore needs.
     BaseCopyStored = 32,
+    ServiceStopping = 64,
+    /// The service of a standby holds its lease.
+    BaseLeased = 128,
+    /// The startup process of a standby has fetched the WAL up to the leased LSN.
+    WalFetched = 256,
+    Promoted = 512,
+    /// The store has the pages that the server replayed as a standby.
+    OverlayDrained = 1024,
 }
 
 shared_struct! {
@@ -42,6 +51,7 @@ shared_struct! {
         /// The redo position of the base copy in the store.
         pub base_redo_position: AtomicU64,
         pub wal: WalProgress,
+        pub receiver: ReceiverProgress,
     }
 }
 
@@ -52,6 +62,8 @@ pub struct Node {
     /// The storage manager's memory.
     pub region: Region,
     pub config: &'static NodeConfig,
+    /// Exists if the server has started as a standby.
+    pub read_only: Option<(Region, &'static ReadOnlyConfig)>,
 }
 
 impl Node {
@@ -91,6 +103,18 @@ pub fn get_node() -> &'static Node {
 
 /// Returns this process's storage manager, attaching on first use.
 pub fn get_manager() -> Result<StorageManager> {
+    let node = get_node();
+    if !node.has_flag(Flag::ServiceReady) {
+        if node.read_only.is_some() && !node.has_flag(Flag::DirectoryAccepted) {
+            return Err(Error::ReadOnly);
+        }
+        wait_for_flag(Flag::ServiceReady)?;
+    }
+    get_unchecked_manager()
+}
+
+/// Like [`get_manager`], also while the service has not started.
+pub fn get_unchecked_manager() -> Result<StorageManager> {
     get_attached_manager().map_or_else(attach_manager, Ok)
 }
 
@@ -102,7 +126,6 @@ pub fn get_attached_manager() -> Option<StorageManager> {
 #[cold]
 fn attach_manager() -> Result<StorageManager> {
     let node = get_node();
-    wait_for_flag(Flag::ServiceReady)?;
     pagestage_fault::check_io("postgres.attach.started")
         .with_path("attach to", &node.config.data_directory)?;
     let manager = StorageManager::attach(&node.region, node.config)?;
@@ -119,10 +142,11 @@ fn raise_heap_trim_threshold() {
     drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
 }
 
-/// Makes the server close its own files early enough for segments and store connections (S2).
+/// Makes the server close its own files early enough for segments, store connections and the
+/// overlay (S2).
 fn reserve_descriptors(config: &NodeConfig) {
     let descriptor_count =
-        config.limits.max_open_segments as usize + config.store.store_nodes.len();
+        config.limits.max_open_segments as usize + config.store.store_nodes.len() + 1;
     // SAFETY: only updates the process's descriptor accounting. The server refuses other modules'
     // requests once a third of its limit is reserved.
     unsafe {
@@ -135,6 +159,7 @@ fn reserve_descriptors(config: &NodeConfig) {
 /// Releases this process's slot in the storage manager.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn detach_manager() {
+    crate::standby::detach_node();
     MANAGER.take();
 }
 

@@ -5,8 +5,8 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use pagestage::{Persistence, ReadAhead, RelationDescriptor, StorageManager};
-use pagestage_proto::{BlockNumber, Fork, Page};
+use pagestage::{Persistence, ReadAhead, ReadOnlyNode, RelationDescriptor, StorageManager};
+use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 use pgrx::pg_sys::RelFileLocator;
 use pgrx::prelude::*;
 
@@ -21,6 +21,58 @@ unsafe extern "C" {
     static mut smgr_read_stalled: bool;
 }
 
+/// The reads that a primary and a standby have in common.
+pub trait PageSource {
+    fn get_manager(&self) -> &StorageManager;
+    fn prefetch(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        block_count: u32,
+    ) -> pagestage::Result<()>;
+    fn read(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &mut [&mut Page],
+    ) -> pagestage::Result<()>;
+}
+
+macro_rules! implement_page_source {
+    ($source:ty, $get_manager:expr) => {
+        impl PageSource for $source {
+            fn get_manager(&self) -> &StorageManager {
+                $get_manager(self)
+            }
+
+            fn prefetch(
+                &self,
+                relation: RelationId,
+                fork: Fork,
+                first_block: BlockNumber,
+                block_count: u32,
+            ) -> pagestage::Result<()> {
+                <$source>::prefetch(self, relation, fork, first_block, block_count)
+            }
+
+            fn read(
+                &self,
+                relation: RelationId,
+                fork: Fork,
+                first_block: BlockNumber,
+                pages: &mut [&mut Page],
+            ) -> pagestage::Result<()> {
+                <$source>::read(self, relation, fork, first_block, pages)
+            }
+        }
+    };
+}
+
+implement_page_source!(StorageManager, std::convert::identity);
+implement_page_source!(ReadOnlyNode, ReadOnlyNode::get_manager);
+
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_chunk(
     locator: RelFileLocator,
@@ -34,7 +86,7 @@ pub unsafe extern "C-unwind" fn begin_chunk(
 
 /// Serves a prefetch of the server. Dense ones continue a sequence, like reads.
 pub fn prefetch_blocks(
-    manager: &StorageManager,
+    source: &impl PageSource,
     descriptor: &RelationDescriptor,
     fork: Fork,
     blocks: Range<u32>,
@@ -42,14 +94,14 @@ pub fn prefetch_blocks(
     let key = (descriptor.relation.number, fork);
     if descriptor.persistence == Persistence::Permanent {
         READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.announce_read(key, blocks.start));
-        prefetch_sequence(manager, descriptor, fork, blocks.clone())?;
+        prefetch_sequence(source, descriptor, fork, blocks.clone())?;
     }
-    prefetch_range(manager, descriptor, fork, blocks)
+    prefetch_range(source, descriptor, fork, blocks)
 }
 
 /// Reads pages of a logged relation, with readahead unless the server has prefetched them.
 pub fn read_blocks(
-    manager: &StorageManager,
+    source: &impl PageSource,
     descriptor: &RelationDescriptor,
     fork: Fork,
     first_block: u32,
@@ -60,20 +112,21 @@ pub fn read_blocks(
         READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.take_announcement(key, first_block));
     if !is_announced {
         let blocks = first_block..first_block + pages.len() as u32;
-        prefetch_sequence(manager, descriptor, fork, blocks)?;
+        prefetch_sequence(source, descriptor, fork, blocks)?;
     }
-    let store_read_count = manager.get_remote_read_count();
-    manager.read(descriptor.relation, fork, BlockNumber(first_block), pages)?;
+    let store_read_count = source.get_manager().get_remote_read_count();
+    source.read(descriptor.relation, fork, BlockNumber(first_block), pages)?;
     // SAFETY: writes a process-local flag.
     unsafe {
-        smgr_read_stalled = !is_announced && manager.get_remote_read_count() != store_read_count
+        smgr_read_stalled =
+            !is_announced && source.get_manager().get_remote_read_count() != store_read_count
     };
     Ok(())
 }
 
 /// If `blocks` continue a sequence, prefetches them and the following blocks.
 fn prefetch_sequence(
-    manager: &StorageManager,
+    source: &impl PageSource,
     descriptor: &RelationDescriptor,
     fork: Fork,
     blocks: Range<u32>,
@@ -86,17 +139,17 @@ fn prefetch_sequence(
             || descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0),
         )
     });
-    (ranges.into_iter()).try_for_each(|blocks| prefetch_range(manager, descriptor, fork, blocks))
+    (ranges.into_iter()).try_for_each(|blocks| prefetch_range(source, descriptor, fork, blocks))
 }
 
 fn prefetch_range(
-    manager: &StorageManager,
+    source: &impl PageSource,
     descriptor: &RelationDescriptor,
     fork: Fork,
     blocks: Range<u32>,
 ) -> pagestage::Result<()> {
     let (first_block, block_count) = (BlockNumber(blocks.start), blocks.len() as u32);
-    match manager.prefetch(descriptor.relation, fork, first_block, block_count) {
+    match source.prefetch(descriptor.relation, fork, first_block, block_count) {
         // A bitmap scan may prefetch blocks past the end of the table, but does not read them.
         Err(pagestage::Error::BlockOutOfRange { .. }) => Ok(()),
         result => result,

@@ -3,77 +3,147 @@
 //! The store can be ahead of redo by many checkpoints, and a staged build writes pages without WAL.
 //! Redo can therefore neither recreate a dropped relation nor repeat a drop. It skips the records of
 //! relations that are gone, and [`crate::resolve`] completes the pending drops afterwards.
+//!
+//! It also skips the changes before the last checkpoint in the WAL. The store has them, and a
+//! full-page image would undo later ones for a recovery or standby that starts at that checkpoint.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use pagestage_pgdata::TablespaceMapping;
 use pagestage_proto::RelationNumber;
-use pgrx::pg_sys::{Oid, XLogReaderState};
+use pgrx::pg_sys::{Oid, RelFileLocator, XLogReaderState};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
+use crate::intent::{self, Intent};
+use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
-use crate::wal_scan::RelationHistory;
-use crate::{intent, node, relation, tablespace};
+use crate::wal_scan::{RelationHistory, WalSummary};
+use crate::{relation, resolve, tablespace};
 
 thread_local! {
     static HISTORIES: RefCell<HashMap<RelationNumber, RelationHistory>> = RefCell::default();
+    /// The intents that have a file, with the position of their record; 0 if redo has not met it.
+    static INTENTS: RefCell<HashMap<RelationNumber, Vec<(Intent, u64)>>> = RefCell::default();
+    static STORED_POSITION: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Precedes redo, in the startup process.
-pub fn prepare_redo(histories: HashMap<RelationNumber, RelationHistory>) -> Result<()> {
-    HISTORIES.set(histories);
-    // Redo recreates the intents that follow the last creation of their number.
-    let mut intents = intent::list_intents()?;
-    intents.retain(|intent| get_history(intent.number).creation_position > 0);
-    intents.iter().try_for_each(intent::Intent::remove_file)
+pub fn prepare_redo(wal: WalSummary) -> Result<()> {
+    HISTORIES.set(wal.relations);
+    STORED_POSITION.set(wal.stored_position);
+    (intent::list_intents()?.into_iter()).for_each(|intent| remember_intent(intent, 0));
+    Ok(())
 }
 
-fn get_history(number: RelationNumber) -> RelationHistory {
-    HISTORIES.with_borrow(|histories| histories.get(&number).copied().unwrap_or_default())
+/// Returns the position before which the store has every change.
+pub fn get_stored_position() -> u64 {
+    STORED_POSITION.get()
 }
 
 /// Returns whether the server must skip the record.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> bool {
     // SAFETY: the reader is positioned on a record.
-    let (record, position) = unsafe { (Record::decode(reader).or_raise(), (*reader).ReadRecPtr) };
-    apply_record(record, position).or_raise()
+    let (record, start, end) = unsafe {
+        (
+            Record::decode(reader),
+            (*reader).ReadRecPtr,
+            (*reader).EndRecPtr,
+        )
+    };
+    replay::begin_record(start, end);
+    record
+        .and_then(|record| apply_record(record, start))
+        .or_raise()
 }
 
 fn apply_record(record: Record, position: u64) -> Result<bool> {
+    STORED_POSITION.set(STORED_POSITION.get().max(record.get_stored_position()));
     match record {
-        Record::Intents(mut intents) => {
-            intents.retain(|intent| position >= get_history(intent.number).creation_position);
-            intents.iter().try_for_each(intent::Intent::create_file)?;
-            Ok(true)
+        Record::Intents(intents) => {
+            (intents.into_iter()).try_for_each(|intent| apply_intent(intent, position))?
         }
-        Record::StoreTablespace(tablespace) => tablespace::save_oid(tablespace).map(|()| true),
+        Record::StoreTablespace(tablespace) => tablespace::save_oid(tablespace)?,
+        Record::Publication(publication) if replay::is_live() => {
+            replay::adopt_publication(publication)?
+        }
+        Record::StoreCheckpoint {
+            lsn,
+            redo_position,
+            pending_intents,
+        } if standby::is_active() => {
+            remove_resolved_intents(redo_position, &pending_intents)?;
+            replay::advance_base(lsn, redo_position)?;
+        }
+        Record::Publication(_) | Record::StoreCheckpoint { .. } => {}
         Record::CreateTablespace(tablespace, location) => {
-            create_restored_tablespace(tablespace, &location)
+            return create_restored_tablespace(tablespace, &location);
         }
         Record::Change { locator, kind } if tablespace::is_owned(locator.spcOid) => {
-            let number = relation::get_number(locator);
-            let history = get_history(number);
-            let first_position = match kind {
-                ChangeKind::CreateFork => history.creation_position,
-                _ => history.creation_position.max(history.truncation_position),
-            };
-            // Startup has created every relation that the store lacked and had not dropped.
-            if position < first_position || node::get_manager()?.lookup_relation(number)?.is_none()
-            {
-                return Ok(true);
-            }
-            if kind == ChangeKind::CreateFork {
-                // SAFETY: has no preconditions.
-                unsafe { pg_sys::TablespaceCreateDbspace(locator.spcOid, locator.dbOid, true) };
-            }
-            Ok(false)
+            return filter_change(locator, kind, position);
         }
-        Record::Change { .. } | Record::Other => Ok(false),
+        Record::Change { .. } | Record::Checkpoint { .. } | Record::Other => return Ok(false),
     }
+    Ok(true)
+}
+
+fn filter_change(locator: RelFileLocator, kind: ChangeKind, position: u64) -> Result<bool> {
+    let number = relation::get_number(locator);
+    let history =
+        HISTORIES.with_borrow(|histories| histories.get(&number).copied().unwrap_or_default());
+    // Startup has created every relation that the store lacked and had not dropped.
+    if position < history.creation_position || !(replay::is_live() || relation::exists(number)?) {
+        return Ok(true);
+    }
+    if kind == ChangeKind::CreateFork {
+        // SAFETY: has no preconditions.
+        unsafe { pg_sys::TablespaceCreateDbspace(locator.spcOid, locator.dbOid, true) };
+        return Ok(false);
+    }
+    Ok(position < history.truncation_position.max(STORED_POSITION.get()))
+}
+
+fn remember_intent(intent: Intent, position: u64) {
+    INTENTS.with_borrow_mut(|intents| {
+        let entries = intents.entry(intent.number).or_default();
+        entries.retain(|(other, _)| *other != intent);
+        entries.push((intent, position));
+    });
+}
+
+fn apply_intent(intent: Intent, position: u64) -> Result<()> {
+    if intent.kind.is_creation() {
+        // These are about an earlier relation with the number, or redo will create them again.
+        let others = INTENTS.with_borrow_mut(|intents| intents.remove(&intent.number));
+        (others.iter().flatten()).try_for_each(|(other, _)| other.remove_file())?;
+        if replay::is_live() {
+            replay::drop_relation(intent.number)?;
+        }
+    }
+    remember_intent(intent, position);
+    intent.create_file()
+}
+
+/// A standby keeps only the intents that its promotion would have to carry out.
+fn remove_resolved_intents(redo_position: u64, pending_intents: &[Intent]) -> Result<()> {
+    let pending: HashSet<_> = pending_intents.iter().collect();
+    let is_resolved = |(intent, position): &mut (Intent, u64)| {
+        *position < redo_position && !pending.contains(intent)
+    };
+    let mut resolved = Vec::new();
+    INTENTS.with_borrow_mut(|intents| {
+        intents.retain(|_, entries| {
+            resolved.extend(entries.extract_if(.., is_resolved));
+            !entries.is_empty()
+        })
+    });
+    resolved.iter().try_for_each(|(intent, _)| {
+        resolve::remove_orphaned_files(intent);
+        intent.remove_file()
+    })
 }
 
 /// After a restore, the server's redo would link to the directory of the original server.
@@ -83,6 +153,10 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
     };
     let link = tablespace::get_directory(tablespace);
     if !link.is_symlink() {
+        // The start has checked the other records.
+        if replay::is_live() {
+            mapping.check_unused(location)?;
+        }
         mapping.create_link(location, &link)?;
     }
     let directory = link.join(tablespace::get_version_name());

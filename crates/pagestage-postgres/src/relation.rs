@@ -8,7 +8,7 @@ use pagestage_proto::{Fork, RelationId, RelationNumber};
 use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, Result};
-use crate::{node, participant};
+use crate::{node, participant, standby};
 
 /// Returns the database OID in the high 32 bits and the file number in the low 32 bits.
 ///
@@ -48,6 +48,14 @@ pub fn get_database_directory(database: Oid) -> PathBuf {
         let path = PathBuf::from(&*CStr::from_ptr(text).to_string_lossy());
         pg_sys::pfree(text.cast());
         path
+    }
+}
+
+/// Returns whether the relation exists, also on a standby.
+pub fn exists(number: RelationNumber) -> Result<bool> {
+    match standby::run_read_only(|standby| Ok(standby.lookup_relation(number))) {
+        Some(descriptor) => Ok(descriptor.is_some()),
+        None => Ok(node::get_manager()?.lookup_relation(number)?.is_some()),
     }
 }
 

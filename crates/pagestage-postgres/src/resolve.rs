@@ -26,16 +26,18 @@ enum Outcome {
 
 /// Exposes and drops what the transactions' own backends did not, and removes their intents.
 ///
-/// A backend may be doing the same at this moment; both operations are idempotent.
-pub fn resolve_intents(phase: Phase) -> Result<()> {
+/// A backend may be doing the same at this moment; both operations are idempotent. Returns the
+/// other intents.
+pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
     let manager = node::get_manager()?;
-    let mut resolved = Vec::new();
+    let (mut resolved, mut pending) = (Vec::new(), Vec::new());
     let mut provisional = Vec::new();
     for intent in intent::list_intents()? {
         let number = intent.number;
         let outcome = get_outcome(&intent, phase);
         // An aborted transaction keeps its build table entry until it has discarded the buffers.
         if outcome == Outcome::Pending || node::get_node().builds.find_entry(number).is_some() {
+            pending.push(intent);
             continue;
         }
         match (intent.kind, outcome) {
@@ -58,7 +60,34 @@ pub fn resolve_intents(phase: Phase) -> Result<()> {
     resolved.iter().try_for_each(Intent::remove_file)?;
     // Pending intents must survive without their WAL records, and removed ones must not return
     // after their relation numbers have been reused.
-    Ok(state_file::sync_directory(intent::DIRECTORY)?)
+    state_file::sync_directory(intent::DIRECTORY)?;
+    Ok(pending)
+}
+
+/// Repeats on a standby what the primary's resolution of `intent` has done to local files: a crash
+/// leaves the init fork of an unlogged relation behind.
+pub fn remove_orphaned_files(intent: &Intent) {
+    if intent.kind.is_creation() && get_outcome(intent, Phase::Running) == Outcome::Pending {
+        let locator = pg_sys::RelFileLocatorBackend {
+            locator: relation::get_locator(intent.number),
+            backend: pg_sys::INVALID_PROC_NUMBER,
+        };
+        // SAFETY: has no preconditions, and tolerates missing files.
+        unsafe { ffi::mdunlink(locator, pg_sys::ForkNumber::InvalidForkNumber, true) };
+    }
+}
+
+fn is_prepared(xid: pg_sys::TransactionId) -> bool {
+    // SAFETY: the scan returns an array of that length, or null. Outside a promotion, the last
+    // checkpoint before startup has written a state file for each prepared transaction.
+    unsafe {
+        if !pg_sys::RecoveryInProgress() {
+            return ffi::StandbyTransactionIdIsPrepared(xid);
+        }
+        let (mut xids, mut xid_count) = (std::ptr::null_mut(), 0);
+        ffi::PrescanPreparedTransactions(&mut xids, &mut xid_count);
+        (0..xid_count as usize).any(|index| *xids.add(index) == xid)
+    }
 }
 
 fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
@@ -73,13 +102,11 @@ fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
         pg_sys::LWLockRelease(lock);
         status
     };
-    // SAFETY: reads the transaction's state file, which the last checkpoint before startup wrote.
-    let is_prepared = || unsafe { ffi::StandbyTransactionIdIsPrepared(intent.top_xid) };
     match status {
         None => Outcome::Unknown,
         Some(ffi::TRANSACTION_STATUS_COMMITTED) => Outcome::Committed,
         Some(ffi::TRANSACTION_STATUS_ABORTED) => Outcome::Aborted,
-        Some(_) if phase == Phase::Running || is_prepared() => Outcome::Pending,
+        Some(_) if phase == Phase::Running || is_prepared(intent.top_xid) => Outcome::Pending,
         Some(_) => Outcome::Aborted,
     }
 }

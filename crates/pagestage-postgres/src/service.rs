@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage::{ErrorKind, Service};
 use pagestage_pgdata::archive::ServerPaths;
@@ -10,15 +10,17 @@ use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
 
 use crate::base_copy::BaseCopier;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::monitoring::Endpoints;
 use crate::node::{self, Flag, Node};
+use crate::standby::receiver::Follower;
 use crate::wal_files::WalFiles;
 use crate::{settings, wal_shipper};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Makes the postmaster reset the server as after a crash (F6).
 const RESET_EXIT_CODE: i32 = 2;
@@ -57,7 +59,9 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     // Signals are still blocked. The service's threads inherit that mask from this thread, so the
     // server's signal handlers run only on the main thread.
     let endpoints = Endpoints::start(node);
-    let starter = thread::spawn(move || start_service(node, paths, segment_bytes));
+    let standby_endpoints = endpoints.clone();
+    let starter =
+        thread::spawn(move || start_service(node, paths, segment_bytes, &standby_endpoints));
     // SAFETY: the handlers are the server's own, or empty.
     unsafe {
         // Checkpoints need the service until the end, so only the postmaster's SIGUSR2 stops it.
@@ -67,14 +71,35 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         pg_sys::BackgroundWorkerUnblockSignals();
     }
     while !starter.is_finished() {
-        if wait_for_shutdown(node, START_CHECK_INTERVAL) {
+        let is_following =
+            node.has_flag(Flag::WalFetched) && !node.has_flag(Flag::DirectoryAccepted);
+        if wait_for_shutdown(
+            node,
+            if is_following {
+                HEALTH_CHECK_INTERVAL
+            } else {
+                START_CHECK_INTERVAL
+            },
+        ) {
+            // A standby releases its lease, unless the store is unavailable.
+            node.set_flag(Flag::ServiceStopping);
+            let start_time = Instant::now();
+            while is_following && !starter.is_finished() && start_time.elapsed() < RELEASE_TIMEOUT {
+                thread::sleep(START_CHECK_INTERVAL);
+            }
             return;
         }
     }
-    match starter.join().expect("the service's start does not panic") {
-        Ok((service, shipper)) => {
-            endpoints.register_service(&service);
-            supervise_service(node, service, shipper)
+    match get_thread_result(starter) {
+        Ok((service, threads)) => {
+            endpoints.register_service(|registry| service.register_metrics(registry));
+            supervise_service(node, service, threads)
+        }
+        // A standby starts again from the store's latest state.
+        Err(error)
+            if node.has_flag(Flag::BaseLeased) && !node.has_flag(Flag::DirectoryAccepted) =>
+        {
+            FATAL!("pagestage: the standby is reset: {error}");
         }
         Err(error) => {
             // A reset would repeat the failure, so the startup process stops the server instead.
@@ -82,6 +107,10 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
             node.set_flag(Flag::ServiceFailed);
         }
     }
+}
+
+fn get_thread_result<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
+    thread.join().unwrap_or(Err(Error::ServicePanicked))
 }
 
 unsafe extern "C-unwind" {
@@ -105,44 +134,56 @@ fn start_service(
     node: &'static Node,
     paths: ServerPaths,
     segment_bytes: u64,
-) -> Result<(Service, JoinHandle<Result<()>>)> {
+    endpoints: &Endpoints,
+) -> Result<(Service, Vec<JoinHandle<Result<()>>>)> {
+    let mut follower = (node.read_only.as_ref())
+        .map(|_| Follower::start(node))
+        .transpose()?;
+    if let Some(follower) = &mut follower {
+        endpoints.register_service(|registry| follower.register_metrics(node, registry));
+        follower.receive_wal(node, segment_bytes)?;
+    }
     while !node.has_flag(Flag::DirectoryAccepted) {
+        if node.has_flag(Flag::ServiceStopping) {
+            return Err(pagestage::Error::Interrupted.into());
+        }
         thread::sleep(START_CHECK_INTERVAL);
     }
-    let service = loop {
-        match Service::start(&node.region, node.config) {
+    let service = retry_start(|| Service::start(&node.region, node.config))?;
+    let copier = BaseCopier::open(node, paths)?;
+    thread::spawn(move || copier.run());
+    let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
+    let mut threads = vec![thread::spawn(move || wal_shipper::ship_wal(node, files))];
+    threads.extend(follower.map(|follower| thread::spawn(move || follower.drain_overlay(node))));
+    Ok((service, threads))
+}
+
+/// Repeats `start` through a store outage.
+pub fn retry_start<T>(start: impl Fn() -> pagestage::Result<T>) -> Result<T> {
+    loop {
+        match start() {
             Err(error) if error.kind() == ErrorKind::Retryable => {
                 tracing::warn!(%error, "waiting for the page store");
                 thread::sleep(START_RETRY_DELAY);
             }
-            result => break result?,
+            result => return Ok(result?),
         }
-    };
-    let copier = BaseCopier::open(node, paths)?;
-    thread::spawn(move || copier.run());
-    let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
-    Ok((
-        service,
-        thread::spawn(move || wal_shipper::ship_wal(node, files)),
-    ))
+    }
 }
 
-fn supervise_service(node: &Node, service: Service, shipper: JoinHandle<Result<()>>) {
+fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<Result<()>>>) {
     node.set_flag(Flag::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
         reload_config_if_requested();
         // The node's configuration has the values of the postmaster's start, also after a reset.
         let (pacing, rate_cap) = settings::get_rates();
-        if let Err(error) = service
+        let mut finished = threads.extract_if(.., |thread| thread.is_finished());
+        let result = service
             .set_rates(pacing, rate_cap)
             .and(service.check_health())
-        {
+            .map_err(Error::from);
+        if let Err(error) = result.and_then(|()| finished.try_for_each(get_thread_result)) {
             FATAL!("pagestage: {error}");
-        }
-        if shipper.is_finished() {
-            let error = shipper.join().ok().and_then(Result::err);
-            let detail = error.map_or("it panicked".into(), |error| error.to_string());
-            FATAL!("pagestage: the WAL shipper has stopped: {detail}");
         }
     }
     if let Err(error) = service.shutdown() {

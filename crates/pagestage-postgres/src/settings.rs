@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage::{NodeConfig, PacingConfig, PublishMode};
+use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{layout, state_file};
@@ -36,6 +36,8 @@ pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
+/// Off, because every standby would fetch every index (journal/standbys.md).
+static WARM_NEW_INDEXES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static CLUSTER: TextSetting = TextSetting::new(None);
 static TLS_CERTIFICATE: TextSetting = TextSetting::new(None);
 static TLS_PRIVATE_KEY: TextSetting = TextSetting::new(None);
@@ -49,6 +51,7 @@ static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
 static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
 static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
 static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
+static OVERLAY_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
 static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 /// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
@@ -67,6 +70,14 @@ pub fn define_settings() {
         c"",
         &STAGING,
         GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_bool_guc(
+        c"pagestage.warm_new_indexes",
+        c"Makes a standby read each published index into its page cache.",
+        c"",
+        &WARM_NEW_INDEXES,
+        GucContext::Postmaster,
         GucFlags::empty(),
     );
     GucRegistry::define_enum_guc(
@@ -133,6 +144,8 @@ fn define_integer_settings() {
         c"Space that staging leaves free on each file system.");
     define_integer(c"pagestage.page_cache_size", &PAGE_CACHE_SIZE_MIB, 0, GucFlags::UNIT_MB,
         c"Limit on local copies of the tablespace's pages; 0 disables the cache.");
+    define_integer(c"pagestage.overlay_size", &OVERLAY_SIZE_MIB, 1, GucFlags::UNIT_MB,
+        c"Limit on the replayed pages that a standby keeps on its disk.");
     define_integer(c"pagestage.log_capacity", &LOG_CAPACITY_KIB, 32, GucFlags::UNIT_KB,
         c"Shared memory for page writes that the store has not yet acknowledged.");
 }
@@ -213,6 +226,11 @@ pub fn get_server_paths() -> ServerPaths {
         hba_file,
         ident_file,
         emptied_directories,
+        private_key: (node::get_node().config.store.tls.as_ref()).map(|tls| {
+            tls.private_key
+                .canonicalize()
+                .unwrap_or_else(|_| tls.private_key.clone())
+        }),
         tablespace_version_name: tablespace::get_version_name(),
     }
 }
@@ -282,6 +300,18 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     get_monitoring_address()?;
     config.validate()?;
     Ok(config)
+}
+
+pub fn load_read_only_config() -> Result<ReadOnlyConfig> {
+    const HOST_NAME_FILE: &str = "/proc/sys/kernel/hostname";
+    let host_name = std::fs::read_to_string(HOST_NAME_FILE).with_path("read", HOST_NAME_FILE)?;
+    // SAFETY: reads a setting that is fixed at server start.
+    let port = unsafe { pg_sys::PostPortNumber };
+    Ok(ReadOnlyConfig {
+        overlay_size: ByteSize::mib(OVERLAY_SIZE_MIB.get().unsigned_abs().into()),
+        warms_builds: WARM_NEW_INDEXES.get(),
+        name: format!("standby {}:{port}", host_name.trim()),
+    })
 }
 
 fn load_client_config() -> Result<ClientConfig> {

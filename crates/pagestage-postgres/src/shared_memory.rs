@@ -1,9 +1,11 @@
 //! The postmaster's hooks that request and initialize the extension's shared memory.
 
+use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
-use pagestage::NodeConfig;
+use pagestage::{NodeConfig, ReadOnlyConfig};
+use pagestage_pgdata::state_file::STANDBY_SIGNAL_FILE;
 use pagestage_shmem::{Layout, Placement, Region, Shared};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
@@ -19,6 +21,7 @@ struct MemoryLayout {
     header: Placement<Shared<Header>>,
     builds: Placement<Shared<[BuildSlot]>>,
     region: Placement<Region>,
+    read_only: Option<(Placement<Region>, ReadOnlyConfig)>,
     size: usize,
 }
 
@@ -50,14 +53,25 @@ unsafe extern "C-unwind" fn request_memory() {
     }
 }
 
+fn is_standby_requested() -> bool {
+    Path::new(STANDBY_SIGNAL_FILE).exists()
+}
+
 fn compute_layout(process_count: u32) -> Result<MemoryLayout> {
     // The surplus covers processes that have released their `PGPROC` but have not yet detached.
     let config = settings::load_node_config(process_count + 32)?;
     let mut layout = Layout::new();
+    let mut read_only = None;
+    if is_standby_requested() {
+        let read_only_config = settings::load_read_only_config()?;
+        let size = read_only_config.compute_memory_size(&config)?;
+        read_only = Some((layout.add_region(size), read_only_config));
+    }
     Ok(MemoryLayout {
         header: layout.add(),
         builds: layout.add_slice(config.limits.max_builds as usize),
         region: layout.add_region(pagestage::compute_memory_size(&config)?),
+        read_only,
         size: layout.size(),
         config,
     })
@@ -85,6 +99,10 @@ unsafe extern "C-unwind" fn initialize_memory() {
         builds: BuildTable::new(memory.view(layout.builds)),
         region: memory.view(layout.region),
         config: &layout.config,
+        // After a promotion, a reset starts a primary.
+        read_only: (layout.read_only.as_ref())
+            .filter(|_| is_standby_requested())
+            .map(|(region, config)| (memory.view(*region), config)),
     };
     pagestage::initialize_memory(&node.region, node.config).or_raise();
     node.set_tablespace(tablespace::read_oid().or_raise());

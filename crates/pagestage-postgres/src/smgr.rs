@@ -5,7 +5,6 @@
 
 use std::ffi::c_void;
 use std::fs::File;
-use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
@@ -17,6 +16,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::intent::IntentKind;
 use crate::interrupt::{self, WaitEvent};
+use crate::standby::{self, replay};
 use crate::{admission, ffi, node, participant, readahead, relation, settings, transaction};
 
 /// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
@@ -120,6 +120,9 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdcreate(handle, fork, is_redo) };
     }
+    if standby::is_active() {
+        return replay::extend_fork(get_number(handle), Fork(fork as u8), 0).or_raise();
+    }
     let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     if !manager.has_fork(relation, Fork(fork as u8)).or_raise() {
         manager
@@ -134,9 +137,11 @@ unsafe extern "C-unwind" fn has_fork(handle: SMgrRelation, fork: ForkNumber) -> 
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdexists(handle, fork) };
     }
-    match node::get_manager()
-        .and_then(|manager| Ok(manager.lookup_newest_relation(get_number(handle))?))
-    {
+    let number = get_number(handle);
+    match standby::run_read_only(|standby| Ok(standby.lookup_relation(number))).map_or_else(
+        || Ok(node::get_manager()?.lookup_newest_relation(number)?),
+        Result::<_>::Ok,
+    ) {
         // A commit or abort, also of a prepared transaction, asks before it discards buffers, and
         // cannot handle an error. `true` only makes it scan all buffers.
         // SAFETY: reads the process's own state.
@@ -163,6 +168,9 @@ unsafe extern "C-unwind" fn unlink_fork(
         // The store may have a later relation with this number, so only an intent drops one.
         // SAFETY: has no preconditions, and tolerates missing files.
         unsafe { ffi::mdunlink(locator, InvalidForkNumber, true) };
+        if replay::is_live() {
+            replay::forget_relation(relation::get_number(locator.locator)).or_raise();
+        }
     } else {
         remove_storage(locator, false, Some(DROP_TIMEOUT))
             .or_warn("The next checkpoint drops the relation from the store.");
@@ -221,6 +229,11 @@ unsafe extern "C-unwind" fn extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     }
+    if standby::is_active() {
+        replay::extend_fork(get_number(handle), Fork(fork as u8), block + 1).or_raise();
+        // SAFETY: the array has one pointer to a whole page.
+        return unsafe { write_blocks(handle, fork, block, [page].as_mut_ptr(), 1, skip_fsync) };
+    }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
     let (manager, descriptor) = resolve_and_join(handle);
     if descriptor.persistence == Persistence::Permanent {
@@ -250,6 +263,10 @@ unsafe extern "C-unwind" fn zero_extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
     }
+    if standby::is_active() {
+        let end_block = first_block + block_count as u32;
+        return replay::extend_fork(get_number(handle), Fork(fork as u8), end_block).or_raise();
+    }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
     let (manager, descriptor) = resolve_and_join(handle);
     if descriptor.persistence == Persistence::Permanent {
@@ -272,9 +289,17 @@ unsafe extern "C-unwind" fn prefetch_blocks(
     block_count: i32,
 ) -> bool {
     if fork != INIT_FORKNUM {
-        let (manager, descriptor) = resolve_and_join(handle);
-        let blocks = first_block..first_block.saturating_add(block_count as u32);
-        readahead::prefetch_blocks(&manager, &descriptor, Fork(fork as u8), blocks).or_raise();
+        let (fork, blocks) = (
+            Fork(fork as u8),
+            first_block..first_block.saturating_add(block_count as u32),
+        );
+        standby::run_on_relation(get_number(handle), |standby, descriptor| {
+            readahead::prefetch_blocks(standby, &descriptor, fork, blocks.clone())
+        })
+        .unwrap_or_else(|| {
+            let (manager, descriptor) = resolve_and_join(handle);
+            readahead::prefetch_blocks(&manager, &descriptor, fork, blocks).or_raise()
+        });
     }
     true
 }
@@ -292,13 +317,19 @@ unsafe extern "C-unwind" fn read_blocks(
         return unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
-    let (manager, descriptor) = resolve_and_join(handle);
     // SAFETY: the array has `block_count` pointers to distinct pages, which no other process uses
     // while their input is in progress. A reference has the layout of a pointer.
     let pages =
         unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
-    let fork = Fork(fork as u8);
+    let (number, fork) = (get_number(handle), Fork(fork as u8));
+    if let Some(()) = standby::run_on_relation(number, |standby, descriptor| {
+        readahead::read_blocks(standby, &descriptor, fork, first_block, pages)
+    }) {
+        return;
+    }
+    let (manager, descriptor) = resolve_and_join(handle);
     if descriptor.persistence == Persistence::Permanent {
+        standby::flush_overlay(number, fork, first_block..first_block + block_count).or_raise();
         return readahead::read_blocks(&manager, &descriptor, fork, first_block, pages).or_raise();
     }
     manager
@@ -320,6 +351,29 @@ unsafe extern "C-unwind" fn write_blocks(
         return unsafe { ffi::mdwritev(handle, fork, first_block, pages, block_count, skip_fsync) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+    // SAFETY: the array has `block_count` pointers to whole pages.
+    let sources = unsafe { std::slice::from_raw_parts(pages, block_count as usize) };
+    let number = get_number(handle);
+    if let Some(()) = standby::run_read_only(|standby| {
+        // A relation that the primary has dropped without a record loses its buffers afterwards.
+        let Some(descriptor) = standby.lookup_relation(number) else {
+            return Ok(());
+        };
+        (first_block..)
+            .zip(sources)
+            .try_for_each(|(block, &source)| {
+                // SAFETY: as above.
+                let page = unsafe { copy_page(source) };
+                Ok(standby.write(
+                    descriptor.relation,
+                    Fork(fork as u8),
+                    BlockNumber(block),
+                    &[&page],
+                )?)
+            })
+    }) {
+        return;
+    }
     let (
         manager,
         RelationDescriptor {
@@ -338,23 +392,28 @@ unsafe extern "C-unwind" fn write_blocks(
             .write(relation, Fork::MAIN, BlockNumber(first_block), pages)
             .or_raise();
     }
-    for index in 0..block_count {
-        let mut copy = MaybeUninit::<Page>::uninit();
-        // SAFETY: the array has `block_count` pointers to whole pages.
-        let page = unsafe {
-            let source = (*pages.add(index as usize)).cast::<Page>();
-            // The hash must cover exactly the stored bytes, so the compiler must not elide the copy.
-            source.copy_to_nonoverlapping(copy.as_mut_ptr(), 1);
-            std::hint::black_box(&mut copy).assume_init_ref()
-        };
-        let block = BlockNumber(first_block + index);
+    for (block, &source) in (first_block..).zip(sources) {
+        // SAFETY: the pointer is to a whole page.
+        let page = unsafe { copy_page(source) };
         if persistence == Persistence::Permanent {
+            standby::flush_overlay(number, Fork(fork as u8), block..block + 1).or_raise();
             admission::prepare_write(&manager).or_raise();
         }
         manager
-            .write(relation, Fork(fork as u8), block, &[page])
+            .write(relation, Fork(fork as u8), BlockNumber(block), &[&page])
             .or_raise();
     }
+}
+
+/// Returns a copy that, unlike a shared buffer, keeps matching its hash.
+///
+/// # Safety
+///
+/// `source` must point to a whole page.
+#[inline(always)]
+unsafe fn copy_page(source: *const c_void) -> Page {
+    // SAFETY: the caller's guarantee. Without `black_box`, the compiler could elide the copy.
+    std::hint::black_box(unsafe { source.cast::<Page>().read() })
 }
 
 /// The service paces the write-back of staged files (S4), and the store that of all other pages.
@@ -373,8 +432,14 @@ unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumb
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdnblocks(handle, fork) };
     }
-    let manager = node::get_manager().or_raise();
-    relation::get_block_count(&manager, get_number(handle), Fork(fork as u8)).or_raise()
+    let number = get_number(handle);
+    standby::run_on_relation(number, |_, descriptor| {
+        Ok(descriptor.fork_sizes[fork as usize].unwrap_or(0))
+    })
+    .unwrap_or_else(|| {
+        let manager = node::get_manager().or_raise();
+        relation::get_block_count(&manager, number, Fork(fork as u8)).or_raise()
+    })
 }
 
 /// Replaces a local-only relation that has lost a write (C6) by an empty one, which is usable.
@@ -399,6 +464,9 @@ unsafe extern "C-unwind" fn truncate_fork(
     old_block_count: u32,
     block_count: u32,
 ) {
+    if standby::is_active() {
+        return replay::truncate_fork(get_number(handle), Fork(fork as u8), block_count).or_raise();
+    }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_TRUNCATE);
     let (manager, descriptor) = resolve_handle(handle);
     let relation = descriptor.relation;
@@ -409,6 +477,12 @@ unsafe extern "C-unwind" fn truncate_fork(
     // Redo can request a larger size, if the store already has a later truncation.
     if block_count < old_block_count {
         if descriptor.persistence == Persistence::Permanent {
+            standby::flush_overlay(
+                relation.number,
+                Fork(fork as u8),
+                block_count..old_block_count,
+            )
+            .or_raise();
             admission::wait_for_wal(&manager).or_raise();
         }
         manager
@@ -424,7 +498,9 @@ unsafe extern "C-unwind" fn sync_fork(handle: SMgrRelation, fork: ForkNumber) {
         return unsafe { ffi::mdimmedsync(handle, fork) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_IMMEDIATE_SYNC);
-    node::get_manager().or_raise().flush_log().or_raise();
+    if !standby::is_active() {
+        node::get_manager().or_raise().flush_log().or_raise();
+    }
 }
 
 /// Forks in the store need no registration, because every checkpoint flushes the node's log.

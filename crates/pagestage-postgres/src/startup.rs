@@ -18,17 +18,20 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{ffi, redo, tablespace, unlogged, upgrade};
+use crate::{ffi, redo, standby, tablespace, unlogged, upgrade};
 
 /// How long a data directory that is behind waits for the lease of its previous run to expire.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(25);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[pg_guard]
-pub unsafe extern "C-unwind" fn begin_startup(control_file: *const ControlFileData) {
+pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
     // SAFETY: the control file is in shared memory, and no other process changes it yet.
-    let (control_file, is_single_user) = unsafe { (&*control_file, !pg_sys::IsUnderPostmaster) };
-    if !is_single_user {
+    let (control_file, is_single_user) =
+        unsafe { (&mut *control_file, !pg_sys::IsUnderPostmaster) };
+    if standby::is_active() && !is_single_user {
+        standby::startup::begin_standby(control_file).or_raise();
+    } else if !is_single_user {
         DataDirectory::open(control_file)
             .and_then(DataDirectory::begin_run)
             .or_raise();
@@ -43,15 +46,15 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *const ControlFileDa
     }
 }
 
-struct DataDirectory<'a> {
-    control_file: &'a ControlFileData,
-    state: RunState,
-    wal: WalSummary,
-    client: StoreClient,
+pub struct DataDirectory<'a> {
+    pub control_file: &'a ControlFileData,
+    pub state: RunState,
+    pub wal: WalSummary,
+    pub client: StoreClient,
 }
 
 /// Repeats `operation` through a store outage.
-fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
     loop {
         match operation() {
             Err(Error::DataDirectory(pagestage_pgdata::Error::Client(
@@ -65,7 +68,7 @@ fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
     }
 }
 
-fn handle_interrupts() {
+pub fn handle_interrupts() {
     // SAFETY: may exit the process, which holds no shared state.
     unsafe { ffi::HandleStartupProcInterrupts() };
 }
@@ -84,19 +87,24 @@ fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
     )
 }
 
+/// Returns a client for the startup process, whose waits a shutdown ends.
+pub fn create_client() -> Result<StoreClient> {
+    let mut client =
+        StoreClient::new(&node::get_node().config.store).map_err(pagestage::Error::from)?;
+    client.set_interrupt_check(|| {
+        handle_interrupts();
+        false
+    });
+    Ok(client)
+}
+
 impl<'a> DataDirectory<'a> {
-    fn open(control_file: &'a ControlFileData) -> Result<Self> {
-        let mut client =
-            StoreClient::new(&node::get_node().config.store).map_err(pagestage::Error::from)?;
-        client.set_interrupt_check(|| {
-            handle_interrupts();
-            false
-        });
+    pub fn open(control_file: &'a ControlFileData) -> Result<Self> {
         Ok(Self {
             control_file,
             state: RunState::read(Path::new(""))?,
             wal: scan_wal(control_file)?,
-            client,
+            client: create_client()?,
         })
     }
 
@@ -124,6 +132,7 @@ impl<'a> DataDirectory<'a> {
         if let StoredControl::Current(previous) = snapshot.control {
             self.state.run_id = previous.run_id;
         }
+        self.state.is_standby = false;
         // The file is written first, so a crash leaves it with the identity that the store has.
         self.state.write(Path::new(""))?;
         pagestage_fault::hit("postgres.startup.file_written");
@@ -134,6 +143,7 @@ impl<'a> DataDirectory<'a> {
         pagestage_fault::hit("postgres.startup.control_written");
         (self.state.run_id, self.state.is_restored) = (control.run_id, false);
         self.state.write(Path::new(""))?;
+        state_file::remove_file(&config.data_directory.join(pagestage::OVERLAY_FILE_NAME))?;
         upgrade::remove_sequence_file()?;
 
         let header = &node::get_node().header;
@@ -142,7 +152,7 @@ impl<'a> DataDirectory<'a> {
             .timeline
             .store(self.control_file.checkPointCopy.ThisTimeLineID, SeqCst);
         header.wal.initialize(shipped_end, self.wal.end);
-        redo::prepare_redo(self.wal.relations)
+        redo::prepare_redo(self.wal)
     }
 
     /// Fails unless the directory can continue from `snapshot`. Returns the end of the store's WAL.
@@ -168,6 +178,9 @@ impl<'a> DataDirectory<'a> {
         };
         if system_id != Some(self.control_file.system_identifier) {
             return Err(Error::ForeignDatabase(database));
+        }
+        if !is_same_run && state.is_standby {
+            return Err(Error::NotPromoted);
         }
         if !is_same_run || snapshot.lsn < state.checkpoint_lsn {
             return Err(Error::RunMismatch(database));
@@ -240,7 +253,7 @@ impl<'a> DataDirectory<'a> {
         layout::align_down(position, self.control_file.xlog_seg_size.into())
     }
 
-    fn fetch_wal(&mut self, snapshot: &Snapshot, store_wal_end: u64) -> Result<()> {
+    pub fn fetch_wal(&mut self, snapshot: &Snapshot, store_wal_end: u64) -> Result<()> {
         // The server also reads the first page of a segment, which may be missing.
         let mut start = self.get_segment_start(self.wal.end);
         log!(
@@ -267,7 +280,7 @@ impl<'a> DataDirectory<'a> {
     }
 
     /// Fails if redo would create a tablespace in a directory that another server uses.
-    fn check_tablespaces(&self) -> Result<()> {
+    pub fn check_tablespaces(&self) -> Result<()> {
         let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
         let links = Path::new(pagestage_pgdata::archive::TABLESPACE_DIRECTORY);
         let own_locations: Vec<_> = (state_file::list_directory(links)?.iter())

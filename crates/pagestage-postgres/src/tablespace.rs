@@ -17,7 +17,7 @@ use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::{admission, base_copy, ffi, intent, node, relation, settings, wal};
+use crate::{admission, base_copy, ffi, intent, node, relation, settings, standby, wal};
 
 const FILE_NAME: &str = "tablespace";
 
@@ -143,7 +143,10 @@ fn is_in_database(number: RelationNumber, database: Oid) -> bool {
 }
 
 pub fn list_relations(database: Oid) -> Result<Vec<RelationDescriptor>> {
-    let mut descriptors = node::get_manager()?.list_relations()?;
+    let mut descriptors = match standby::run_read_only(|standby| Ok(standby.list_relations())) {
+        Some(descriptors) => descriptors,
+        None => node::get_manager()?.list_relations()?,
+    };
     descriptors.retain(|descriptor| is_in_database(descriptor.relation.number, database));
     Ok(descriptors)
 }

@@ -9,7 +9,7 @@ use pgrx::PgRelation;
 use pgrx::prelude::*;
 
 use crate::error::OrRaise;
-use crate::{node, relation, tablespace};
+use crate::{node, relation, standby, tablespace};
 
 #[pg_extern(sql = false)]
 #[allow(clippy::type_complexity)]
@@ -28,7 +28,10 @@ fn list_builds() -> TableIterator<
         name!(elapsed_ms, i64),
     ),
 > {
-    let builds = node::get_manager().or_raise().list_builds().or_raise();
+    let builds = match standby::is_active() {
+        true => Vec::new(),
+        false => node::get_manager().or_raise().list_builds().or_raise(),
+    };
     TableIterator::new(builds.into_iter().map(|progress| {
         let entry = node::get_node().builds.find_entry(progress.relation);
         (
@@ -63,7 +66,9 @@ fn list_build_history() -> TableIterator<
         name!(wait_seconds, Option<String>),
     ),
 > {
-    let statuses = node::get_manager().or_raise().list_build_statuses();
+    let statuses = node::get_unchecked_manager()
+        .or_raise()
+        .list_build_statuses();
     TableIterator::new(statuses.or_raise().into_iter().filter_map(|status| {
         let abort_reason = match status.outcome {
             BuildOutcome::Running => return None,
@@ -122,10 +127,14 @@ fn format_wait_reason(reason: WaitReason) -> String {
 /// Returns the integer fields of [`pagestage::Statistics`], and the state of the WAL in the store.
 #[pg_extern(sql = false)]
 fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value, i64))> {
-    let statistics = node::get_manager().or_raise().get_statistics();
+    let statistics = node::get_unchecked_manager().or_raise().get_statistics();
     let fields = toml::Table::try_from(statistics).expect("the counters are below 2^63");
     let header = &node::get_node().header;
     let (shipped_end, written_end) = (header.wal.get_shipped_end(), header.wal.get_written_end());
+    let standby_fields = standby::run_read_only(|standby| {
+        let rows = standby::statistics::list_statistics(node::get_node(), standby);
+        Ok(rows.map(|(name, _, value)| (name, value)))
+    });
     let wal_fields = [
         ("unshipped_wal_bytes", written_end - shipped_end),
         (
@@ -137,7 +146,12 @@ fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value
         fields
             .into_iter()
             .filter_map(|(name, value)| Some((name, value.as_integer()?)))
-            .chain(wal_fields.map(|(name, value)| (name.to_owned(), value as i64))),
+            .chain(
+                (standby_fields
+                    .map_or(wal_fields.to_vec(), Vec::from)
+                    .into_iter())
+                .map(|(name, value)| (name.to_owned(), value as i64)),
+            ),
     )
 }
 

@@ -4,6 +4,7 @@ use std::ffi::{CStr, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
+use pagestage_proto::{FORK_COUNT, ForkSizes, Generation, Lsn, RelationId, RelationNumber};
 use pgrx::pg_sys::ForkNumber::INIT_FORKNUM;
 use pgrx::pg_sys::{Oid, RelFileLocator, RmgrIds, XLogReaderState};
 use pgrx::prelude::*;
@@ -17,6 +18,10 @@ const RESOURCE_MANAGER_ID: u8 = pg_sys::RM_EXPERIMENTAL_ID as u8;
 const INTENTS_RECORD: u8 = 0x00;
 /// `v1 OID` of the tablespace that is in the store from here on.
 const TABLESPACE_RECORD: u8 = 0x10;
+/// `v1 NUMBER GENERATION COMMIT_LSN`, and for each fork its block count + 1, or 0 if it is absent.
+const PUBLICATION_RECORD: u8 = 0x20;
+/// `v1 LSN REDO_POSITION`, and one pending intent per further line.
+const CHECKPOINT_RECORD: u8 = 0x30;
 
 /// From `catalog/storage_xlog.h`, which `pgrx` does not bind.
 const XLOG_SMGR_CREATE: u8 = 0x10;
@@ -43,7 +48,25 @@ pub enum ChangeKind {
     Other,
 }
 
+/// A staged build that has become the storage of its relation.
+pub struct Publication {
+    pub relation: RelationId,
+    pub commit_lsn: Lsn,
+    pub fork_sizes: ForkSizes,
+}
+
 pub enum Record {
+    Publication(Publication),
+    /// At `lsn`, the store has every change before `redo_position`, and none after this record.
+    StoreCheckpoint {
+        lsn: Lsn,
+        redo_position: u64,
+        pending_intents: Vec<Intent>,
+    },
+    /// The server's own checkpoint record.
+    Checkpoint {
+        redo_position: u64,
+    },
     Intents(Vec<Intent>),
     StoreTablespace(Oid),
     /// A tablespace outside the data directory, with its location.
@@ -57,11 +80,57 @@ pub enum Record {
 }
 
 impl Record {
+    /// Returns a position before which, according to this record, the store has every change.
+    pub fn get_stored_position(&self) -> u64 {
+        match self {
+            Self::StoreCheckpoint { redo_position, .. } | Self::Checkpoint { redo_position } => {
+                *redo_position
+            }
+            _ => 0,
+        }
+    }
+
+    fn parse_text(record_type: u8, text: &str) -> Result<Self> {
+        let parse_intents = |text: &str| text.lines().map(str::parse).collect::<Result<_>>();
+        if record_type == INTENTS_RECORD {
+            return parse_intents(text).map(Self::Intents);
+        }
+        let (first_line, other_lines) = text.split_once('\n').unwrap_or((text, ""));
+        let numbers: Option<Vec<u64>> = (first_line.strip_prefix("v1 "))
+            .and_then(|fields| fields.split(' ').map(|field| field.parse().ok()).collect());
+        Ok(match (record_type, &numbers.unwrap_or_default()[..]) {
+            (TABLESPACE_RECORD, &[oid]) => Self::StoreTablespace((oid as u32).into()),
+            (PUBLICATION_RECORD, &[number, generation, commit_lsn, ref sizes @ ..])
+                if sizes.len() == FORK_COUNT =>
+            {
+                Self::Publication(Publication {
+                    relation: RelationId {
+                        number: RelationNumber(number),
+                        generation: Generation(generation),
+                    },
+                    commit_lsn: Lsn(commit_lsn),
+                    fork_sizes: std::array::from_fn(|index| (sizes[index] as u32).checked_sub(1)),
+                })
+            }
+            (CHECKPOINT_RECORD, &[lsn, redo_position]) => Self::StoreCheckpoint {
+                lsn: Lsn(lsn),
+                redo_position,
+                pending_intents: parse_intents(other_lines)?,
+            },
+            _ => Err(pagestage_pgdata::Error::UnknownFormat(format!(
+                "WAL record {text:?}"
+            )))?,
+        })
+    }
+
     /// # Safety
     ///
     /// `reader` must be positioned on a record.
     pub unsafe fn decode(reader: *mut XLogReaderState) -> Result<Self> {
         const STORAGE_ID: u8 = RmgrIds::RM_SMGR_ID as u8;
+        const XLOG_ID: u8 = RmgrIds::RM_XLOG_ID as u8;
+        const ONLINE_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_ONLINE as u8;
+        const SHUTDOWN_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_SHUTDOWN as u8;
         const TABLESPACE_ID: u8 = RmgrIds::RM_TBLSPC_ID as u8;
         const XLOG_TBLSPC_CREATE: u8 = pg_sys::XLOG_TBLSPC_CREATE as u8;
         let describe_change = |locator, fork, kind| match fork {
@@ -77,23 +146,12 @@ impl Record {
                     header.xl_rmid,
                     header.xl_info & pg_sys::XLR_RMGR_INFO_MASK as u8,
                 ) {
-                    (RESOURCE_MANAGER_ID, INTENTS_RECORD) => Self::Intents(
-                        read_text(reader)
-                            .lines()
-                            .map(str::parse)
-                            .collect::<Result<_>>()?,
-                    ),
                     (RESOURCE_MANAGER_ID, record_type) => {
-                        let text = read_text(reader);
-                        let oid = text
-                            .strip_prefix("v1 ")
-                            .and_then(|oid| oid.parse::<u32>().ok());
-                        let oid = oid.filter(|_| record_type == TABLESPACE_RECORD);
-                        let create_error = || {
-                            pagestage_pgdata::Error::UnknownFormat(format!("WAL record {text:?}"))
-                        };
-                        Self::StoreTablespace(oid.ok_or_else(create_error)?.into())
+                        Self::parse_text(record_type, &read_text(reader))?
                     }
+                    (XLOG_ID, ONLINE_CHECKPOINT | SHUTDOWN_CHECKPOINT) => Self::Checkpoint {
+                        redo_position: (*data.cast::<pg_sys::CheckPoint>()).redo,
+                    },
                     (TABLESPACE_ID, XLOG_TBLSPC_CREATE) => {
                         let creation = data.cast::<pg_sys::xl_tblspc_create_rec>();
                         match CStr::from_ptr((&raw const (*creation).ts_path).cast()).to_bytes() {
@@ -167,6 +225,29 @@ pub fn log_marker() {
     write_record(INTENTS_RECORD, "");
 }
 
+/// Logs a [`Record::StoreCheckpoint`]. It also serves as the marker of [`log_marker`].
+pub fn log_checkpoint(lsn: Lsn, redo_position: u64, pending_intents: &[Intent]) {
+    let lines = pending_intents.iter().map(|intent| format!("\n{intent}"));
+    let text = format!("v1 {} {redo_position}{}", lsn.0, String::from_iter(lines));
+    write_record(CHECKPOINT_RECORD, &text);
+}
+
+pub fn log_publication(publication: Publication) {
+    let Publication {
+        relation,
+        commit_lsn,
+        fork_sizes,
+    } = publication;
+    let sizes = fork_sizes.map(|size| size.map_or(0, |block_count| block_count + 1).to_string());
+    let (number, generation) = (relation.number.0, relation.generation.0);
+    let text = format!(
+        "v1 {number} {generation} {} {}",
+        commit_lsn.0,
+        sizes.join(" ")
+    );
+    write_record(PUBLICATION_RECORD, &text);
+}
+
 /// Logs that `tablespace` is in the store, and calls `save` before any checkpoint can complete.
 pub fn log_tablespace(tablespace: Oid, save: impl FnOnce() -> Result<()>) -> Result<()> {
     let _delay = CheckpointDelay::start();
@@ -180,11 +261,15 @@ fn write_record(record_type: u8, lines: &str) {
     unsafe {
         pg_sys::XLogBeginInsert();
         pg_sys::XLogRegisterData(text.as_mut_ptr().cast(), text.len() as u32);
-        if lines.is_empty() {
+        if lines.is_empty() || record_type == CHECKPOINT_RECORD {
             // Lets an idle server skip checkpoints.
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
-        pg_sys::XLogFlush(pg_sys::XLogInsert(RESOURCE_MANAGER_ID, record_type));
+        let end = pg_sys::XLogInsert(RESOURCE_MANAGER_ID, record_type);
+        // Nothing outside the WAL depends on a publication's record.
+        if record_type != PUBLICATION_RECORD {
+            pg_sys::XLogFlush(end);
+        }
     }
 }
 
@@ -237,6 +322,8 @@ extern "C-unwind" fn identify_record(info: u8) -> *const c_char {
     match info & pg_sys::XLR_RMGR_INFO_MASK as u8 {
         INTENTS_RECORD => c"INTENTS".as_ptr(),
         TABLESPACE_RECORD => c"TABLESPACE".as_ptr(),
+        PUBLICATION_RECORD => c"PUBLICATION".as_ptr(),
+        CHECKPOINT_RECORD => c"CHECKPOINT".as_ptr(),
         _ => std::ptr::null(),
     }
 }

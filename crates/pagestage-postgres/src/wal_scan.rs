@@ -29,6 +29,10 @@ pub struct RelationHistory {
 pub struct WalSummary {
     /// The position at which the server will continue the WAL.
     pub end: u64,
+    /// The end of the last complete record.
+    pub last_record_end: u64,
+    /// The store has every change before this position.
+    pub stored_position: u64,
     pub relations: HashMap<RelationNumber, RelationHistory>,
     /// The tablespaces that redo creates, with their locations.
     pub tablespaces: Vec<(Oid, PathBuf)>,
@@ -63,6 +67,7 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
                 &mut store_tablespace,
             );
         }
+        summary.last_record_end = summary.end;
         // A write can end at a page boundary inside a record.
         summary.end = summary.end.max((*reader).missingContrecPtr);
         pg_sys::XLogReaderFree(reader);
@@ -72,6 +77,7 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
 
 impl WalSummary {
     fn add_record(&mut self, record: Record, position: u64, store_tablespace: &mut Oid) {
+        self.stored_position = self.stored_position.max(record.get_stored_position());
         match record {
             Record::Intents(intents) => {
                 for intent in intents.iter().filter(|intent| intent.kind.is_creation()) {
@@ -95,7 +101,7 @@ impl WalSummary {
                     history.truncation_position = position;
                 }
             }
-            Record::Change { .. } | Record::Other => {}
+            _ => {}
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use bytesize::ByteSize;
 use pagestage_client::ClientError;
 use pagestage_proto::{AbortReason, BlockNumber, BuildId, Fork, RelationId, StoreError};
 use pagestage_shmem::RegisterError;
@@ -120,6 +121,11 @@ pub enum Error {
         relation: RelationId,
         errno: Option<i32>,
     },
+    #[error("the read-only node's overlay has reached its limit of {overlay_size}")]
+    OverlayFull { overlay_size: ByteSize },
+    /// Repeat the call on the storage manager.
+    #[error("the read-only node has been promoted")]
+    Promoted,
     #[error("cannot {operation} {path}: {detail}")]
     Io {
         operation: String,

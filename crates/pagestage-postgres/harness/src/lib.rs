@@ -11,6 +11,7 @@ mod pgbench;
 mod run_directory;
 mod server;
 mod session;
+mod standby;
 mod testbed;
 
 use std::time::{Duration, Instant};

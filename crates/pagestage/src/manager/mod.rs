@@ -5,6 +5,7 @@ mod extend;
 mod pacing;
 mod pages;
 mod prefetch;
+mod read_only;
 mod relations;
 mod remote;
 
@@ -17,6 +18,9 @@ use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
 pub use self::build::{Build, BuildWorker};
+pub use self::read_only::{
+    OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService, ReadOnlyStatistics, Replayer,
+};
 use self::remote::RemoteReader;
 use crate::cache::CachedRelation;
 use crate::fence::SharedFence;

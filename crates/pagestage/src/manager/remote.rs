@@ -30,6 +30,7 @@ pub(super) struct RemoteReader {
     prefetches: PrefetchBuffer,
     /// Whether no prefetch covered a part of the last read.
     was_unprefetched: bool,
+    is_paced: bool,
 }
 
 impl RemoteReader {
@@ -56,6 +57,7 @@ impl RemoteReader {
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
             was_unprefetched: false,
+            is_paced: false,
         })
     }
 
@@ -180,7 +182,8 @@ impl Attachment {
         let is_building = !self.joined_builds.lock().is_empty();
         let mut remote = self.remote.lock();
         // A builder's scan is background work of the store (R6).
-        remote.client.set_read_pacing(is_building);
+        let is_paced = is_building || remote.is_paced;
+        remote.client.set_read_pacing(is_paced);
         if let Some(map) = self.node.store_map.read_if_changed(&mut remote.map_stamp) {
             remote.client.update_cluster_map(&map);
         }
@@ -257,6 +260,45 @@ impl Attachment {
         // checks the response against its own bound.
         let min_lsn = min_lsn.min(self.node.log.get_durable_lsn());
         (self.lock_remote()).prefetch_pages(range, self.get_read_point(min_lsn));
+    }
+
+    /// Reads pages of this node's database as of `lsn`, through any outage.
+    pub(super) fn read_at_lsn(
+        &self,
+        range: PageRange,
+        lsn: Lsn,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        self.add_statistic(Statistic::RemotePageReads, pages.len());
+        let at = ReadPoint::ProvisionalAt(lsn);
+        self.retry_on_timeout(|remote| remote.read_with_prefetches(range, at, lsn, pages))
+    }
+
+    /// Makes this attachment's reads background work of the store (R6).
+    pub(super) fn enable_read_pacing(&self) {
+        self.remote.lock().is_paced = true;
+    }
+
+    pub(super) fn prefetch_at_lsn(&self, range: PageRange, lsn: Lsn) {
+        (self.lock_remote()).prefetch_pages(range, ReadPoint::ProvisionalAt(lsn));
+    }
+
+    pub(super) fn list_relations_at_lsn(&self, lsn: Lsn) -> Result<Vec<RelationInfo>> {
+        let (database, at) = (self.node.config.database, ReadPoint::ProvisionalAt(lsn));
+        self.retry_on_timeout(|remote| Ok(remote.client.list_relations(database, at)?.1))
+    }
+
+    fn retry_on_timeout<T>(
+        &self,
+        mut call: impl FnMut(&mut RemoteReader) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        loop {
+            match call(&mut self.lock_remote()) {
+                Err(ClientError::Timeout { .. }) => {}
+                result => return Ok(result?),
+            }
+            self.check_wait()?;
+        }
     }
 
     fn get_read_point(&self, min_lsn: Lsn) -> ReadPoint {

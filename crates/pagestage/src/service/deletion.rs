@@ -161,7 +161,7 @@ pub(super) fn shrink_segment(core: &Core, path: &Path, target_size: u64) -> bool
     step.remaining_bytes == 0
 }
 
-pub(super) fn truncate_segment(path: &Path, target_size: u64) -> Truncation {
+pub(crate) fn truncate_segment(path: &Path, target_size: u64) -> Truncation {
     let file = OpenOptions::new().write(true).open(path);
     (file.and_then(|file| truncate_step(&file, target_size))).unwrap_or_default()
 }

@@ -17,7 +17,7 @@ use crate::{Error, NodeConfig, Result, writer_id};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-pub(super) struct NodeDirectories {
+pub(crate) struct NodeDirectories {
     pub writer_id: WriterId,
     staging: Vec<StagingDirectory>,
     page_cache: Vec<PathBuf>,

@@ -61,13 +61,7 @@ impl Collector for NodeCollector {
             ),
         ];
         let statistics = core.node.statistics.take_snapshot().list_metrics();
-        for (name, help, metric_type, value) in statistics.into_iter().chain(log_metrics) {
-            let mut metric = encoder.encode_descriptor(name, help, None, metric_type)?;
-            match metric_type {
-                MetricType::Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
-                _ => metric.encode_gauge(&(value as i64))?,
-            }
-        }
+        encode_metrics(&mut encoder, statistics.into_iter().chain(log_metrics))?;
         let builds = core.list_builds();
         for (name, help, get_value) in BUILD_GAUGES {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -79,6 +73,30 @@ impl Collector for NodeCollector {
         }
         Ok(())
     }
+}
+
+/// The statistics of a node without a [`super::Service`].
+#[derive(Debug)]
+pub(crate) struct StatisticsCollector(pub crate::StorageManager);
+
+impl Collector for StatisticsCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        encode_metrics(&mut encoder, self.0.get_statistics().list_metrics())
+    }
+}
+
+fn encode_metrics(
+    encoder: &mut DescriptorEncoder<'_>,
+    metrics: impl IntoIterator<Item = (&'static str, &'static str, MetricType, u64)>,
+) -> fmt::Result {
+    for (name, help, metric_type, value) in metrics {
+        let mut metric = encoder.encode_descriptor(name, help, None, metric_type)?;
+        match metric_type {
+            MetricType::Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
+            _ => metric.encode_gauge(&(value as i64))?,
+        }
+    }
+    Ok(())
 }
 
 fn get_blocker_pid(build: &BuildProgress) -> u64 {

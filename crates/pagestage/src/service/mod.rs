@@ -39,8 +39,11 @@ use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex};
 
 pub(crate) use self::context::BuildContext;
-use self::directories::NodeDirectories;
+pub(crate) use self::deletion::truncate_segment;
+pub(crate) use self::directories::NodeDirectories;
 use self::late_records::LateRecordFilter;
+pub(crate) use self::metrics::StatisticsCollector;
+pub(crate) use self::names::resolve_names;
 pub(crate) use self::pacing::ForegroundLoad;
 use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
@@ -104,7 +107,10 @@ impl Service {
             threads: Vec::new(),
             _exit_watch: exit_watch,
         };
-        service.spawn_thread("names", names::resolve_names)?;
+        service.spawn_thread("names", |core| {
+            resolve_names(&core.node, |timeout| core.node.wait_for_stop(timeout));
+            Ok(())
+        })?;
         service.spawn_thread("requests", requests::serve_requests)?;
         service.spawn_thread("recovery", recovery::watch_processes)?;
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;

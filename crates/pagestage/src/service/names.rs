@@ -11,8 +11,7 @@ use std::{io, panic};
 
 use pagestage_client::{NameResolver, SystemResolver};
 
-use super::Core;
-use crate::Result;
+use crate::node::Node;
 use crate::store_map::AddressTable;
 
 /// Time from a successful lookup to the next, and so the delay until a changed address is used.
@@ -55,8 +54,8 @@ impl Lookup {
     }
 }
 
-pub(super) fn resolve_names(core: &Core) -> Result<()> {
-    let node = &core.node;
+/// Runs until `wait_for_stop`, which sleeps for at most its argument, returns true.
+pub(crate) fn resolve_names(node: &Node, mut wait_for_stop: impl FnMut(Duration) -> bool) {
     let (mut map_stamp, mut table) = (0, AddressTable::new());
     let mut addresses = BTreeSet::new();
     let mut lookups = HashMap::new();
@@ -78,8 +77,8 @@ pub(super) fn resolve_names(core: &Core) -> Result<()> {
             true => LOOKUP_POLL_INTERVAL,
             false => MAP_POLL_INTERVAL,
         };
-        if node.wait_for_stop(interval) {
-            return Ok(());
+        if wait_for_stop(interval) {
+            return;
         }
     }
 }

@@ -7,6 +7,7 @@ mod node;
 mod overlapped;
 mod pacing;
 mod page_cache;
+mod read_only;
 mod relations;
 mod staging;
 mod store_changes;

@@ -250,7 +250,7 @@ pub fn read_versions(
 }
 
 /// Asserts that each page that `read` returns is a whole version of its block.
-fn decode_pages(
+pub fn decode_pages(
     blocks: Range<u32>,
     read: impl FnOnce(&mut [&mut Page]) -> Result<()>,
 ) -> Result<Vec<u32>> {

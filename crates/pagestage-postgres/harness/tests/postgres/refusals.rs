@@ -41,16 +41,20 @@ fn second_tablespace_is_refused() -> Result<()> {
 }
 
 #[test]
-fn standby_and_archive_recovery_are_refused() -> Result<()> {
+fn standby_signal_and_archive_recovery_are_refused_on_a_primary() -> Result<()> {
     let (mut testbed, _) = start_with_items("")?;
     testbed.server.stop()?;
-    for name in ["standby.signal", "recovery.signal", "backup_label"] {
+    for (name, expected) in [
+        ("standby.signal", "is not that of a standby"),
+        (
+            "recovery.signal",
+            "\"recovery.signal\" requests archive recovery",
+        ),
+        ("backup_label", "\"backup_label\" requests archive recovery"),
+    ] {
         let path = testbed.server.get_data_directory().join(name);
         fs::write(&path, "")?;
-        assert_fails_with(
-            testbed.server.start(),
-            &format!("{name:?} requests a standby"),
-        );
+        assert_fails_with(testbed.server.start(), expected);
         fs::remove_file(path)?;
     }
     testbed.server.start()?;

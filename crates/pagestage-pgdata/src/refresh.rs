@@ -1,0 +1,65 @@
+//! Replaces the local files of a standby whose WAL the store has reclaimed.
+
+use std::path::Path;
+
+use pagestage_client::StoreClient;
+
+use crate::archive::CONTROL_FILE;
+use crate::restore::{
+    complete_directory, empty_tablespaces, get_archives, remove_entries, unpack_archive,
+};
+use crate::{Result, Snapshot, TablespaceMapping, state_file};
+
+const PENDING_CONTROL_FILE: &str = "global/pg_control.pending";
+
+/// The directories that redo changes. Without the WAL, an interrupted refresh is still due, so that
+/// comes first. Logs, keys and settings stay the standby's own.
+const REPLAYED_DIRECTORIES: [&str; 12] = [
+    "pg_wal",
+    "base",
+    "global",
+    "pagestage/intents",
+    "pg_commit_ts",
+    "pg_logical",
+    "pg_multixact",
+    "pg_replslot",
+    "pg_subtrans",
+    "pg_tblspc",
+    "pg_twophase",
+    "pg_xact",
+];
+const REPLAYED_FILES: [&str; 3] = [
+    "pagestage/checksums-disabled",
+    "pagestage/tablespace",
+    "smgr_tablespace",
+];
+
+/// Gives the working directory the files of the base copy in `snapshot`. The server has not yet
+/// opened any of them, and reads the control file again afterwards.
+pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> Result<()> {
+    let (_, base_copy, _) = get_archives(snapshot)?;
+    let directory = Path::new(".");
+    let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
+    for name in REPLAYED_DIRECTORIES {
+        if name == crate::archive::TABLESPACE_DIRECTORY {
+            empty_tablespaces(directory)?;
+        }
+        // The postmaster cannot start without the control file, and needs the WAL's subdirectories.
+        let is_kept = |entry: &str| ["pg_control", "archive_status", "summaries"].contains(&entry);
+        remove_entries(Path::new(name), |entry| !is_kept(entry))?;
+        state_file::sync_directory(name)?;
+    }
+    (REPLAYED_FILES.iter()).try_for_each(|name| state_file::remove_file(Path::new(name)))?;
+    let input = snapshot.open_archive(client, base_copy.archive);
+    unpack_archive(directory, &mapping, input, |name| {
+        if name == Path::new(CONTROL_FILE) {
+            return Some(PENDING_CONTROL_FILE.into());
+        }
+        let mut selected = REPLAYED_DIRECTORIES.iter().chain(&REPLAYED_FILES);
+        selected
+            .any(|selected| name.starts_with(selected))
+            .then(|| name.to_owned())
+    })?;
+    pagestage_fault::hit("postgres.standby.refreshed");
+    complete_directory(directory, PENDING_CONTROL_FILE, CONTROL_FILE)
+}

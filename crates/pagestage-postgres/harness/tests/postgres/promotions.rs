@@ -1,0 +1,213 @@
+//! `pg_ctl promote` fences the primary, and keeps every acknowledged commit (W5).
+
+use std::fs;
+
+use pagestage_cluster::CertificateAuthority;
+use pagestage_fault::{Action, Rule};
+use pagestage_postgres_harness::{DATABASE, TIMEOUT};
+use pagestage_transport::Role;
+
+use super::standbys::assert_same_items;
+use super::*;
+
+const UPPER_CASE_ITEMS: &str = "items WHERE name = upper(md5(id::text))";
+
+#[test]
+fn promotion_keeps_commits_sessions_and_other_standbys() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    let promoted = testbed.start_standby("promoted", "")?;
+    let other = testbed.start_standby("other", "")?;
+    let mut session = promoted.connect()?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    primary.run_script(&format!(
+        "CREATE UNLOGGED TABLE scratch AS SELECT 1; CREATE INDEX items_name ON items (name);
+         DELETE FROM items WHERE id > 1000; VACUUM items; {}; UPDATE items SET name = upper(name);
+         BEGIN; CREATE TABLE prepared AS TABLE items; PREPARE TRANSACTION 'pending';
+         BEGIN; CREATE TABLE uncommitted AS TABLE items; CREATE INDEX ON uncommitted (name)",
+        format_insert("items", 1001, ITEM_COUNT)
+    ))?;
+    promoted.promote()?;
+    assert!(primary.run_statement("COMMIT").is_err());
+    let mut fenced = std::mem::replace(&mut testbed.server, promoted);
+    retry_until_ok(|| {
+        fenced
+            .has_exited()
+            .then_some(())
+            .context("the old primary runs")
+    })?;
+    assert_fails_with(fenced.start(), "from different points in time");
+
+    assert_eq!(session.count_rows(UPPER_CASE_ITEMS)?, ITEM_COUNT);
+    session.run_script(
+        "COMMIT PREPARED 'pending'; INSERT INTO scratch VALUES (2); DELETE FROM items WHERE id <= 10;
+         REINDEX INDEX CONCURRENTLY items_name; CHECKPOINT",
+    )?;
+    assert_eq!(session.count_rows("scratch")?, 1);
+    session.run_statement("DROP TABLE scratch")?;
+    assert_eq!(
+        assert_same_items(&other, &mut session)?.count_rows("prepared")?,
+        ITEM_COUNT
+    );
+    testbed.check_consistency()?;
+    assert_eq!(
+        (testbed.server.count_resets(), other.count_resets()),
+        (0, 0)
+    );
+
+    testbed.server.kill_and_restart()?;
+    assert_eq!(
+        testbed.connect()?.count_rows(UPPER_CASE_ITEMS)?,
+        ITEM_COUNT - 10
+    );
+    other.promote()?;
+    testbed.server = other;
+    assert_eq!(
+        testbed.connect()?.count_rows(UPPER_CASE_ITEMS)?,
+        ITEM_COUNT - 10
+    );
+    testbed.check_consistency()
+}
+
+#[test]
+fn promoted_server_reads_writes_and_truncates_while_its_overlay_drains() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    primary.run_statement("CHECKPOINT")?;
+    let standby = testbed.start_standby("standby", "")?;
+    // Only the primary's buffers and the WAL have these changes.
+    testbed
+        .server
+        .append_settings("shared_buffers = 128MB\nbgwriter_lru_maxpages = 0")?;
+    testbed.server.kill_and_restart()?;
+    testbed
+        .connect()?
+        .run_statement("UPDATE items SET name = upper(name)")?;
+    let fault = (standby.enable_faults()?)
+        .arm_point("manager.overlay.batch_drained", Rule::once(Action::Pause))?;
+    standby.promote()?;
+    testbed.server = standby;
+    fault.wait_for_hit(TIMEOUT)?;
+    let mut session = testbed.connect()?;
+    session.run_script("DELETE FROM items WHERE id > 50000; VACUUM items")?;
+    assert_eq!(session.count_rows(UPPER_CASE_ITEMS)?, 50_000);
+    drop(fault);
+    session.run_statement("CHECKPOINT")?;
+    assert_eq!(
+        fs::metadata(
+            testbed
+                .server
+                .get_data_directory()
+                .join("pagestage/overlay")
+        )?
+        .len(),
+        0
+    );
+    testbed.server.kill_and_restart()?;
+    assert_eq!(testbed.connect()?.count_rows(UPPER_CASE_ITEMS)?, 50_000);
+    testbed.check_consistency()
+}
+
+#[test]
+fn crash_at_each_step_of_a_promotion_loses_nothing() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    let points = [
+        "postgres.promotion.attached",
+        "postgres.promotion.control_written",
+        "postgres.promotion.signal_removed",
+        "postgres.promotion.completed",
+        "manager.overlay.batch_drained",
+    ];
+    for (round, point) in (1..).zip(points) {
+        // A standby maps the locations in the base copy, which this makes the server's own.
+        super::restores::renew_base_copy(&mut testbed.connect()?)?;
+        let mut standby = testbed.start_standby(point, "")?;
+        testbed
+            .connect()?
+            .run_statement(&format!("UPDATE items SET name = '{round}'"))?;
+        testbed.server.kill()?;
+        let fault = (standby.enable_faults()?).arm_point(point, Rule::once(Action::Pause))?;
+        standby
+            .connect()?
+            .run_statement("SELECT pg_promote(wait => false)")?;
+        fault.wait_for_hit(TIMEOUT)?;
+        standby.kill_and_restart()?;
+        if standby
+            .connect()?
+            .query_value("SELECT pg_is_in_recovery()")?
+        {
+            standby.promote()?;
+        }
+        testbed.server = standby;
+        let source = format!("items WHERE name = '{round}'");
+        assert_eq!(
+            testbed.connect()?.count_rows(&source)?,
+            ITEM_COUNT,
+            "{point}"
+        );
+        testbed.check_consistency()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn standby_needs_only_a_reader_certificate_until_its_promotion() -> Result<()> {
+    let mut testbed = Testbed::create_with_tls("shared_buffers = 2MB", true)?;
+    let directory = testbed.cluster.get_directory().to_owned();
+    let cluster_id = testbed.cluster.load_client_config()?.cluster_id;
+    let authority = CertificateAuthority::open_or_create(&directory.join("ca"), cluster_id)?;
+    let writer = authority.issue_certificate(Role::Writer(DATABASE), None, &directory)?;
+    let reader = authority.issue_certificate(Role::Reader, None, &directory)?;
+    const WRITER_KEY: &str = "writer.key";
+    fs::copy(
+        &writer.private_key,
+        testbed.server.get_data_directory().join(WRITER_KEY),
+    )?;
+    testbed.server.append_settings(&format!(
+        "pagestage.tls_certificate = '{}'\npagestage.tls_private_key = '{WRITER_KEY}'",
+        writer.certificate.display(),
+    ))?;
+    testbed.start_server()?;
+    let mut primary = testbed.connect()?;
+    primary.run_statement("CREATE TABLE items AS SELECT 1 AS id, 'first'::text AS name")?;
+    let mut standby = Server::new(testbed.directory.get_path().join("standby"))?;
+    let mut command = testbed.create_standby_command(&standby)?;
+    command.arg("--tls-certificate").arg(&reader.certificate);
+    run_command(command.arg("--tls-private-key").arg(&reader.private_key))?;
+    standby.start()?;
+
+    standby
+        .connect()?
+        .run_statement("SELECT pg_promote(wait => false)")?;
+    retry_until_ok(|| {
+        standby
+            .read_log()
+            .find("The promotion is refused")
+            .context("not refused")
+    })?;
+    primary.run_statement("INSERT INTO items VALUES (2, 'second')")?;
+    assert_same_items(&standby, &mut primary)?;
+    assert!(!standby.get_data_directory().join(WRITER_KEY).exists());
+
+    fs::copy(&writer.private_key, &reader.private_key)?;
+    fs::copy(&writer.certificate, &reader.certificate)?;
+    standby.stop()?;
+    standby.start()?;
+    standby.promote()?;
+    let mut session = standby.connect()?;
+    session.run_statement("INSERT INTO items VALUES (3, 'third')")?;
+    assert_eq!(session.count_rows("items")?, 3);
+    Ok(())
+}
+
+#[test]
+fn removing_the_signal_file_does_not_promote() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    let path = standby.get_data_directory().join("standby.signal");
+    fs::remove_file(&path)?;
+    assert_fails_with(standby.start(), "use `pg_ctl promote`");
+    fs::write(&path, "")?;
+    standby.start()?;
+    primary.run_statement("DELETE FROM items WHERE id > 5")?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}

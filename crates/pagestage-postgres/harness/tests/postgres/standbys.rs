@@ -1,0 +1,226 @@
+//! Hot standbys share the primary's pages (W4).
+
+use std::fs;
+
+use pagestage_fault::{Action, Rule};
+use pagestage_postgres_harness::TIMEOUT;
+
+use super::restores::renew_base_copy;
+use super::*;
+
+const CHECKSUM: &str = "SELECT md5(string_agg(id || name, '' ORDER BY id, name)) FROM items";
+
+/// Checks the rows and B-trees of `items` on a standby against `primary`.
+pub fn assert_same_items(standby: &Server, primary: &mut Session) -> Result<Session> {
+    let mut session = standby.wait_for_replay(primary)?;
+    assert_eq!(session.query_text(CHECKSUM)?, primary.query_text(CHECKSUM)?);
+    session.run_statement(
+        "SELECT bt_index_check(indexrelid, heapallindexed => true) FROM pg_index
+         WHERE indrelid = 'items'::regclass AND indisvalid",
+    )?;
+    assert_eq!(session.count_rows("verify_heapam('items')")?, 0);
+    Ok(session)
+}
+
+#[test]
+fn standby_uses_a_published_index_without_replaying_it() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    primary.run_statement("CHECKPOINT")?;
+    // No other test listens on this loopback address, so the port stays free.
+    let address = std::net::TcpListener::bind("127.0.0.3:0")?.local_addr()?;
+    let standby = testbed.start_standby(
+        "standby",
+        &format!("pagestage.monitoring_address = '{address}'"),
+    )?;
+    for command in [
+        "CREATE INDEX items_name ON items (name)",
+        "REINDEX INDEX CONCURRENTLY items_name",
+        "REINDEX INDEX items_name",
+    ] {
+        primary.run_statement(command)?;
+        let mut session = assert_same_items(&standby, &mut primary)?;
+        let row_count = session.compare_scans("items_name", "items WHERE name > ''")?;
+        assert_eq!(row_count as i64, ITEM_COUNT);
+        assert_eq!(session.get_statistic("overlay_bytes")?, 0);
+    }
+    primary.run_script("BEGIN; CREATE INDEX items_id ON items (id); ROLLBACK")?;
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    assert_eq!(
+        session.count_rows("pagestage_relations")?,
+        primary.count_rows("pagestage_relations")?
+    );
+    session.expect_error("DELETE FROM items")?;
+    session.run_script("TABLE pagestage_builds; TABLE pagestage_build_history")?;
+    let metrics = pagestage_cluster::fetch_metrics(address)?;
+    for sample in [
+        "standby_overlay_bytes 0",
+        "standby_replay_lag_bytes ",
+        "page_cache_hits_total ",
+    ] {
+        assert!(
+            metrics.contains(&format!("\npagestage_{sample}")),
+            "{sample}: {metrics}"
+        );
+    }
+    testbed.check_consistency()
+}
+
+#[test]
+fn checkpoints_of_the_primary_empty_the_overlay_and_move_the_lease() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    primary.run_statement("UPDATE items SET name = upper(name)")?;
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    assert!(session.get_statistic("overlay_bytes")? > 4 << 20);
+    let leased_lsn = session.get_statistic("leased_lsn")?;
+    // A page that is dirty on the standby is written after the first of these.
+    for _ in 0..2 {
+        primary.run_statement("CHECKPOINT")?;
+        standby
+            .wait_for_replay(&mut primary)?
+            .run_statement("CHECKPOINT")?;
+    }
+    primary.run_statement("CHECKPOINT")?;
+    wait_until(
+        &mut session,
+        "(SELECT value = 0 FROM pagestage_statistics WHERE name = 'overlay_bytes')",
+    )?;
+    assert!(session.get_statistic("leased_lsn")? > leased_lsn);
+    // The scans set hint bits, which must not take overlay space.
+    assert_same_items(&standby, &mut primary)?;
+    assert_eq!(session.get_statistic("overlay_bytes")?, 0);
+    assert_eq!(
+        fs::read_dir(standby.get_data_directory().join("pagestage/intents"))?.count(),
+        0
+    );
+    Ok(())
+}
+
+#[test]
+fn standby_follows_truncations_rewrites_crashes_and_restores() -> Result<()> {
+    for settings in ["full_page_writes = on", "full_page_writes = off"] {
+        let (mut testbed, mut primary) = start_with_items(settings)?;
+        primary.run_statement("CREATE INDEX items_name ON items (name)")?;
+        let mut standby = testbed.start_standby("standby", "")?;
+        let insert = format_insert("items", 1, 20_000);
+        let scripts = [
+            format!("DELETE FROM items WHERE id > 100; VACUUM items; {insert}"),
+            "UPDATE items SET id = -id WHERE id % 3 = 0; VACUUM FULL items".to_owned(),
+            format!("BEGIN; TRUNCATE items; {insert}; TRUNCATE items; {insert}; COMMIT"),
+            "SET pagestage.staging = off; REINDEX TABLE items; SELECT pg_switch_wal()".to_owned(),
+            "ALTER TABLE items SET UNLOGGED; DELETE FROM items WHERE id < 9; ALTER TABLE items SET LOGGED".to_owned(),
+        ];
+        for (index, script) in scripts.iter().cycle().take(4 * scripts.len()).enumerate() {
+            primary.run_script(script)?;
+            match index % 4 {
+                0 => primary.run_statement("CHECKPOINT")?,
+                1 => standby.kill_and_restart()?,
+                2 if index % 8 == 2 => testbed.server.kill_and_restart()?,
+                2 => testbed.destroy_and_restore()?,
+                _ => standby.stop().and_then(|()| standby.start())?,
+            }
+            primary = testbed.connect()?;
+            assert_same_items(&standby, &mut primary)?;
+        }
+        assert_eq!(standby.count_resets(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn old_snapshot_keeps_its_rows_while_an_index_is_replaced() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("wal_level = logical")?;
+    // The slot prevents the pruning of catalogs, which would be a recovery conflict.
+    primary.run_script(
+        "SELECT pg_create_logical_replication_slot('catalogs', 'pgoutput');
+         INSERT INTO items VALUES (0, 'deleted'); CREATE INDEX items_id ON items (id)",
+    )?;
+    let standby = testbed.start_standby(
+        "standby",
+        "max_standby_streaming_delay = -1\nlog_recovery_conflict_waits = on",
+    )?;
+    let mut old = standby.wait_for_replay(&mut primary)?;
+    old.run_script("BEGIN ISOLATION LEVEL REPEATABLE READ; SET enable_seqscan = off; SELECT 1")?;
+    // The build omits the deleted row, and does not prune its page, which has free space.
+    primary.run_script(
+        "DELETE FROM items WHERE id = 0; CREATE INDEX CONCURRENTLY items_name ON items (name)",
+    )?;
+    let mut new = standby.wait_for_replay(&mut primary)?;
+    let source = "items WHERE name = 'deleted'";
+    assert_eq!(new.compare_scans("items_name", source)?, 0);
+    assert_eq!(old.count_rows(source)?, 1);
+
+    old.run_script(
+        "DECLARE ids CURSOR FOR SELECT id FROM items WHERE id < 50000 ORDER BY id; MOVE 10 ids",
+    )?;
+    primary.run_script("REINDEX INDEX CONCURRENTLY items_id; CHECKPOINT")?;
+    assert_eq!(
+        old.query_column::<i32>("FETCH ALL ids")?,
+        Vec::from_iter(10..50_000)
+    );
+    old.run_statement("COMMIT")?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}
+
+#[test]
+fn standby_that_is_too_far_behind_continues_from_the_base_copy() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "work_mem = 9MB")?;
+    standby.stop()?;
+    primary.run_script(
+        "CREATE TABLE local TABLESPACE pg_default AS TABLE items; DELETE FROM items WHERE id > 77",
+    )?;
+    renew_base_copy(&mut primary)?;
+    let fault = (standby.enable_faults()?)
+        .arm_point("postgres.standby.refreshed", Rule::once(Action::Pause))?;
+    standby.spawn_postmaster()?;
+    fault.wait_for_hit(TIMEOUT)?;
+    standby.kill_and_restart()?;
+    assert_eq!(standby.read_log().matches("too far behind").count(), 2);
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    assert_eq!(session.count_rows("local")?, ITEM_COUNT);
+    assert_eq!(session.query_value::<String>("SHOW work_mem")?, "9MB");
+    Ok(())
+}
+
+#[test]
+fn full_overlay_resets_the_standby_until_the_next_checkpoint() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    primary.run_statement("CHECKPOINT")?;
+    let mut standby = testbed.start_standby("standby", "pagestage.overlay_size = 1MB")?;
+    primary.run_statement("UPDATE items SET name = upper(name)")?;
+    retry_until_ok(|| {
+        standby
+            .read_log()
+            .find("overlay has reached its limit")
+            .context("no reset")
+    })?;
+    primary.run_script("VACUUM items; CHECKPOINT")?;
+    standby.wait_for_reset(1)?;
+    // A start before the checkpoint fills the overlay again. A wrong result panics.
+    retry_until_ok(|| assert_same_items(&standby, &mut primary).map(drop))
+}
+
+#[test]
+fn standby_that_outlives_its_lease_is_reset() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let limits = "database = { retention = '200ms', reader_lease_limit = '1MiB' }".parse()?;
+    testbed.cluster.down()?;
+    for index in 0..3 {
+        (testbed.cluster).override_config(pagestage_cluster::Node::Store(index), &limits)?;
+    }
+    testbed.cluster.up()?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    let expected = session.query_text(CHECKSUM)?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    wait_until(&mut session, "pg_get_wal_replay_pause_state() = 'paused'")?;
+    primary.run_script("UPDATE items SET name = upper(name); CHECKPOINT")?;
+    retry_until_ok(|| {
+        let rows = session.query_text(CHECKSUM);
+        assert!(rows.as_ref().ok().is_none_or(|rows| *rows == expected));
+        rows.err().context("the session continues")
+    })?;
+    standby.wait_for_reset(1)?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}

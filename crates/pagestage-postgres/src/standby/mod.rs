@@ -1,0 +1,119 @@
+//! A hot standby on the primary's pages (W4), as an adapter of [`ReadOnlyNode`].
+
+mod planner;
+pub mod promotion;
+pub mod receiver;
+pub mod replay;
+pub mod startup;
+pub mod statistics;
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, SystemTime};
+
+use pagestage::{ReadOnlyNode, RelationDescriptor, StorageManager};
+use pagestage_proto::{Fork, RelationNumber};
+use pagestage_shmem::shared_struct;
+use pgrx::prelude::*;
+
+pub use self::planner::install_hook;
+use crate::error::{Error, OrRaise, Result};
+use crate::node::{self, Flag, Node};
+
+shared_struct! {
+    pub struct ReceiverProgress {
+        /// The end of the WAL in `pg_wal`.
+        received_end: AtomicU64,
+        /// When the store last answered, in milliseconds since 1970.
+        contact_time_ms: AtomicU64,
+    }
+}
+
+thread_local! {
+    static READ_ONLY_NODE: RefCell<Option<ReadOnlyNode>> = const { RefCell::new(None) };
+}
+
+fn get_time_ms() -> u64 {
+    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |duration| duration.as_millis() as u64)
+}
+
+/// Returns `None` unless the server started as a standby. It does not call into the server.
+fn attach_node(node: &Node, manager: StorageManager) -> Result<ReadOnlyNode> {
+    let (region, config) = node.read_only.as_ref().ok_or(Error::NotStandby)?;
+    Ok(ReadOnlyNode::attach(manager, region, config)?)
+}
+
+/// Returns this process's attachment, also after a promotion.
+fn get_attachment() -> Result<ReadOnlyNode> {
+    if let Some(attachment) = READ_ONLY_NODE.with_borrow(Clone::clone) {
+        return Ok(attachment);
+    }
+    let attachment = attach_node(node::get_node(), node::get_unchecked_manager()?)?;
+    READ_ONLY_NODE.set(Some(attachment.clone()));
+    Ok(attachment)
+}
+
+pub fn detach_node() {
+    READ_ONLY_NODE.take();
+}
+
+/// Returns whether the server is a standby that has not been promoted.
+pub fn is_active() -> bool {
+    let node = node::get_node();
+    node.read_only.is_some() && !node.has_flag(Flag::Promoted)
+}
+
+/// Runs `operation` on a standby. `None` means that the caller must use the storage manager.
+#[inline]
+pub fn run_read_only<T>(operation: impl FnOnce(&ReadOnlyNode) -> Result<T>) -> Option<T> {
+    if !is_active() {
+        return None;
+    }
+    match get_attachment().and_then(|attachment| operation(&attachment)) {
+        Err(Error::Manager(pagestage::Error::Promoted)) => None,
+        result => Some(result.or_raise()),
+    }
+}
+
+/// Like [`run_read_only`], on a relation that must exist.
+#[inline]
+pub fn run_on_relation<T>(
+    number: RelationNumber,
+    operation: impl FnOnce(&ReadOnlyNode, RelationDescriptor) -> pagestage::Result<T>,
+) -> Option<T> {
+    run_read_only(|attachment| {
+        let descriptor = attachment.lookup_relation(number);
+        Ok(operation(
+            attachment,
+            descriptor.ok_or(Error::RelationNotFound(number))?,
+        )?)
+    })
+}
+
+/// Precedes an access to `blocks` through the storage manager.
+#[inline]
+pub fn flush_overlay(number: RelationNumber, fork: Fork, blocks: Range<u32>) -> Result<()> {
+    let node = node::get_node();
+    if node.read_only.is_some() && !node.has_flag(Flag::OverlayDrained) {
+        get_attachment()?.flush_pages(number, fork, blocks)?;
+    }
+    Ok(())
+}
+
+/// A failure of the startup process would stop the server. That of the service, which follows
+/// every stop of the node, resets it, and the standby then starts from a later base.
+pub fn wait_for_reset() {
+    // SAFETY: reads a process-local variable, and may exit the process.
+    unsafe {
+        while pg_sys::MyBackendType == pg_sys::BackendType::B_STARTUP && is_active() {
+            crate::ffi::HandleStartupProcInterrupts();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+pub extern "C-unwind" fn get_received_wal() -> u64 {
+    node::get_node().header.receiver.received_end.load(SeqCst)
+}

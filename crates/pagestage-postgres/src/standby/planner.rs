@@ -1,0 +1,80 @@
+//! Keeps a snapshot of a standby from using an index that was built after it.
+//!
+//! A build omits the rows that no snapshot of the primary can see, and causes no recovery conflict.
+//! An older snapshot of a standby would miss them.
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{IndexOptInfo, Oid, PlannerInfo, RelOptInfo, Snapshot, SysCacheIdentifier};
+use pgrx::prelude::*;
+
+static mut PREVIOUS_HOOK: pg_sys::get_relation_info_hook_type = None;
+
+pub fn install_hook() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe {
+        PREVIOUS_HOOK = pg_sys::get_relation_info_hook;
+        pg_sys::get_relation_info_hook = Some(remove_newer_indexes);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn remove_newer_indexes(
+    planner: *mut PlannerInfo,
+    table: Oid,
+    is_parent: bool,
+    relation: *mut RelOptInfo,
+) {
+    // SAFETY: the arguments are the planner's, and the list holds `IndexOptInfo` pointers.
+    unsafe {
+        if let Some(previous_hook) = PREVIOUS_HOOK {
+            pg_guard_ffi_boundary(|| previous_hook(planner, table, is_parent, relation));
+        }
+        let Some(snapshot) = get_execution_snapshot().filter(|_| !(*relation).indexlist.is_null())
+        else {
+            return;
+        };
+        for position in (0..(*(*relation).indexlist).length).rev() {
+            let cell = (*(*relation).indexlist).elements.add(position as usize);
+            let index = (*(*cell).ptr_value.cast::<IndexOptInfo>()).indexoid;
+            // REINDEX changes the first row, and a concurrent build the second.
+            let caches = [SysCacheIdentifier::RELOID, SysCacheIdentifier::INDEXRELID];
+            if caches
+                .iter()
+                .any(|&cache| is_row_newer(cache, index, snapshot))
+            {
+                (*relation).indexlist =
+                    pg_sys::list_delete_nth_cell((*relation).indexlist, position);
+                (*(*planner).glob).transientPlan = true;
+            }
+        }
+    }
+}
+
+/// Returns a snapshot of a standby with which the plan can run. A top-level statement of READ
+/// COMMITTED has none, because it takes a new one after planning.
+fn get_execution_snapshot() -> Option<Snapshot> {
+    // SAFETY: reads the process's own state; an active snapshot is valid.
+    unsafe {
+        let is_reused = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32
+            || !pg_sys::ActivePortal.is_null();
+        (crate::node::get_node().read_only.is_some() && is_reused && pg_sys::ActiveSnapshotSet())
+            .then(|| pg_sys::GetActiveSnapshot())
+            .filter(|&snapshot| (*snapshot).takenDuringRecovery)
+    }
+}
+
+/// # Safety
+///
+/// `cache` must have one OID key, and `snapshot` must be valid.
+unsafe fn is_row_newer(cache: SysCacheIdentifier::Type, index: Oid, snapshot: Snapshot) -> bool {
+    // SAFETY: the row is valid until its release.
+    unsafe {
+        let row = pg_sys::SearchSysCache1(cache as i32, index.into());
+        if row.is_null() {
+            return false;
+        }
+        let xid = pg_sys::HeapTupleHeaderGetXmin((*row).t_data);
+        pg_sys::ReleaseSysCache(row);
+        pg_sys::XidInMVCCSnapshot(xid, snapshot)
+    }
+}

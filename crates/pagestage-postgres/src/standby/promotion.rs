@@ -1,0 +1,104 @@
+//! Makes a standby the primary (W5), while its sessions continue.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagestage_pgdata::state_file::{self, RunState};
+use pagestage_pgdata::{Attachment, Control, RunId, Snapshot};
+use pgrx::prelude::*;
+
+use super::replay;
+use super::startup::get_control;
+use crate::error::{Error, OrRaise, Result};
+use crate::node::{self, Flag};
+use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
+use crate::{base_copy, lifecycle, redo};
+
+const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+thread_local! {
+    /// The end of the fenced primary's WAL.
+    static FINAL_WAL_END: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// After an error the server is still a standby, and can be promoted later.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
+    let result = fence_primary();
+    FINAL_WAL_END.set(result.as_ref().ok().copied());
+    result.or_warn("The promotion is refused, and the server remains a standby.");
+    FINAL_WAL_END.get().is_some()
+}
+
+fn fence_primary() -> Result<u64> {
+    let config = node::get_node().config;
+    // SAFETY: reads shared memory that never changes.
+    let system_id = unsafe { pg_sys::GetSystemIdentifier() };
+    let mut client = create_client()?;
+    // A standby that is about to be reset must leave the primary running.
+    let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(&mut client, config.database)?))?;
+    let (database, position) = (config.database, super::get_received_wal());
+    if position < get_control(&latest, system_id)?.wal_start {
+        return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
+    }
+    let (writer_id, run_id) = (pagestage::generate_writer_id(), RunId::generate());
+    pagestage::save_writer_id(&config.data_directory, writer_id)?;
+    let attachment =
+        retry_on_timeout(|| Ok(Attachment::attach(&mut client, database, writer_id, true)?))?;
+    pagestage_fault::hit("postgres.promotion.attached");
+    let control = get_control(&attachment.snapshot, system_id)?;
+    let mut write = attachment.submit_control(&client, [], &Control { run_id, ..control });
+    let checkpoint_lsn =
+        retry_on_timeout(|| Ok(write.wait_until_durable(Duration::from_secs(2))?))?;
+    let wal_end = retry_on_timeout(|| Ok(attachment.snapshot.find_wal_end(&mut client)?))?;
+    let state = RunState {
+        run_id,
+        next_run_id: run_id,
+        checkpoint_lsn,
+        checkpoint_wal_end: wal_end,
+        is_restored: false,
+        is_standby: true,
+    };
+    state.write(Path::new(""))?;
+    pagestage_fault::hit("postgres.promotion.control_written");
+    while super::get_received_wal() < wal_end {
+        handle_interrupts();
+        std::thread::sleep(RECEIVER_CHECK_INTERVAL);
+    }
+    Ok(wal_end)
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn complete_promotion(replayed_end: u64) {
+    take_over_database(replayed_end).or_raise();
+}
+
+fn take_over_database(replayed_end: u64) -> Result<()> {
+    let wal_end = (FINAL_WAL_END.get())
+        .filter(|&wal_end| wal_end <= replayed_end)
+        .ok_or(Error::IncompleteReplay)?;
+    let (node, directory) = (node::get_node(), Path::new(""));
+    let mut state = RunState::read(directory)?;
+    node.header.run_id.store(state.run_id.0, SeqCst);
+    node.header.wal.initialize(wal_end, replayed_end);
+    // The store may have reclaimed the WAL of the last restartpoint.
+    base_copy::require_redo_position(replayed_end);
+    node.set_flag(Flag::DirectoryAccepted);
+    // The service starts only if no other standby has been promoted since.
+    node::get_manager()?;
+
+    // A crash between these two steps leaves a primary, which has not yet written WAL.
+    state_file::remove_file(Path::new(state_file::STANDBY_SIGNAL_FILE))?;
+    state_file::sync_directory(".")?;
+    pagestage_fault::hit("postgres.promotion.signal_removed");
+    state.is_standby = false;
+    state.write(directory)?;
+
+    let dropped = replay::take_replayer()?.promote(redo::get_stored_position())?;
+    node.set_flag(Flag::Promoted);
+    dropped.into_iter().for_each(replay::discard_buffers);
+    pagestage_fault::hit("postgres.promotion.completed");
+    lifecycle::recover_relations()
+}

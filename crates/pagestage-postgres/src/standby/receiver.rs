@@ -1,0 +1,127 @@
+//! The service of a standby: it holds the lease, and writes the store's WAL to `pg_wal`.
+//!
+//! It runs outside the main thread, so it calls into the server only to set a latch. The WAL is not
+//! synced, because a start fetches again what is missing.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagestage::{ReadOnlyNode, ReadOnlyService, StorageManager};
+use pagestage_client::{ClientError, StoreClient};
+use pagestage_pgdata::layout::WAL_RELATION_BYTES;
+use pagestage_proto::Lsn;
+use prometheus_client::registry::Registry;
+
+use super::statistics::StandbyCollector;
+use crate::error::{Error, PathContext, Result};
+use crate::node::{Flag, Node};
+use crate::service;
+use crate::wal_files::{self, WalFiles};
+
+/// The longest wait for new WAL, and so the delay of a promotion or shutdown.
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds the requests with which each standby follows a busy primary.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(5);
+
+unsafe extern "C-unwind" {
+    /// Declared without `pgrx`'s guard, which allows only the main thread.
+    fn WakeupRecovery();
+}
+
+/// What remains of a standby's service when its promotion begins.
+pub struct Follower {
+    attachment: ReadOnlyNode,
+    service: ReadOnlyService,
+}
+
+impl Follower {
+    /// Leases the store's latest state, from which the startup process then recovers.
+    pub fn start(node: &Node) -> Result<Self> {
+        let (_, config) = node.read_only.as_ref().ok_or(Error::NotStandby)?;
+        let attachment =
+            super::attach_node(node, StorageManager::attach(&node.region, node.config)?)?;
+        let service = service::retry_start(|| ReadOnlyService::start(attachment.clone(), config))?;
+        node.header
+            .receiver
+            .contact_time_ms
+            .store(super::get_time_ms(), SeqCst);
+        node.set_flag(Flag::BaseLeased);
+        Ok(Self {
+            attachment,
+            service,
+        })
+    }
+
+    pub fn register_metrics(&self, node: &'static Node, registry: &mut Registry) {
+        self.service.register_metrics(registry);
+        registry.register_collector(Box::new(StandbyCollector(node, self.attachment.clone())));
+    }
+
+    /// Returns when the startup process has replayed the last WAL of a fenced primary, or when
+    /// the server stops.
+    pub fn receive_wal(&mut self, node: &Node, segment_bytes: u64) -> Result<()> {
+        let mut client = StoreClient::new(&node.config.store).map_err(pagestage::Error::from)?;
+        client.set_timeout(Some(REQUEST_TIMEOUT));
+        // The startup process fetches the WAL up to this LSN.
+        let mut lsn = self.attachment.get_statistics().base_lsn;
+        while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {
+            self.service.check_health()?;
+            let start_time = Instant::now();
+            if node.has_flag(Flag::WalFetched) {
+                match receive_round(node, &mut client, lsn, segment_bytes) {
+                    Ok(received_lsn) => lsn = received_lsn,
+                    Err(pagestage_pgdata::Error::Client(error @ ClientError::Timeout { .. })) => {
+                        tracing::warn!(%error, "waiting for the page store")
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
+        }
+        self.service.prepare_promotion();
+        Ok(())
+    }
+
+    /// Waits for the promotion, releases the lease, and moves the overlay to the store.
+    pub fn drain_overlay(self, node: &Node) -> Result<()> {
+        while !node.has_flag(Flag::Promoted) {
+            thread::sleep(MIN_ROUND_DURATION);
+        }
+        drop(self.service);
+        self.attachment.drain_overlay()?;
+        node.set_flag(Flag::OverlayDrained);
+        Ok(())
+    }
+}
+
+/// Waits for the log to pass `known_lsn`, and returns the LSN whose WAL is then in `pg_wal`.
+fn receive_round(
+    node: &Node,
+    client: &mut StoreClient,
+    known_lsn: Lsn,
+    segment_bytes: u64,
+) -> pagestage_pgdata::Result<Lsn> {
+    let (database, progress) = (node.config.database, &node.header.receiver);
+    let lsn = client.wait_for_lsn(database, known_lsn, POLL_TIMEOUT)?;
+    progress.contact_time_ms.store(super::get_time_ms(), SeqCst);
+    let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
+    let mut has_more = lsn > known_lsn;
+    while has_more {
+        let received_end = progress.received_end.load(SeqCst);
+        let end =
+            pagestage_pgdata::receive_wal(client, database, lsn, received_end, |start, bytes| {
+                // After a failed round, `lsn` can be older than the WAL that has been received.
+                let known_length = (received_end.saturating_sub(start) as usize).min(bytes.len());
+                (files.write_at(start + known_length as u64, &bytes[known_length..]))
+                    .with_path("write a segment in", wal_files::DIRECTORY)
+            })?;
+        progress.received_end.store(end, SeqCst);
+        // SAFETY: it sets a latch, which is safe in any thread.
+        unsafe { WakeupRecovery() };
+        has_more = end > received_end && end.is_multiple_of(WAL_RELATION_BYTES);
+    }
+    Ok(lsn)
+}

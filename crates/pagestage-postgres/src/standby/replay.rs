@@ -1,0 +1,109 @@
+//! What redo does to a standby's catalog, in the startup process.
+
+use std::cell::{Cell, RefCell};
+
+use pagestage::{RelationId, Replayer};
+use pagestage_proto::{Fork, Lsn, RelationNumber};
+use pgrx::pg_sys;
+
+use crate::error::{Error, Result};
+use crate::relation;
+use crate::wal::Publication;
+
+thread_local! {
+    static REPLAYER: RefCell<Option<Replayer>> = const { RefCell::new(None) };
+    /// The base may have the effects of the records before this position, but of no later one.
+    static LIVE_POSITION: Cell<u64> = const { Cell::new(u64::MAX) };
+    static IS_LIVE: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(super) fn begin_replay(replayer: Replayer, live_position: u64) {
+    REPLAYER.set(Some(replayer));
+    LIVE_POSITION.set(live_position);
+}
+
+pub(super) fn take_replayer() -> Result<Replayer> {
+    IS_LIVE.set(false);
+    REPLAYER.take().ok_or(Error::NotStandby)
+}
+
+fn with_replayer<T>(operation: impl FnOnce(&mut Replayer) -> Result<T>) -> Result<T> {
+    REPLAYER.with_borrow_mut(|replayer| operation(replayer.as_mut().ok_or(Error::NotStandby)?))
+}
+
+/// Precedes the redo of a record, on any server.
+pub fn begin_record(start: u64, end: u64) {
+    IS_LIVE.set(start >= LIVE_POSITION.get());
+    REPLAYER.with_borrow(|replayer| {
+        replayer
+            .iter()
+            .for_each(|replayer| replayer.set_position(end))
+    });
+}
+
+/// Returns whether the current record is one that a standby follows, rather than recovers.
+pub fn is_live() -> bool {
+    IS_LIVE.get()
+}
+
+fn find_relation(replayer: &Replayer, number: RelationNumber) -> Result<RelationId> {
+    let descriptor = replayer.get_node().lookup_relation(number);
+    Ok(descriptor.ok_or(Error::RelationNotFound(number))?.relation)
+}
+
+/// Creates the relation and the fork as needed.
+pub fn extend_fork(number: RelationNumber, fork: Fork, block_count: u32) -> Result<()> {
+    with_replayer(|replayer| {
+        let relation = find_relation(replayer, number).or_else(|_| replayer.create(number))?;
+        Ok(replayer.zero_extend(relation, fork, block_count)?)
+    })
+}
+
+pub fn truncate_fork(number: RelationNumber, fork: Fork, block_count: u32) -> Result<()> {
+    with_replayer(|replayer| {
+        Ok(replayer.truncate(find_relation(replayer, number)?, fork, block_count)?)
+    })
+}
+
+/// Removes the relation and its buffers, if it exists.
+pub fn drop_relation(number: RelationNumber) -> Result<()> {
+    if with_replayer(|replayer| Ok(find_relation(replayer, number).is_ok()))? {
+        discard_buffers(number);
+    }
+    forget_relation(number)
+}
+
+/// Like [`drop_relation`], after the server has discarded the buffers.
+pub fn forget_relation(number: RelationNumber) -> Result<()> {
+    with_replayer(|replayer| {
+        replayer.drop_relation(number);
+        Ok(())
+    })
+}
+
+pub fn adopt_publication(publication: Publication) -> Result<()> {
+    let Publication {
+        relation,
+        commit_lsn,
+        fork_sizes,
+    } = publication;
+    discard_buffers(relation.number);
+    with_replayer(|replayer| {
+        Ok(replayer
+            .adopt_build(relation, commit_lsn, fork_sizes)
+            .map(drop)?)
+    })
+}
+
+pub fn advance_base(lsn: Lsn, redo_position: u64) -> Result<()> {
+    let dropped = with_replayer(|replayer| Ok(replayer.advance_base(lsn, redo_position)?))?;
+    dropped.into_iter().for_each(discard_buffers);
+    Ok(())
+}
+
+/// Also forgets the sizes, which the startup process caches.
+pub(super) fn discard_buffers(number: RelationNumber) {
+    relation::discard_buffers(number);
+    // SAFETY: the handle is valid.
+    unsafe { pg_sys::smgrrelease(relation::open_handle(number)) };
+}

@@ -1,0 +1,87 @@
+//! Starts a standby as a crash recovery from the leased LSN. It admits queries at the end of that.
+
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagestage::Replayer;
+use pagestage_pgdata::state_file::RunState;
+use pagestage_pgdata::{Control, Snapshot, StoredControl, layout};
+use pgrx::pg_sys::ControlFileData;
+use pgrx::prelude::*;
+
+use crate::error::{Error, Result};
+use crate::node::{self, Flag};
+use crate::startup::{DataDirectory, create_client, retry_on_timeout};
+use crate::{base_copy, ffi, redo, tablespace};
+
+pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
+    let node = node::get_node();
+    let state = RunState::read(Path::new(""))?;
+    if !state.is_standby {
+        return Err(Error::NotStandby);
+    }
+    // SAFETY: has no preconditions. After a crash, the postmaster starts the service only then.
+    unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
+    node::wait_for_flag(Flag::BaseLeased)?;
+    let attachment = super::get_attachment()?;
+    let (mut client, lsn) = (create_client()?, attachment.get_statistics().base_lsn);
+    let snapshot =
+        retry_on_timeout(|| Ok(Snapshot::read(&mut client, node.config.database, lsn)?))?;
+    let control = get_control(&snapshot, control_file.system_identifier)?;
+    if snapshot.lsn < state.checkpoint_lsn {
+        return Err(Error::RunMismatch(snapshot.database));
+    }
+
+    let has_checksums = control_file.data_checksum_version != 0;
+    let mut wal = DataDirectory::open(control_file)?.wal;
+    if wal.end < control.wal_start
+        || (control.base_copy).is_some_and(|copy| copy.has_checksums != has_checksums)
+    {
+        log!("pagestage: the standby is too far behind, and continues from the store's base copy");
+        retry_on_timeout(|| {
+            Ok(pagestage_pgdata::refresh_data_directory(
+                &mut client,
+                &snapshot,
+            )?)
+        })?;
+        *control_file = base_copy::read_control_file()?.1;
+        node.set_tablespace(tablespace::read_oid()?);
+        wal = DataDirectory::open(control_file)?.wal;
+    }
+    let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
+    let mut directory = DataDirectory {
+        control_file,
+        state,
+        wal,
+        client,
+    };
+    if store_wal_end > directory.wal.end {
+        directory.fetch_wal(&snapshot, store_wal_end)?;
+    }
+    directory.check_tablespaces()?;
+
+    // The store's pages can depend on all of this WAL.
+    let (wal, timeline) = (directory.wal, control_file.checkPointCopy.ThisTimeLineID);
+    (
+        control_file.minRecoveryPoint,
+        control_file.minRecoveryPointTLI,
+    ) = (wal.last_record_end, timeline);
+    let replayer = Replayer::start(attachment, |number| !layout::is_hidden(number))?;
+    super::replay::begin_replay(replayer, wal.last_record_end);
+    node.header.timeline.store(timeline, SeqCst);
+    node.header
+        .receiver
+        .received_end
+        .store(store_wal_end, SeqCst);
+    node.set_flag(Flag::WalFetched);
+    redo::prepare_redo(wal)
+}
+
+/// Fails unless `snapshot` is of the server with `system_id`.
+pub(super) fn get_control(snapshot: &Snapshot, system_id: u64) -> Result<Control> {
+    match snapshot.control {
+        StoredControl::Current(control) if control.system_id == system_id => Ok(control),
+        StoredControl::Current(_) => Err(Error::ForeignDatabase(snapshot.database)),
+        _ => Err(pagestage_pgdata::Error::NoBaseCopy(snapshot.database).into()),
+    }
+}

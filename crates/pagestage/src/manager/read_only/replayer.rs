@@ -1,0 +1,284 @@
+//! The changes of a read-only node's catalog, which one process of the host replays in order.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagestage_proto::{
+    FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
+};
+
+use super::ReadOnlyNode;
+use super::memory::Base;
+use crate::catalog::CatalogIndex;
+use crate::manager::check_fork;
+use crate::node::WAIT_SLICE;
+use crate::page_cache::ForkId;
+use crate::{Error, MAX_BLOCK_COUNT, Persistence, RelationDescriptor, Result};
+
+/// The blocks of `fork` from `block_count` on are not the base's, unless that includes `position`.
+#[derive(Clone, Copy)]
+pub(super) struct Truncation {
+    position: u64,
+    pub fork: Fork,
+    pub block_count: u32,
+}
+
+pub(super) struct ReplayedRelation {
+    pub index: CatalogIndex,
+    creation_position: u64,
+    /// Those after the base position. A creation counts as one of each fork.
+    pub truncations: Vec<Truncation>,
+}
+
+/// The only writer of a read-only node's catalog. If its process dies, the host must reset the node.
+pub struct Replayer {
+    pub(super) node: ReadOnlyNode,
+    pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
+    free_indexes: Vec<CatalogIndex>,
+    last_generation: u64,
+}
+
+impl Replayer {
+    /// Waits for the service's lease, and loads the relations at its LSN that `is_replayed` selects.
+    ///
+    /// The store is then as after a crash of the writer at that LSN. The host recovers from that
+    /// state before it serves queries.
+    pub fn start(node: ReadOnlyNode, is_replayed: impl Fn(RelationNumber) -> bool) -> Result<Self> {
+        while node.get_statistics().base_lsn == Lsn(0) {
+            node.manager.inner.check_wait()?;
+            std::thread::sleep(WAIT_SLICE / 10);
+        }
+        let lsn = node.get_statistics().base_lsn;
+        let infos = node.manager.inner.list_relations_at_lsn(lsn)?;
+        let mut replayer = Self {
+            node,
+            relations: HashMap::new(),
+            free_indexes: Vec::new(),
+            last_generation: 0,
+        };
+        for info in infos
+            .iter()
+            .filter(|info| is_replayed(info.relation.number))
+        {
+            replayer.insert_stored(info.relation, info.fork_sizes, lsn)?;
+        }
+        Ok(replayer)
+    }
+
+    pub fn get_node(&self) -> &ReadOnlyNode {
+        &self.node
+    }
+
+    /// Precedes the replay of the change that ends at `position`.
+    pub fn set_position(&self, position: u64) {
+        let header = &self.node.memory.header;
+        header.replay_position.store(position, SeqCst);
+    }
+
+    /// Creates a relation with an empty main fork. It replaces any that has `number`.
+    pub fn create(&mut self, number: RelationNumber) -> Result<RelationId> {
+        let mut fork_sizes = [None; FORK_COUNT];
+        fork_sizes[0] = Some(0);
+        let truncations = Fork::ALL.map(|fork| self.describe_truncation(fork, 0));
+        self.insert_relation(number, fork_sizes, Base::EMPTY, truncations.into())
+    }
+
+    /// Makes a build of the writer the relation with its number, whose buffers the host discards.
+    /// It reads no page, so it takes the same time for any size.
+    pub fn adopt_build(
+        &mut self,
+        relation: RelationId,
+        commit_lsn: Lsn,
+        fork_sizes: ForkSizes,
+    ) -> Result<RelationId> {
+        let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
+        let local = self.insert_stored(relation, fork_sizes, lsn)?;
+        let index = self.find_relation(local, Fork::MAIN)?;
+        let memory = &self.node.memory;
+        memory.bases[index.0 as usize]
+            .unwarmed_generation
+            .store(local.generation.0, SeqCst);
+        memory.header.adoption_count.fetch_add(1, SeqCst);
+        Ok(local)
+    }
+
+    /// Has no effect if no relation has `number`. The next advances free its overlay pages.
+    pub fn drop_relation(&mut self, number: RelationNumber) {
+        if let Some(ReplayedRelation { index, .. }) = self.relations.remove(&number) {
+            self.node.memory.catalog.unlink_entry(index);
+            self.free_indexes.push(index);
+            self.node.manager.inner.node.page_cache.record_drop();
+        }
+    }
+
+    /// Like [`crate::StorageManager::zero_extend`].
+    pub fn zero_extend(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
+        let index = self.find_relation(relation, fork)?;
+        if block_count > MAX_BLOCK_COUNT {
+            let block_count = block_count.into();
+            return Err(Error::ForkTooLarge { block_count });
+        }
+        (self.node.memory.catalog.get_entry(index)).raise_size(fork, block_count);
+        Ok(())
+    }
+
+    /// Like [`crate::StorageManager::truncate`].
+    pub fn truncate(&mut self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
+        let index = self.find_relation(relation, fork)?;
+        let truncation = self.describe_truncation(fork, block_count);
+        (self.relations.entry(relation.number))
+            .and_modify(|replayed| replayed.truncations.push(truncation));
+        let entry = self.node.memory.catalog.get_entry(index);
+        let old_size = entry.get_size(fork);
+        entry.set_size(fork, old_size.map(|size| size.min(block_count)));
+        self.store_base(index, limit_base(self.get_base(index), &[truncation]))?;
+        for (key, _) in self.node.memory.overlay.iter_pages() {
+            if (key.relation, key.fork) == (relation, fork) && key.block.0 >= block_count {
+                self.node.lock_key(key)?.remove();
+            }
+        }
+        let removed_blocks = block_count..old_size.unwrap_or(0).max(block_count);
+        let cache = &self.node.manager.inner.node.page_cache;
+        cache.invalidate_blocks(ForkId { relation, fork }, removed_blocks);
+        Ok(())
+    }
+
+    /// Moves the base to `lsn`, at which the store has every change that ends at or before
+    /// `position`, and no change that the host has yet to replay.
+    ///
+    /// Returns the numbers of the relations that the writer has dropped without a change to replay.
+    /// The host discards their buffers.
+    pub fn advance_base(&mut self, lsn: Lsn, position: u64) -> Result<Vec<RelationNumber>> {
+        if lsn <= self.node.get_statistics().base_lsn {
+            return Ok(Vec::new());
+        }
+        let infos = self.node.manager.inner.list_relations_at_lsn(lsn);
+        let infos = infos.or_else(|error| match error {
+            Error::Store(_) => self.node.stop_on_error(Err(error)),
+            error => Err(error),
+        })?;
+        let infos: HashMap<_, _> =
+            (infos.iter().map(|info| (info.relation.number, info))).collect();
+        self.forget_truncations(position);
+        let mut dropped = Vec::new();
+        for (number, replayed) in &self.relations {
+            let old_base = self.get_base(replayed.index);
+            let base = match infos.get(number) {
+                // A build that committed after `lsn`.
+                _ if old_base.lsn > lsn => continue,
+                Some(info) => describe_base(info.relation, info.fork_sizes, lsn),
+                None => {
+                    // Otherwise it was created after `lsn`.
+                    if old_base != Base::EMPTY || replayed.creation_position <= position {
+                        dropped.push(*number);
+                    }
+                    continue;
+                }
+            };
+            self.store_base(replayed.index, limit_base(base, &replayed.truncations))?;
+        }
+        dropped
+            .iter()
+            .for_each(|&number| self.drop_relation(number));
+        // Last: the service then moves the lease, and removes pages from the overlay.
+        let header = &self.node.memory.header;
+        header.base_position.fetch_max(position, SeqCst);
+        header.base_lsn.store(lsn.0, SeqCst);
+        Ok(dropped)
+    }
+
+    pub(super) fn forget_truncations(&mut self, position: u64) {
+        for replayed in self.relations.values_mut() {
+            (replayed.truncations).retain(|truncation| truncation.position > position);
+        }
+    }
+
+    fn get_base(&self, index: CatalogIndex) -> Base {
+        self.node.memory.bases[index.0 as usize].load()
+    }
+
+    fn store_base(&self, index: CatalogIndex, base: Base) -> Result<()> {
+        let shared = &self.node.memory.bases[index.0 as usize];
+        (self.node.acquire_lock(&shared.lock)).map(|_guard| shared.store(base))
+    }
+
+    fn find_relation(&self, relation: RelationId, fork: Fork) -> Result<CatalogIndex> {
+        check_fork(fork)?;
+        (self.node.memory.catalog.find_relation(relation)).ok_or(Error::RelationNotFound(relation))
+    }
+
+    fn get_position(&self) -> u64 {
+        self.node.memory.header.replay_position.load(SeqCst)
+    }
+
+    fn describe_truncation(&self, fork: Fork, block_count: u32) -> Truncation {
+        Truncation {
+            position: self.get_position(),
+            fork,
+            block_count,
+        }
+    }
+
+    fn insert_stored(
+        &mut self,
+        relation: RelationId,
+        fork_sizes: ForkSizes,
+        lsn: Lsn,
+    ) -> Result<RelationId> {
+        let base = describe_base(relation, fork_sizes, lsn);
+        self.insert_relation(relation.number, fork_sizes, base, Vec::new())
+    }
+
+    fn insert_relation(
+        &mut self,
+        number: RelationNumber,
+        fork_sizes: ForkSizes,
+        base: Base,
+        truncations: Vec<Truncation>,
+    ) -> Result<RelationId> {
+        let max_relations = self.node.memory.bases.len() as u32;
+        let index = (self.free_indexes.pop()).unwrap_or(CatalogIndex(self.relations.len() as u32));
+        if index.0 == max_relations {
+            return Err(Error::CatalogFull { max_relations });
+        }
+        self.last_generation += 1;
+        let descriptor = RelationDescriptor {
+            relation: RelationId {
+                number,
+                generation: Generation(self.last_generation),
+            },
+            persistence: Persistence::Permanent,
+            visibility: Visibility::Public,
+            fork_sizes,
+        };
+        self.store_base(index, base)?;
+        let catalog = &self.node.memory.catalog;
+        catalog.initialize_entry(index, &descriptor, base.lsn);
+        // Before the drop, so that a lookup finds one of the two.
+        catalog.link_entry(index);
+        self.drop_relation(number);
+        let replayed = ReplayedRelation {
+            index,
+            creation_position: self.get_position(),
+            truncations,
+        };
+        self.relations.insert(number, replayed);
+        Ok(descriptor.relation)
+    }
+}
+
+fn describe_base(relation: RelationId, fork_sizes: ForkSizes, lsn: Lsn) -> Base {
+    Base {
+        generation: relation.generation,
+        lsn,
+        block_counts: fork_sizes.map(|size| size.unwrap_or(0)),
+    }
+}
+
+fn limit_base(mut base: Base, truncations: &[Truncation]) -> Base {
+    for truncation in truncations {
+        let count = &mut base.block_counts[usize::from(truncation.fork.0)];
+        *count = truncation.block_count.min(*count);
+    }
+    base
+}

@@ -1,0 +1,187 @@
+//! A read-only node that follows a writer, and takes over (W4).
+
+use bytesize::ByteSize;
+use pagestage_client::StoreClient;
+use tempfile::TempDir;
+
+use crate::assert_error;
+use crate::support::*;
+
+struct Standby {
+    replayer: Replayer,
+    node: ReadOnlyNode,
+    service: ReadOnlyService,
+    region: Region,
+    config: NodeConfig,
+    _directory: TempDir,
+}
+
+impl Standby {
+    fn start(writer: &TestNode, overlay_page_count: u64) -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut config =
+            NodeConfig::new(DatabaseId(0), directory.path(), writer.config.store.clone());
+        config.staging.min_free_space = ByteSize(0);
+        let read_only = ReadOnlyConfig {
+            overlay_size: convert_to_size(overlay_page_count),
+            warms_builds: true,
+            name: "test".into(),
+        };
+        let create_region =
+            |size: Result<usize>| Region::create_memfd("test", size.unwrap()).unwrap().0;
+        let region = create_region(compute_memory_size(&config));
+        initialize_memory(&region, &config).unwrap();
+        let overlay_region = create_region(read_only.compute_memory_size(&config));
+        let attach_node = || {
+            let manager = StorageManager::attach(&region, &config)?;
+            ReadOnlyNode::attach(manager, &overlay_region, &read_only)
+        };
+        let node = attach_node().unwrap();
+        Self {
+            service: ReadOnlyService::start(attach_node().unwrap(), &read_only).unwrap(),
+            replayer: Replayer::start(node.clone(), |_| true).unwrap(),
+            node,
+            region,
+            config,
+            _directory: directory,
+        }
+    }
+
+    fn get_relation(&self) -> RelationId {
+        self.node.lookup_relation(NUMBER).unwrap().relation
+    }
+
+    fn replay_write(&self, position: u64, block: u32, version: u32) -> Result<()> {
+        self.replayer.set_position(position);
+        self.replayer
+            .zero_extend(self.get_relation(), MAIN, block + 1)?;
+        let page = create_page(block, version);
+        (self.node).write(self.get_relation(), MAIN, BlockNumber(block), &[&page])
+    }
+
+    fn read_versions(&self) -> Result<Vec<u32>> {
+        let descriptor = self.node.lookup_relation(NUMBER).unwrap();
+        decode_pages(0..descriptor.fork_sizes[0].unwrap(), |pages| {
+            (self.node).read(descriptor.relation, MAIN, BlockNumber(0), pages)
+        })
+    }
+}
+
+/// Returns a writer whose relation has four pages of version 1.
+fn start_writer() -> (TestNode, RelationId) {
+    let writer = TestNode::start(|_| {});
+    let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+    (writer, report.relation)
+}
+
+#[test]
+fn reads_see_the_replay_and_neither_older_nor_newer_pages() {
+    let (writer, relation) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    write_pages(&writer.manager, relation, 0..2, 2).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    write_pages(&writer.manager, relation, 0..4, 9).unwrap();
+    writer.manager.flush_log().unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![1, 1, 1, 1]));
+
+    standby.replay_write(10, 0, 2).unwrap();
+    standby.replay_write(11, 1, 2).unwrap();
+    standby.replayer.set_position(20);
+    standby
+        .replayer
+        .truncate(standby.get_relation(), MAIN, 3)
+        .unwrap();
+    standby.replay_write(21, 4, 3).unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![2, 2, 1, 0, 3]));
+    // The store has the first two writes at `lsn`, and not the truncation.
+    assert_eq!(standby.replayer.advance_base(lsn, 11), Ok(vec![]));
+    wait_until(|| match standby.node.get_statistics().overlay_bytes {
+        8192 => Ok(()),
+        overlay_bytes => Err(overlay_bytes),
+    });
+    assert_eq!(standby.read_versions(), Ok(vec![2, 2, 1, 0, 3]));
+}
+
+#[test]
+fn build_is_adopted_and_an_unlogged_drop_is_found() {
+    let (writer, _) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    standby.replay_write(1, 0, 5).unwrap();
+    let earlier_lsn = writer
+        .manager
+        .create(RelationNumber(1), RelationKind::Permanent)
+        .and_then(|_| writer.manager.flush_log())
+        .unwrap();
+    let report = writer.stage_build(NUMBER, 2).finish(|_| Ok(())).unwrap();
+    let sizes = [Some(2), None, None, None];
+    (standby.replayer)
+        .adopt_build(report.relation, report.commit_lsn, sizes)
+        .unwrap();
+    assert_eq!(standby.replayer.advance_base(earlier_lsn, 0), Ok(vec![]));
+    let get_statistics = || standby.node.get_manager().get_statistics();
+    // One page is from the write above.
+    wait_until(|| {
+        (get_statistics().page_cache_writes == 3)
+            .then_some(())
+            .ok_or("the cache is not warm")
+    });
+    assert_eq!(standby.read_versions(), Ok(vec![1, 1]));
+    assert_eq!(get_statistics().remote_page_reads, 2);
+
+    writer.manager.drop_relation(report.relation).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![1, 1]));
+    assert_eq!(standby.replayer.advance_base(lsn, 1), Ok(vec![NUMBER]));
+    assert_eq!(standby.node.list_relations(), []);
+}
+
+#[test]
+fn full_overlay_stops_the_node() {
+    let (writer, _) = start_writer();
+    let standby = Standby::start(&writer, 2);
+    for block in [0, 1, 0] {
+        standby.replay_write(1, block, 2).unwrap();
+    }
+    assert_error!(standby.replay_write(1, 2, 2), Error::NodeStopped { .. });
+    assert_error!(standby.read_versions(), Error::NodeStopped { .. });
+    assert_error!(standby.service.check_health(), Error::NodeStopped { .. });
+}
+
+#[test]
+fn promotion_stores_only_the_pages_that_the_store_may_lack() {
+    let (writer, relation) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    // The standby's buffer of block 0 has version 3, like the store.
+    standby.replay_write(1, 0, 2).unwrap();
+    write_pages(&writer.manager, relation, 0..1, 3).unwrap();
+    writer.manager.flush_log().unwrap();
+    standby.replayer.set_position(10);
+    standby
+        .replayer
+        .truncate(standby.get_relation(), MAIN, 2)
+        .unwrap();
+    standby.replay_write(11, 1, 4).unwrap();
+    standby.replay_write(12, 4, 4).unwrap();
+
+    let writer_id = load_writer_id(&standby.config.data_directory).unwrap();
+    let mut client = StoreClient::new(&standby.config.store).unwrap();
+    client
+        .attach_writer(DatabaseId(0), writer_id, true)
+        .unwrap();
+    standby.service.prepare_promotion();
+    let _service = Service::start(&standby.region, &standby.config).unwrap();
+    let (node, local) = (standby.node.clone(), standby.get_relation());
+    assert_eq!(standby.replayer.promote(5), Ok(vec![]));
+    assert_error!(
+        node.write(local, MAIN, BlockNumber(0), &[]),
+        Error::Promoted
+    );
+
+    node.flush_pages(NUMBER, MAIN, 1..2).unwrap();
+    write_pages(node.get_manager(), relation, 1..2, 5).unwrap();
+    node.drain_overlay().unwrap();
+    assert_eq!(
+        writer.read_published(NUMBER, MAIN),
+        Some(vec![3, 5, 0, 0, 4])
+    );
+}

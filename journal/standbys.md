@@ -1,0 +1,51 @@
+# Standbys on shared pages
+
+## Problem
+
+Other nodes could export raw pages, but not query them. Each of 40 servers would have loaded and indexed its own copy.
+
+## Which version of a page to read
+
+Only the last row was built.
+
+| Option | Consequence |
+|---|---|
+| Read the latest page, and wait until replay has passed its LSN | No overlay, but a reader holds buffer locks while it waits for redo, which can need them. A page that the primary has not evicted is also stale. |
+| Keep WAL records per page, and apply them on each read | Needs single-page redo for every access method, including those of extensions. |
+| Let the store apply WAL | Moves PostgreSQL into the store. |
+| **A fixed store LSN and an overlay of replayed pages** | Stock redo. The overlay holds one or two checkpoint cycles of changed pages. |
+
+With full-page images, the first change of a page after a checkpoint carries the page, so redo does not read the store.
+
+Overlay pages carry the replay position at their write, not the page's LSN. Clearing a visibility map bit and setting `PD_ALL_VISIBLE` change a page without
+changing its LSN. Hint bits would then have let one scan of a table fill the overlay, so they do not dirty a page on a standby.
+
+Reading the source for "the store has every change before the checkpoint" found one exception: a bulk write logs its pages and then writes them, and a whole
+checkpoint can pass in between. A crash does not care, because the transaction has not committed. A standby would have read zeros. The write now delays the checkpoint.
+
+## The end of the WAL
+
+A stored WAL page is padded with zeros. "The last byte that is not zero" was enough for recovery, but a standby would not have replayed a commit record that ends in
+zeros until more WAL arrived. Writes end after a record or a page, so walking the record lengths of the last page gives the exact end.
+
+## Promotion
+
+The store's WAL cannot fork, so a promotion ends like crash recovery and keeps the timeline. The other standbys need not learn of it.
+
+| Option | Consequence |
+|---|---|
+| Reset, and recover as a restored primary | Ends all sessions, and replays a checkpoint cycle again. |
+| Copy the overlay to the store first | The time grows with `max_wal_size`. |
+| **Copy it afterwards** | Each access moves its own page first, and the first checkpoint waits. |
+
+Two traps. Sessions of a promoted standby can write before the startup process exits, so the sweep of crashed transactions had to move ahead of that point; it would
+have dropped their new tables. And that sweep found prepared transactions by their state files, which a promotion has not written.
+
+## Indexes and old snapshots
+
+A build omits rows that are dead on the primary, and logs no conflict. An older snapshot on a standby then misses rows through the new index. A recovery conflict at each
+publication would hold up replay for every running query. The planner instead leaves out an index whose catalog rows the snapshot does not see.
+
+## Warming
+
+`pagestage.warm_new_indexes` is off by default: with 39 standbys it reads every index 39 times from the store, whether or not queries need it.
