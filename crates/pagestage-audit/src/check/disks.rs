@@ -79,7 +79,7 @@ fn is_aborted_extent_file(path: &Path, databases: &Databases<'_>) -> bool {
     })
 }
 
-/// The page cache never adopts an aborted build (L4).
+/// The page cache never adopts an aborted build (L4), and a restart empties it.
 fn inspect_cache_file(path: &Path, databases: &Databases<'_>, report: &mut CheckReport) {
     // The cache deletes and truncates its files at any time.
     for label in find_labels(&fs::read(path).unwrap_or_default()) {

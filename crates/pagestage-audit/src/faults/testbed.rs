@@ -358,10 +358,16 @@ impl Testbed {
         Ok(())
     }
 
-    /// Omits the staging directory of a replaced writer, which its next start would empty.
+    /// Omits the local directories of a replaced writer, which its next start would empty.
     fn add_directories(&self, options: &mut CheckOptions) {
         options.cluster_directory = Some(self.cluster.get_directory().to_owned());
         options.add_node_directories(&self.cluster);
+        options.page_cache_directories = (self.writers.iter())
+            .map(|writer| {
+                self.cluster
+                    .get_page_cache_directory(writer.node.get_index())
+            })
+            .collect();
         options.staging_directories = self
             .writers
             .iter()

@@ -68,7 +68,8 @@ fn mix_bits(mut value: u64) -> u64 {
 shared_struct! {
     /// Read by every hit, and rarely written.
     struct FileState {
-        /// A random part of each file name, which tells this cache's files from a predecessor's.
+        /// A random part of each file name, which tells this cache's files from those of a process
+        /// that has outlived an earlier service.
         instance: AtomicU32,
         /// Incremented to make every process close its handles of unlinked files.
         unlink_count: AtomicU32,

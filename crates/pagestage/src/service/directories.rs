@@ -101,7 +101,7 @@ impl NodeDirectories {
         Ok(())
     }
 
-    /// Deletes every page cache file. After a crash, the next reclaimer does that in the background.
+    /// Deletes every page cache file.
     pub fn remove_cache_files(&self) -> Result<()> {
         for path in list_files(&self.page_cache, page_cache::FILE_EXTENSION)? {
             remove_segment(&path).map_err(|error| Error::from_io("delete", &path, &error))?;

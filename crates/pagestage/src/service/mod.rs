@@ -79,8 +79,8 @@ pub(crate) struct Core {
 }
 
 impl Service {
-    /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging
-    /// directories and admits processes. After an error, the same process may call it again.
+    /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging and page
+    /// cache directories and admits processes. After an error, the same process may call it again.
     pub fn start(region: &Region, config: &NodeConfig) -> Result<Self> {
         Self::start_interruptible(region, config, || false)
     }
@@ -228,6 +228,8 @@ impl Core {
         let registry = Registry::rebuild(&node, &relations, last_lsn)?;
         hit("manager.start.catalog_rebuilt");
         directories.remove_segments()?;
+        // P2: a write between a build's commit record and the crash that lost it has left a file.
+        directories.remove_cache_files()?;
         hit("manager.start.staging_emptied");
 
         // From here on only the threads of `names` wait for a name server.

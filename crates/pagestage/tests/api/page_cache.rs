@@ -157,8 +157,8 @@ fn restart_forgets_the_cached_pages_that_were_never_durable() {
 
     (0..3).for_each(|index| node.cluster.start_node(index));
     node.restart();
+    assert!(!path.exists());
     assert_eq!(read_versions(&node.manager, relation, 0..4), Ok(vec![1; 4]));
-    wait_until(|| (!path.exists()).then_some(()).ok_or("the old file exists"));
 }
 
 #[test]
