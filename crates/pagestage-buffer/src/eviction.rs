@@ -62,6 +62,7 @@ impl<S: PageStorage> BufferPool<S> {
         if self.storage.is_building_beside_queries(page_id.relation) {
             self.clean_build_pages(page_id.relation)?;
         }
+        self.write_behind_append(page_id)?;
         self.lock_page(page_id.into())
     }
 

@@ -1,12 +1,15 @@
 //! Writing back and discarding pages.
 
-use pagestage::{Lsn, PAGE_SIZE, Page, Persistence, RelationId, Result};
+use pagestage::{BlockNumber, Lsn, PAGE_SIZE, Page, Persistence, RelationId, Result};
 
 use crate::frame::{FrameRef, LockedFrame};
 use crate::pool::MAX_BATCH_PAGES;
 use crate::statistics::Counter;
 use crate::tag::Tag;
 use crate::{BufferPool, PageId, PageStorage};
+
+/// Pages of an overlapped build are written once the fork has grown this far past them.
+const WRITE_BEHIND_DISTANCE: u32 = 128;
 
 impl<S: PageStorage> BufferPool<S> {
     /// Writes the page to storage if it is dirty. It is durable after the next `flush_log`.
@@ -71,6 +74,39 @@ impl<S: PageStorage> BufferPool<S> {
                 }
                 frame.discard();
             }
+        }
+        Ok(())
+    }
+
+    /// Before every 32nd page near the end of an overlapped build, writes an earlier batch. Eviction
+    /// alone leaves some pages of each extent in the pool for several times the pool's size.
+    pub(crate) fn write_behind_append(&self, page_id: PageId) -> Result<()> {
+        let (relation, block) = (page_id.relation, page_id.block.0);
+        if !block.is_multiple_of(MAX_BATCH_PAGES as u32)
+            || block < WRITE_BEHIND_DISTANCE
+            || !self.storage.is_uploading_early(relation)
+            || self
+                .storage
+                .get_block_count(relation, page_id.fork)?
+                .saturating_sub(block)
+                > WRITE_BEHIND_DISTANCE
+        {
+            return Ok(());
+        }
+        let first_block = BlockNumber(block - WRITE_BEHIND_DISTANCE);
+        let first = Tag::from(PageId::new(relation, page_id.fork, first_block));
+        let mut images = vec![[0; PAGE_SIZE]; MAX_BATCH_PAGES];
+        let mut index = 0;
+        while index < MAX_BATCH_PAGES {
+            // A paused process must not block the builder, so locked frames are skipped.
+            let frames =
+                Vec::from_iter((index..MAX_BATCH_PAGES).map_while(|index| {
+                    self.try_lock_dirty_page(first.add_blocks(index), |_| true)
+                }));
+            if !frames.is_empty() {
+                self.write_back(&frames, &mut images)?;
+            }
+            index += frames.len() + 1;
         }
         Ok(())
     }

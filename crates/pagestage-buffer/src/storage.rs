@@ -25,6 +25,10 @@ pub trait PageStorage {
     fn is_building_beside_queries(&self, _relation: RelationId) -> bool {
         false
     }
+    /// Returns whether `relation` is being built in overlapped mode.
+    fn is_uploading_early(&self, _relation: RelationId) -> bool {
+        false
+    }
     /// Fails if this process may not read `relation`.
     fn check_readable(&self, relation: RelationId) -> Result<()>;
     /// Fails if this process may not modify `relation`.
@@ -76,6 +80,10 @@ impl PageStorage for StorageManager {
 
     fn is_building_beside_queries(&self, relation: RelationId) -> bool {
         self.is_building_beside_queries(relation)
+    }
+
+    fn is_uploading_early(&self, relation: RelationId) -> bool {
+        self.is_uploading_early(relation)
     }
 
     fn check_readable(&self, relation: RelationId) -> Result<()> {

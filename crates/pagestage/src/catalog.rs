@@ -3,7 +3,7 @@
 //! Only the service links and unlinks entries, so the table needs no shared lock, and a killed or
 //! paused query process cannot block it. Readers validate a traversal with the bucket's version.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use pagestage_proto::{
     FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
@@ -42,7 +42,9 @@ shared_struct! {
         pub extension_block_count: AtomicU32,
         /// An encoded `PendingExtension`, or zero.
         pub pending_extension: AtomicU64,
-        is_provisional: AtomicU32,
+        is_provisional: AtomicU8,
+        /// 1 if the relation's build is, or was, in overlapped mode.
+        pub is_overlapped: AtomicU8,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
         /// LSN of the last record that affects any page.
@@ -193,6 +195,7 @@ impl Catalog {
             word.store(0, SeqCst);
         }
         entry.pending_extension.store(0, SeqCst);
+        entry.is_overlapped.store(0, SeqCst);
         entry.set_visibility(descriptor.visibility);
         entry.base_lsn.store(lsn.0, SeqCst);
         entry.last_written_lsn.store(lsn.0, SeqCst);

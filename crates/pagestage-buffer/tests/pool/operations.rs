@@ -300,3 +300,19 @@ fn builder_beside_queries_writes_back_its_pages_before_they_are_evicted() {
     let counts = [false, true].map(count_dirty_evictions);
     assert!(counts[0] > 50 && counts[1] == 0, "{counts:?}");
 }
+
+#[test]
+fn overlapped_build_writes_the_pages_behind_its_end() {
+    for (is_overlapped, written_count) in [(false, 0), (true, BLOCK_COUNT - 128)] {
+        let pool = create_pool(4096);
+        pool.storage().is_overlapped.store(is_overlapped, SeqCst);
+        let page_ids = (0..BLOCK_COUNT).map(get_building_page_id);
+        for page_id in page_ids.clone() {
+            pool.write_page(page_id, &encode_page(1)).unwrap();
+        }
+        let values = Vec::from_iter(page_ids.map(|page_id| pool.storage().read_value(page_id)));
+        let expected =
+            Vec::from_iter((0..BLOCK_COUNT).map(|block| u64::from(block < written_count)));
+        assert_eq!(values, expected);
+    }
+}

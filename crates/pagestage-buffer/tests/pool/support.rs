@@ -46,6 +46,7 @@ pub struct MemoryStorage {
     /// Makes the access checks of this process fail.
     pub is_refusing: AtomicBool,
     pub has_queries: AtomicBool,
+    pub is_overlapped: AtomicBool,
     pages: SharedBytes,
 }
 
@@ -125,6 +126,10 @@ impl PageStorage for MemoryStorage {
         relation == BUILDING_RELATION && self.has_queries.load(SeqCst)
     }
 
+    fn is_uploading_early(&self, _: RelationId) -> bool {
+        self.is_overlapped.load(SeqCst)
+    }
+
     fn check_readable(&self, relation: RelationId) -> Result<()> {
         if self.is_refusing.load(SeqCst) {
             Err(Error::RelationBuilding(relation))
@@ -189,6 +194,7 @@ impl TestLayout {
             is_failing: false.into(),
             is_refusing: false.into(),
             has_queries: false.into(),
+            is_overlapped: false.into(),
             pages: region.view(self.pages),
         };
         BufferPool::attach(

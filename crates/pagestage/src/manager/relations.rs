@@ -1,5 +1,6 @@
 //! Creating, finding and removing relations.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{Fork, RelationId, RelationNumber};
@@ -81,6 +82,15 @@ impl StorageManager {
         self.inner
             .node
             .check_live(relation, self.inner.get_state(relation)?)
+    }
+
+    /// Returns whether `relation` is being built in overlapped mode (F7). A host should then write
+    /// appended pages soon, because an extent is uploaded only once its pages are in the files.
+    pub fn is_uploading_early(&self, relation: RelationId) -> bool {
+        self.inner.resolve_relation(relation).is_ok_and(|cached| {
+            let entry = self.inner.node.catalog.get_entry(cached.index);
+            cached.persistence == Persistence::Building && entry.is_overlapped.load(Relaxed) != 0
+        })
     }
 
     /// Returns what the cache holds, without resolving [`Persistence::Unknown`].

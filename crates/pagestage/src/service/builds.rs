@@ -176,6 +176,9 @@ impl Core {
             node.catalog.initialize_entry(index, &descriptor, begin_lsn);
             node.catalog.link_entry(index);
             let context = BuildContext::new(self, relation, index, options, caller.id, begin_lsn);
+            if context.get_publish_mode(node) == PublishMode::Overlapped {
+                (node.catalog.get_entry(index).is_overlapped).store(1, SeqCst);
+            }
             registry
                 .builds
                 .insert(relation.generation, BuildRecord::new(context));
