@@ -1,5 +1,5 @@
 //! Rebuilds a spatial and a vector index under pgbench traffic, beside stock PostgreSQL, and
-//! checks the results.
+//! checks the results, also on a standby.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 use crate::dataset::{self, BuildMeasurement, IndexKind};
 use crate::run_directory::get_program;
-use crate::{Pgbench, Server, Testbed};
+use crate::{Pgbench, Server, Session, Testbed};
 
 const SETTINGS: &str = "shared_buffers = 32MB";
 const PLACE_COUNT: u32 = 2_000_000;
@@ -50,14 +50,21 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
     );
     let stock_times = rebuild_indexes(&stock)?;
     stock.stop()?;
+    let mut standby = testbed.start_standby("standby", "")?;
     print_times(&rebuild_indexes(&testbed.server)?, &stock_times);
+
+    println!("Querying the new indexes on a standby that shares the server's pages");
+    check_queries(&mut standby.wait_for_replay(&mut testbed.connect()?)?)?;
+    standby.stop()?;
 
     println!("Killing the server and all store nodes, and restarting them");
     testbed.server.kill()?;
     testbed.cluster.kill_all_nodes()?;
     testbed.cluster.up()?;
     testbed.server.start()?;
-    check_indexes(&testbed)?;
+    check_queries(&mut testbed.connect()?)?;
+    testbed.check_consistency()?;
+    println!("  amcheck passes, the store matches the catalog, and no staged file is left");
     if options.keep {
         testbed.directory.disable_cleanup()?;
         print_instructions(&testbed);
@@ -115,12 +122,11 @@ fn print_times(times: &[RebuildTimes], stock_times: &[RebuildTimes]) {
     }
 }
 
-fn check_indexes(testbed: &Testbed) -> Result<()> {
-    let mut session = testbed.connect()?;
-    let row_count = IndexKind::GistSorted.compare_with_table(&mut session)?;
-    println!("  GiST and sequential scans agree on {row_count} rows");
-    let queries = dataset::prepare_neighbor_queries(&mut session)?;
-    let recall = IndexKind::Hnsw.measure_recall(&mut session, &queries)?;
+fn check_queries(session: &mut Session) -> Result<()> {
+    let row_count = IndexKind::GistSorted.compare_with_table(session)?;
+    println!("  GiST window queries and sequential scans agree on {row_count} rows");
+    let queries = dataset::prepare_neighbor_queries(session)?;
+    let recall = IndexKind::Hnsw.measure_recall(session, &queries)?;
     ensure!(
         recall >= MIN_RECALL,
         "HNSW recall {recall} is below {MIN_RECALL}"
@@ -129,8 +135,6 @@ fn check_indexes(testbed: &Testbed) -> Result<()> {
         "  HNSW finds {:.1}% of the exact 10 nearest neighbors",
         recall * 100.0
     );
-    testbed.check_consistency()?;
-    println!("  amcheck passes, the store matches the catalog, and no staged file is left");
     Ok(())
 }
 

@@ -12,6 +12,7 @@ mod run_directory;
 mod server;
 mod session;
 mod standby;
+pub mod standby_bench;
 mod testbed;
 
 use std::time::{Duration, Instant};

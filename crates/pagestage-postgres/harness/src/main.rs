@@ -2,7 +2,7 @@
 //! `postgres/run-tests`.
 
 use clap::Parser;
-use pagestage_postgres_harness::{bench, demo, differential, kill_run};
+use pagestage_postgres_harness::{bench, demo, differential, kill_run, standby_bench};
 
 #[derive(Parser)]
 enum Command {
@@ -10,6 +10,8 @@ enum Command {
     Demo(demo::DemoOptions),
     /// Compare index rebuilds, queries and bulk operations with stock PostgreSQL.
     Bench(bench::BenchOptions),
+    /// Measure the standbys of a running primary.
+    StandbyBench(standby_bench::StandbyBenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
     Kill(kill_run::KillOptions),
     /// Compare random schedules of statements and recoveries with a server without the extension.
@@ -22,6 +24,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Bench(options) => bench::run_bench(&options),
+        Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
         Command::Schedules(options) => differential::run_schedules(&options),
         Command::Replay(options) => differential::replay_file(&options),

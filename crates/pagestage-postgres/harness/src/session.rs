@@ -21,6 +21,17 @@ impl Session {
         ))
     }
 
+    /// Connects to the default port of `host`.
+    pub fn connect_tcp(host: &str) -> Result<Self> {
+        let client = postgres::Config::new()
+            .host(host)
+            .user("postgres")
+            .connect(postgres::NoTls);
+        Ok(Self(
+            client.with_context(|| format!("cannot connect to {host}"))?,
+        ))
+    }
+
     /// Sends each statement of `script` separately, as psql does. Statements contain no semicolon.
     pub fn run_script(&mut self, script: &str) -> Result<()> {
         script
