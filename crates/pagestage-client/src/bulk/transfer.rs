@@ -92,8 +92,12 @@ impl<'a> Transfer<'a> {
     }
 
     /// Sends copies until the extent has all of them or no node is left to try, and returns the
-    /// holders of durable copies. Another call tries the failed nodes again.
-    pub(super) fn send_copies(&mut self) -> Result<&[StoreNodeId], UploadError> {
+    /// holders of durable copies. Another call tries the failed nodes again. It calls
+    /// `refresh_membership` while a node is slow, to learn whether the store has lost it.
+    pub(super) fn send_copies(
+        &mut self,
+        refresh_membership: impl Fn(),
+    ) -> Result<&[StoreNodeId], UploadError> {
         self.exclusions.failed_nodes.clear();
         let mut guard = self.control.begin_transfer();
         loop {
@@ -110,6 +114,9 @@ impl<'a> Transfer<'a> {
                 drop(guard);
                 guard = self.control.begin_transfer();
                 continue;
+            }
+            if (self.pending_copies.iter()).any(|copy| copy.wait_time >= RESPONSE_TIMEOUT) {
+                refresh_membership();
             }
             let start = Instant::now();
             let connections = self.pending_copies.iter().map(|copy| &copy.connection);
@@ -288,11 +295,15 @@ impl<'a> Transfer<'a> {
 
 impl PendingCopy<'_> {
     fn has_timed_out(&self) -> bool {
-        self.wait_time >= ACKNOWLEDGEMENT_TIMEOUT
-            || self.wait_time >= RESPONSE_TIMEOUT
-                && (self.stage == CopyStage::AwaitingCredit || self.lease.has_node_failed())
-            || self.wait_time >= SILENT_NODE_TIMEOUT
-                && self.stage == CopyStage::AwaitingCredit
-                && self.lease.is_node_silent()
+        if self.wait_time < SILENT_NODE_TIMEOUT {
+            return false;
+        }
+        let timeout = match (self.stage, self.lease.is_node_silent()) {
+            (CopyStage::AwaitingCredit, true) => SILENT_NODE_TIMEOUT,
+            (CopyStage::AwaitingCredit, false) | (_, true) => RESPONSE_TIMEOUT,
+            _ if self.lease.has_node_failed() => RESPONSE_TIMEOUT,
+            _ => ACKNOWLEDGEMENT_TIMEOUT,
+        };
+        self.wait_time >= timeout
     }
 }

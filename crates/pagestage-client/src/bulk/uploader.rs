@@ -29,7 +29,7 @@ use crate::StoreClient;
 const READ_BATCH_PAGES: usize = 32;
 
 /// Age at which the store's membership is fetched again.
-const MEMBERSHIP_LIFETIME: Duration = Duration::from_secs(2);
+const MEMBERSHIP_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Consecutive blocks of one fork.
 pub type BlockRange = (Fork, Range<u32>);
@@ -211,7 +211,10 @@ impl Uploader {
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {
             self.refresh_membership();
-            if self.selector.are_sufficient(transfer.send_copies()?) {
+            if self
+                .selector
+                .are_sufficient(transfer.send_copies(|| self.refresh_membership())?)
+            {
                 return transfer.finish();
             }
             backoff.wait(&self.control, self.selector.has_full_node())?;
