@@ -27,3 +27,9 @@ is full would otherwise hold its reader at an old LSN without an error. One requ
 a hedge after the usual 40 ms would have left an abandoned poll on each connection, ahead of the next read.
 
 **An export goes on without a lease** if none can be logged in five seconds, because a store with a full disk still serves reads.
+
+## Cost
+
+39 readers followed the log with `measure_store follow`, and advanced their leases every second, on the machine of a writer with one
+commit in flight. Its median commit took 12.8, 12.1 and 11.0 ms, against 12.2, 11.2 and 10.5 ms in the alternating runs without them; the p99 was
+the same within 2 ms. That includes the 39 answers to long polls for each commit. The store was on four other virtual machines.

@@ -43,7 +43,7 @@ These were compared by reasoning. Only the last was built.
 
 ## Cost and evidence
 
-One dead node plus one restart stalls a group until the dead node returns or an operator overrides.
+One dead node plus one crash stalls a group until the dead node returns or an operator overrides.
 Otherwise a restart costs a probe round and a heartbeat round. On a shared, loaded machine (test profile,
 one run), 40 databases were fully replicated again 2.2 s after a restart of all 3 nodes, and 3.9 s after
 one of all 24.

@@ -36,3 +36,27 @@ The founders of the metadata group are the three lowest ids, which a natural hos
 returning with empty disks, satisfied the restart quarantine among its own nodes and founded a second cluster. The test that
 destroys each zone passed anyway, because the real leader's heartbeat usually arrived first; review found it. With zones,
 founding now needs an answer from every configured member.
+
+## Destroying a zone
+
+Six store machines formed three zones. A seventh ran three compute nodes: one published 1 GiB indexes under 600 requests per
+second, and two ran `fault load` with builds of up to 32 MiB. Both machines of the zone with the metadata leader and two of the
+three database leaders were deleted, without closing a connection. Each row is one run; none had a violation.
+
+| Version | Slowest query | Slowest `finish` of a small build | Typical slow `finish` afterwards | Slowest late write |
+|---|---|---|---|---|
+| Before | 186 ms | 5.0 s | 2.1 to 2.9 s, nearly all of them | 4.9 s |
+| The cluster map names silent nodes | 473 ms | 12.7 s | Few above 1 s | 1.2 s |
+| And a transfer refreshes the map | 169 ms | 2.3 s | Few above 1 s | 1.1 s |
+
+Each publish had found the dead nodes for itself, by a timeout of 2 s in the upload, the prepare and the log's credits. The last can
+be inside the fence. The 12.7 s were not caused by the change: a small build had one transfer in flight when the zone went, and no
+other failure to shorten its 10 s. The hint only shortens timeouts, so a wrong one cannot keep a copy from a node that answers promptly.
+In the second run the zone went between two large publishes. The remaining slow late writes each lasted as long as their build's
+`finish`; that load rewrites pages continuously, which ends in a remainder under the fence.
+
+## A clean restart beside a dead node
+
+The [quarantine](restart-quarantine.md) needed both peers. A marker of a clean shutdown on the node's own disk would prove nothing, because
+a backup of a stopped node has it too. The final term and position are therefore left with one peer, in memory. The model finds a lost
+entry if that record is used twice, kept under another leader, or given to two peers, and none otherwise with 2 terms and 2 restarts.

@@ -64,6 +64,7 @@ pub enum FaultKind {
     ClusterPowerLoss,
     StoreIoError,
     StoreFull,
+    SlowStoreDisk,
     StoreBitFlip,
     StoreDescriptors,
     OldDisk,

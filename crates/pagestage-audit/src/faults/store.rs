@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use pagestage_client::Route;
@@ -27,11 +28,13 @@ const WRITE_POINTS: [&str; 5] = [
     "bulk.extent.create_file",
     "bulk.extent.write",
 ];
-const OTHER_IO_POINTS: [&str; 7] = [
+const SYNC_POINTS: [&str; 4] = [
     "store.log.fsync",
     "database.images.fsync",
     "database.checkpoint.fsync",
     "bulk.extent.fsync",
+];
+const OTHER_IO_POINTS: [&str; 3] = [
     "database.images.read",
     "bulk.extent.read",
     "bulk.reclaim.truncate",
@@ -100,7 +103,8 @@ impl Testbed {
                 // The kernel may drop the pages of a failed write or fsync.
                 self.pending_power_losses
                     .insert(node, self::PowerLoss::DiscardAll);
-                let point = self.choose_item(&[&WRITE_POINTS[..], &OTHER_IO_POINTS].concat());
+                let point =
+                    self.choose_item(&[&WRITE_POINTS[..], &SYNC_POINTS, &OTHER_IO_POINTS].concat());
                 let hit_limit = if self.rng.random() { 1 } else { u64::MAX };
                 return self.arm_points(
                     &[node],
@@ -118,6 +122,10 @@ impl Testbed {
                     store_nodes
                 };
                 return self.arm_points(&nodes, &WRITE_POINTS, fail_with(Errno::NOSPC));
+            }
+            SlowStoreDisk => {
+                let delay = Action::Delay(Duration::from_millis(self.rng.random_range(20..300)));
+                return self.arm_points(&[node], &SYNC_POINTS, Rule::always(delay));
             }
             StoreBitFlip => {
                 return Ok(self
