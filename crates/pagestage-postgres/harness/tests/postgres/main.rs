@@ -23,6 +23,7 @@ mod stale_records;
 mod standbys;
 mod transactions;
 mod unlogged;
+mod upgrades;
 mod wal_order;
 
 use std::thread::{self, JoinHandle};

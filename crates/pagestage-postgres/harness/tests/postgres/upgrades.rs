@@ -1,0 +1,119 @@
+//! A store and a data directory of each earlier release open whole.
+//!
+//! `postgres/write-fixture` creates the archives in `tests/fixtures`, and defines their contents.
+
+use std::fs;
+
+use pagestage_cluster::{ClusterOptions, LocalCluster};
+use pagestage_postgres_harness::{RunDirectory, get_build_directory};
+
+use super::*;
+
+/// They are embedded because the tests' user may be unable to read the source tree.
+const FIXTURES: [&[u8]; 1] = [include_bytes!("../fixtures/b8b6a62.tar.zst")];
+const CLUSTER_ID: i64 = 1;
+
+/// Each index of `items`, and a predicate that it serves.
+const INDEXES: [(&str, &str); 6] = [
+    ("items_id", "id > 0"),
+    ("items_hash", "id + 1 = 7 AND id / 1000 = 0"),
+    (
+        "items_gist",
+        "point(id, 0) <@ box '(0,0),(1e6,1)' AND id / 1000 = 0",
+    ),
+    (
+        "items_spgist",
+        "point(0, id) <@ box '(0,0),(1,1e6)' AND id / 1000 = 0",
+    ),
+    ("items_gin", "ARRAY[id % 3] @> '{1}'"),
+    ("items_brin", "-id < -5000"),
+];
+
+/// Starts the store and the server from the directory `state` of `fixture`.
+fn start_fixture(fixture: &[u8], state: &str) -> Result<Testbed> {
+    let directory = RunDirectory::create()?;
+    let root = directory.get_path();
+    tar::Archive::new(zstd::Decoder::new(fixture)?).unpack(root)?;
+    let mut options = ClusterOptions::new(get_build_directory().join("install/bin/pagestage"));
+    options.compute_node_count = 0;
+    (options.store_overrides).insert("cluster_id".into(), CLUSTER_ID.into());
+    let cluster = LocalCluster::create(root.join("cluster"), options)?;
+    let client_path = root.join("cluster/client.toml");
+    let new_id = cluster.load_client_config()?.cluster_id.to_string();
+    let client_config = fs::read_to_string(&client_path)?;
+    fs::write(
+        client_path,
+        client_config.replace(&new_id, &CLUSTER_ID.to_string()),
+    )?;
+    for node in cluster.list_store_nodes() {
+        let source = root.join(format!("{state}/cluster/{node}"));
+        fs::rename(source, cluster.get_node_directory(node))?;
+    }
+    cluster.up()?;
+
+    fs::rename(root.join(state).join("server"), root.join("server"))?;
+    let server = Server::new(root.join("server"))?;
+    for link in fs::read_dir(server.get_data_directory().join("pg_tblspc"))? {
+        let link = link?.path();
+        fs::remove_file(&link)?;
+        std::os::unix::fs::symlink(server.get_directory().join("tablespace"), link)?;
+    }
+    let mut testbed = Testbed {
+        server,
+        cluster,
+        directory,
+    };
+    (testbed.server).append_settings(&testbed.format_store_settings())?;
+    testbed.server.start()?;
+    Ok(testbed)
+}
+
+fn check_contents(testbed: &Testbed, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
+    let mut session = testbed.connect()?;
+    let actual: Vec<i32> =
+        session.query_without_index("SELECT id FROM items WHERE name = 'item' ORDER BY id")?;
+    let expected: Vec<i32> = session.query_column(&format!(
+        "SELECT id FROM generate_series(1, 20000) AS id WHERE {id_filter}"
+    ))?;
+    assert!(actual == expected, "items has {} rows", actual.len());
+    for (index, predicate) in INDEXES {
+        assert!(session.compare_scans(index, &format!("items WHERE {predicate}"))? > 0);
+    }
+    assert_eq!(
+        session.count_rows("documents WHERE body = repeat('x', 100000)")?,
+        1
+    );
+    assert_eq!(session.count_rows("prepared")?, 1000);
+    for table in ["unlogged_stored", "unlogged_local"] {
+        assert_eq!(session.count_rows(table)?, unlogged_row_count, "{table}");
+    }
+    assert!(session.query_value::<bool>("SELECT nextval('items_id_seq') > max(id) FROM items")?);
+    // The unlogged relations keep staging from being empty.
+    session.run_amcheck()?;
+    testbed.check_store_matches_catalog()
+}
+
+/// `id_filter` selects the IDs that `items` has in `state`.
+fn check_upgrade(state: &str, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
+    for fixture in FIXTURES {
+        let mut testbed = start_fixture(fixture, state)?;
+        (testbed.connect()?).run_statement("COMMIT PREPARED 'pending'")?;
+        check_contents(&testbed, id_filter, unlogged_row_count)?;
+        (testbed.connect()?)
+            .run_script("DELETE FROM items WHERE id = 1; REINDEX INDEX items_gin")?;
+        testbed.destroy_and_restore()?;
+        check_contents(&testbed, &format!("({id_filter}) AND id > 1"), 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn cleanly_stopped_release_opens_whole_and_can_then_be_restored() -> Result<()> {
+    check_upgrade("clean", "id <= 11000", 1000)
+}
+
+#[test]
+fn crashed_release_opens_whole_and_can_then_be_restored() -> Result<()> {
+    let id_filter = "id <= 11200 AND (id % 100 <> 0 OR id > 11000)";
+    check_upgrade("crashed", id_filter, 0)
+}
