@@ -17,7 +17,7 @@ mod wal_reader;
 pub use control::{Archive, BaseCopy, Control, LegacyControl, RunId, StoredControl};
 pub use error::{Error, PathContext, Result};
 pub use refresh::refresh_data_directory;
-pub use restore::{RestoreOptions, RestoreReport, restore_data_directory};
+pub use restore::{RestoreOptions, RestoreReport, format_setting, restore_data_directory};
 pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::TablespaceMapping;
 pub use wal_reader::receive_wal;

@@ -231,13 +231,18 @@ fn edit_settings(path: &Path, removed_names: &[&str], settings: &[(&str, String)
         output.push(b'\n');
     }
     for (name, value) in settings {
-        let escaped = value
-            .replace('\\', r"\\")
-            .replace('\'', "''")
-            .replace('\n', r"\n");
-        output.extend(format!("{name} = '{escaped}'\n").bytes());
+        output.extend(format_setting(name, value).bytes());
     }
     fs::write(path, output).with_path("write", path)
+}
+
+/// Returns a line of a PostgreSQL configuration file.
+pub fn format_setting(name: &str, value: &str) -> String {
+    let escaped = value
+        .replace('\\', r"\\")
+        .replace('\'', "''")
+        .replace('\n', r"\n");
+    format!("{name} = '{escaped}'\n")
 }
 
 /// Returns the directories that the links in `pg_tblspc` select.

@@ -15,7 +15,7 @@ use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::participant::{BuilderGuard, is_participant};
 use crate::wal::{self, Publication};
-use crate::{admission, node, relation, service, settings, tablespace, transaction};
+use crate::{admission, backup, node, relation, service, settings, tablespace, transaction};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
 struct StagedBuild {
@@ -172,11 +172,14 @@ unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relati
 /// Tells standbys where the pages are (W4). No record about them precedes this one.
 fn log_publication(report: &BuildReport) -> Result<()> {
     let descriptor = relation::resolve_number(&node::get_manager()?, report.relation.number)?;
-    wal::log_publication(Publication {
+    let is_backup_running = wal::log_publication(Publication {
         relation: report.relation,
         commit_lsn: report.commit_lsn,
         fork_sizes: descriptor.fork_sizes,
     });
+    if is_backup_running {
+        backup::log_published_pages(&descriptor)?;
+    }
     Ok(())
 }
 

@@ -24,8 +24,8 @@ pub enum Error {
     InvalidSetting { name: &'static str, detail: String },
     #[error(
         "file {0:?} requests archive recovery or a backup restore; neither is supported, \
-         because WAL and base backups do not contain all pages of the store; use `pagestage \
-         postgres restore`"
+         because the WAL does not contain all pages of the store; use `pagestage postgres \
+         restore`, or start a base backup without the extension"
     )]
     UnsupportedRecovery(&'static str),
     #[error(

@@ -11,6 +11,7 @@
 //! | `wal_shipper`, `wal_files`, `commit_wait`, `base_copy` | the copy of the WAL and the local files in the store |
 //! | `startup`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
+//! | `backup` | base backups for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
@@ -21,6 +22,7 @@
 //! for the call. The service's other threads never call into the server.
 
 mod admission;
+mod backup;
 mod base_copy;
 mod build;
 mod build_table;
@@ -67,6 +69,12 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     has_relations: Some(tablespace::has_relations),
     get_total_size: Some(tablespace::get_total_size),
     drop_database: Some(tablespace::drop_database),
+    begin_backup: Some(backup::begin_backup),
+    is_backup_running: Some(backup::is_backup_running),
+    is_private_path: Some(backup::is_private_path),
+    read_backup_settings: Some(backup::read_settings),
+    list_backup_forks: Some(backup::list_forks),
+    read_backup_blocks: Some(backup::read_blocks),
     commit_prepared: Some(transaction::commit_prepared),
     begin_concurrent_index: Some(transaction::begin_concurrent_index),
     validate_concurrent_index: Some(transaction::validate_concurrent_index),

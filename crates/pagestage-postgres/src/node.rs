@@ -45,6 +45,8 @@ shared_struct! {
         /// OID of the tablespace in the store, or 0.
         tablespace: AtomicU32,
         pub timeline: AtomicU32,
+        /// Processes that have begun a base backup.
+        pub backup_count: AtomicU32,
         pub run_id: AtomicU64,
         /// A base copy with an earlier redo position is invalid.
         pub min_redo_position: AtomicU64,

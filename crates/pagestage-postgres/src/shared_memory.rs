@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 use crate::build_table::{BuildSlot, BuildTable};
 use crate::error::{OrRaise, Result};
 use crate::node::{self, Header, Node};
-use crate::{lifecycle, settings, tablespace};
+use crate::{backup, lifecycle, settings, tablespace};
 
 /// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
 struct MemoryLayout {
@@ -50,6 +50,7 @@ unsafe extern "C-unwind" fn request_memory() {
         let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
         let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
         pg_sys::RequestAddinShmemSpace(layout.size);
+        pg_sys::RequestNamedLWLockTranche(backup::LOCK_NAME.as_ptr(), 1);
     }
 }
 

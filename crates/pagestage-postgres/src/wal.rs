@@ -4,15 +4,26 @@ use std::ffi::{CStr, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use pagestage_proto::{FORK_COUNT, ForkSizes, Generation, Lsn, RelationId, RelationNumber};
-use pgrx::pg_sys::ForkNumber::INIT_FORKNUM;
+use pagestage_proto::{FORK_COUNT, ForkSizes, Generation, Lsn, Page, RelationId, RelationNumber};
+use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
 use pgrx::pg_sys::{Oid, RelFileLocator, RmgrIds, XLogReaderState};
 use pgrx::prelude::*;
 
+use crate::backup;
 use crate::error::Result;
 use crate::intent::Intent;
 
 const RESOURCE_MANAGER_ID: u8 = pg_sys::RM_EXPERIMENTAL_ID as u8;
+const XLOG_ID: u8 = RmgrIds::RM_XLOG_ID as u8;
+const XLOG_NOOP: u8 = pg_sys::XLOG_NOOP as u8;
+const XLOG_FPI: u8 = pg_sys::XLOG_FPI as u8;
+
+/// Starts the main data of the records that a server without the extension must be able to redo,
+/// because a backup runs. In an `XLOG_NOOP`, the type and text of one of the records below follow.
+const BACKUP_PREFIX: &[u8] = b"pagestage";
+
+/// The most that one record holds.
+pub const MAX_PAGES_PER_RECORD: u32 = pg_sys::XLR_MAX_BLOCK_ID;
 
 /// One intent per line.
 const INTENTS_RECORD: u8 = 0x00;
@@ -57,6 +68,8 @@ pub struct Publication {
 
 pub enum Record {
     Publication(Publication),
+    /// Images of a publication's pages for a backup. The store has them already.
+    PublishedPages,
     /// At `lsn`, the store has every change before `redo_position`, and none after this record.
     StoreCheckpoint {
         lsn: Lsn,
@@ -128,7 +141,6 @@ impl Record {
     /// `reader` must be positioned on a record.
     pub unsafe fn decode(reader: *mut XLogReaderState) -> Result<Self> {
         const STORAGE_ID: u8 = RmgrIds::RM_SMGR_ID as u8;
-        const XLOG_ID: u8 = RmgrIds::RM_XLOG_ID as u8;
         const ONLINE_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_ONLINE as u8;
         const SHUTDOWN_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_SHUTDOWN as u8;
         const TABLESPACE_ID: u8 = RmgrIds::RM_TBLSPC_ID as u8;
@@ -141,14 +153,22 @@ impl Record {
         unsafe {
             let record = (*reader).record;
             let (header, data) = (&(*record).header, (*record).main_data);
+            let backup_data = get_main_data(reader).strip_prefix(BACKUP_PREFIX);
             Ok(
                 match (
                     header.xl_rmid,
                     header.xl_info & pg_sys::XLR_RMGR_INFO_MASK as u8,
                 ) {
                     (RESOURCE_MANAGER_ID, record_type) => {
-                        Self::parse_text(record_type, &read_text(reader))?
+                        Self::parse_text(record_type, &decode_text(get_main_data(reader)))?
                     }
+                    (XLOG_ID, XLOG_NOOP) => match backup_data {
+                        Some([record_type, text @ ..]) => {
+                            Self::parse_text(*record_type, &decode_text(text))?
+                        }
+                        _ => Self::Other,
+                    },
+                    (XLOG_ID, XLOG_FPI) if backup_data.is_some() => Self::PublishedPages,
                     (XLOG_ID, ONLINE_CHECKPOINT | SHUTDOWN_CHECKPOINT) => Self::Checkpoint {
                         redo_position: (*data.cast::<pg_sys::CheckPoint>()).redo,
                     },
@@ -232,7 +252,8 @@ pub fn log_checkpoint(lsn: Lsn, redo_position: u64, pending_intents: &[Intent]) 
     write_record(CHECKPOINT_RECORD, &text);
 }
 
-pub fn log_publication(publication: Publication) {
+/// Returns whether a backup runs, which then needs [`log_published_pages`].
+pub fn log_publication(publication: Publication) -> bool {
     let Publication {
         relation,
         commit_lsn,
@@ -245,7 +266,28 @@ pub fn log_publication(publication: Publication) {
         commit_lsn.0,
         sizes.join(" ")
     );
-    write_record(PUBLICATION_RECORD, &text);
+    write_record(PUBLICATION_RECORD, &text)
+}
+
+/// Logs at most [`MAX_PAGES_PER_RECORD`] pages of a main fork, which may have any layout.
+pub fn log_published_pages(mut locator: RelFileLocator, first_block: u32, pages: &[Page]) {
+    // SAFETY: the insertion only reads its arguments, which outlive it.
+    unsafe {
+        pg_sys::XLogEnsureRecordSpace(MAX_PAGES_PER_RECORD as i32 - 1, 0);
+        pg_sys::XLogBeginInsert();
+        register_data(BACKUP_PREFIX);
+        for (index, page) in (0..).zip(pages) {
+            pg_sys::XLogRegisterBlock(
+                index,
+                &mut locator,
+                MAIN_FORKNUM,
+                first_block + u32::from(index),
+                page.as_ptr().cast_mut().cast(),
+                pg_sys::REGBUF_FORCE_IMAGE as u8,
+            );
+        }
+        pg_sys::XLogInsert(XLOG_ID, XLOG_FPI);
+    }
 }
 
 /// Logs that `tablespace` is in the store, and calls `save` before any checkpoint can complete.
@@ -255,22 +297,43 @@ pub fn log_tablespace(tablespace: Oid, save: impl FnOnce() -> Result<()>) -> Res
     save()
 }
 
-fn write_record(record_type: u8, lines: &str) {
-    let mut text = format!("{lines}\n");
-    // SAFETY: `text` outlives the insertion, which copies it.
-    unsafe {
+/// Returns whether a backup runs, so that a server without the extension will ignore the record.
+fn write_record(record_type: u8, lines: &str) -> bool {
+    let text = format!("{lines}\n");
+    let prefix = [BACKUP_PREFIX, &[record_type]].concat();
+    // SAFETY: `prefix` and `text` outlive the insertion, which copies them.
+    let (end, is_backup_running) = backup::run_with_backup_state(|is_backup_running| unsafe {
         pg_sys::XLogBeginInsert();
-        pg_sys::XLogRegisterData(text.as_mut_ptr().cast(), text.len() as u32);
+        let (resource_manager, info) = if is_backup_running {
+            register_data(&prefix);
+            (XLOG_ID, XLOG_NOOP)
+        } else {
+            (RESOURCE_MANAGER_ID, record_type)
+        };
+        register_data(text.as_bytes());
         if lines.is_empty() || record_type == CHECKPOINT_RECORD {
             // Lets an idle server skip checkpoints.
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
-        let end = pg_sys::XLogInsert(RESOURCE_MANAGER_ID, record_type);
-        // Nothing outside the WAL depends on a publication's record.
-        if record_type != PUBLICATION_RECORD {
-            pg_sys::XLogFlush(end);
-        }
+        (
+            pg_sys::XLogInsert(resource_manager, info),
+            is_backup_running,
+        )
+    });
+    // Nothing outside the WAL depends on a publication's record.
+    if record_type != PUBLICATION_RECORD {
+        // SAFETY: the position is the end of a record.
+        unsafe { pg_sys::XLogFlush(end) };
     }
+    is_backup_running
+}
+
+/// # Safety
+///
+/// An insertion must have begun, and `bytes` must outlive it.
+unsafe fn register_data(bytes: &[u8]) {
+    // SAFETY: the server only reads the bytes.
+    unsafe { pg_sys::XLogRegisterData(bytes.as_ptr().cast_mut().cast(), bytes.len() as u32) };
 }
 
 /// Keeps checkpoints from reaching their sync phase until it is dropped.
@@ -293,14 +356,20 @@ impl Drop for CheckpointDelay {
 
 /// # Safety
 ///
-/// `reader` must be positioned on a record of this resource manager.
-unsafe fn read_text(reader: *mut XLogReaderState) -> String {
-    // SAFETY: such a record has at least one byte of main data.
-    let data = unsafe {
+/// `reader` must stay positioned on one record while the result is in use.
+unsafe fn get_main_data<'a>(reader: *mut XLogReaderState) -> &'a [u8] {
+    // SAFETY: the pointer is valid unless the length is 0.
+    unsafe {
         let record = &*(*reader).record;
-        std::slice::from_raw_parts(record.main_data.cast(), record.main_data_len as usize)
-    };
-    String::from_utf8_lossy(data).trim_end().to_owned()
+        match record.main_data_len {
+            0 => &[],
+            length => std::slice::from_raw_parts(record.main_data.cast(), length as usize),
+        }
+    }
+}
+
+fn decode_text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).trim_end().to_owned()
 }
 
 /// [`crate::redo`] intercepts these records.
@@ -313,7 +382,7 @@ unsafe extern "C-unwind" fn describe_record(
 ) {
     // SAFETY: the server dispatches by resource manager, and passes a valid buffer.
     unsafe {
-        let text = read_text(reader).replace('\n', " ");
+        let text = decode_text(get_main_data(reader)).replace('\n', " ");
         pg_sys::appendBinaryStringInfo(output, text.as_ptr().cast(), text.len() as i32);
     }
 }

@@ -16,6 +16,7 @@ use crate::{Session, create_command, retry_until_ok, run_command};
 
 pub struct Server {
     directory: PathBuf,
+    program: PathBuf,
     postmaster: Option<Child>,
 }
 
@@ -25,8 +26,14 @@ impl Server {
         fs::create_dir_all(&directory)?;
         Ok(Self {
             directory,
+            program: "postgres".into(),
             postmaster: None,
         })
+    }
+
+    /// Selects conda-forge's unpatched server for the next start.
+    pub fn use_unpatched_program(&mut self) {
+        self.program = crate::get_build_directory().join("packages/bin/postgres");
     }
 
     /// Returns a stopped server with a new data directory.
@@ -102,7 +109,7 @@ impl Server {
 
     /// Like [`Self::spawn_postmaster`], with `log` as standard output and standard error.
     pub fn spawn_postmaster_with_log(&mut self, log: File) -> Result<()> {
-        let mut command = create_command("postgres");
+        let mut command = create_command(&self.program);
         command
             .arg("-D")
             .arg(self.get_data_directory())

@@ -9,7 +9,7 @@ use pagestage_transport::Role;
 use super::*;
 
 /// Access method and key, and a predicate that the index serves.
-const ACCESS_METHODS: [(&str, &str); 10] = [
+pub const ACCESS_METHODS: [(&str, &str); 10] = [
     ("btree (name)", "name > ''"),
     ("hash (name)", "name = md5('7')"),
     (
@@ -84,7 +84,7 @@ fn every_access_method_skips_wal_and_survives_a_crash() -> Result<()> {
 }
 
 /// Counts the WAL records from `wal_start` on that refer to a block of `relation`.
-fn count_wal_records(testbed: &Testbed, wal_start: i64, relation: &str) -> Result<usize> {
+pub fn count_wal_records(testbed: &Testbed, wal_start: i64, relation: &str) -> Result<usize> {
     let mut session = testbed.connect()?;
     let locator: String = session.query_value(&format!(
         "SELECT concat_ws('/', reltablespace, pg_database.oid, relfilenode) FROM pg_class, pg_database

@@ -22,11 +22,6 @@ fn file_level_copies_are_refused() -> Result<()> {
             "{statement}"
         );
     }
-    let mut backup = testbed.server.create_client_command("pg_basebackup");
-    assert_fails_with(
-        run_command(backup.arg("--pgdata=backup")),
-        "a base backup cannot include",
-    );
     testbed.check_consistency()
 }
 

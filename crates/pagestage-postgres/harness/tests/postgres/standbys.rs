@@ -8,7 +8,7 @@ use pagestage_postgres_harness::TIMEOUT;
 use super::restores::renew_base_copy;
 use super::*;
 
-const CHECKSUM: &str = "SELECT md5(string_agg(id || name, '' ORDER BY id, name)) FROM items";
+pub const CHECKSUM: &str = "SELECT md5(string_agg(id || name, '' ORDER BY id, name)) FROM items";
 
 /// Checks the rows and B-trees of `items` on a standby against `primary`.
 pub fn assert_same_items(standby: &Server, primary: &mut Session) -> Result<Session> {
