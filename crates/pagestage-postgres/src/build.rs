@@ -4,7 +4,7 @@
 //! that empty generation (F5), which remains after an abort: a failed concurrent build leaves an
 //! invalid index whose storage must exist.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_void};
 
 use pagestage::{Build, BuildOptions, BuildReport, Persistence};
 use pagestage_proto::{RelationNumber, Visibility};
@@ -64,7 +64,7 @@ unsafe extern "C-unwind" fn build_index(
         let run_build = PREVIOUS_BUILD_HOOK
             .or((*(*index).rd_indam).ambuild)
             .unwrap_unchecked();
-        let staged = begin_build(index);
+        let staged = begin_build(index, (*index).rd_locator);
         let result = run_build(table, index, info);
         if !staged.is_null() {
             finish_build(staged, index);
@@ -73,9 +73,26 @@ unsafe extern "C-unwind" fn build_index(
     }
 }
 
-/// Returns null if the build is not staged.
+/// Stages the copy of an index from another tablespace to `locator`.
+pub unsafe extern "C-unwind" fn begin_index_copy(
+    index: Relation,
+    locator: RelFileLocator,
+) -> *mut c_void {
+    // SAFETY: forwards the server's arguments.
+    unsafe { begin_build(index, locator).cast() }
+}
+
+pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
+    // SAFETY: `staged` is from `begin_index_copy`. The copy uses no buffers.
+    unsafe { finish_build(staged.cast(), std::ptr::null_mut()) };
+}
+
+/// Returns null if the build of `index` in the empty relation `locator` is not staged.
 #[pg_guard]
-unsafe extern "C-unwind" fn begin_build(index: Relation) -> *mut StagedBuild {
+unsafe extern "C-unwind" fn begin_build(
+    index: Relation,
+    locator: RelFileLocator,
+) -> *mut StagedBuild {
     // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
     // entry, because `stage_index` acquires no resource.
     unsafe {
@@ -85,9 +102,7 @@ unsafe extern "C-unwind" fn begin_build(index: Relation) -> *mut StagedBuild {
         let name = CStr::from_ptr(name).to_string_lossy();
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
-        let Some(staged) =
-            stage_index((*index).rd_locator, (*index).rd_id, &name, owner).or_raise()
-        else {
+        let Some(staged) = stage_index(locator, (*index).rd_id, &name, owner).or_raise() else {
             return std::ptr::null_mut();
         };
         let staged = Box::into_raw(Box::new(staged));
@@ -145,12 +160,14 @@ fn stage_index(
 unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relation) {
     pagestage_fault::hit("postgres.build.pages_written");
     // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
-    // owner after an error. `index` is open.
+    // owner after an error. `index` is open, or null if no buffer has its pages.
     let report = unsafe {
         let build = (*staged).build.take().expect("a build finishes once");
         let report = build
             .finish(|_| {
-                pg_sys::FlushRelationBuffers(index);
+                if !index.is_null() {
+                    pg_sys::FlushRelationBuffers(index);
+                }
                 Ok(())
             })
             .map_err(explain_finish_error)

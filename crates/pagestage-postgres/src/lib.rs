@@ -66,6 +66,8 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     owns_tablespace: Some(tablespace::is_owned),
     create_storage: Some(smgr::create_storage),
     prepare_full_truncation: Some(smgr::prepare_full_truncation),
+    begin_index_copy: Some(build::begin_index_copy),
+    finish_index_copy: Some(build::finish_index_copy),
     has_relations: Some(tablespace::has_relations),
     get_total_size: Some(tablespace::get_total_size),
     drop_database: Some(tablespace::drop_database),

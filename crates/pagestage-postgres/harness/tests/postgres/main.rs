@@ -7,6 +7,7 @@ mod commands;
 mod concurrent_builds;
 mod differential;
 mod file_checks;
+mod index_moves;
 mod late_errors;
 mod load;
 mod old_disks;
