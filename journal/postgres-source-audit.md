@@ -22,7 +22,7 @@ file names, and direct `md*` calls.
 | `ResetUnloggedRelations` | No change: init forks are local files. |
 | `RemovePgTempFiles` | No change: a node start empties staging (C6). |
 | Relation maps, `PG_VERSION`, relation cache files, temporary files, `SyncDataDirectory` | No change: they are local. |
-| Base backups, incremental backups | No change: refused. |
+| Base backups, incremental backups | See [physical-backups.md](physical-backups.md). |
 | `pg_relation_filepath`, error messages, WAL descriptions | No change: they only print a path. |
 | `contrib` | No match. |
 
