@@ -45,6 +45,7 @@ pub struct Credit<'a> {
 pub(crate) struct Usage {
     /// Whether there was any work that is not deferrable.
     pub is_active: bool,
+    /// Excludes [`Work::Deletion`].
     pub cost_bytes: u64,
 }
 
@@ -132,7 +133,10 @@ impl State {
         share.slot_count += slot_count;
         self.slot_count += slot_count;
         self.balance_bytes -= cost_bytes as f64;
-        self.usage.cost_bytes += cost_bytes;
+        // A rate that deletion sustains can be far too high for the next upload.
+        if claim.work != Work::Deletion {
+            self.usage.cost_bytes += cost_bytes;
+        }
         self.usage.is_active |= !claim.work.is_deferrable();
     }
 }
