@@ -11,7 +11,8 @@ use crate::{Pgbench, Server, Session, TrafficReport};
 
 /// Traffic runs this long before each rebuild, to measure the latency without one.
 const CONTROL_INTERVAL: Duration = Duration::from_secs(3);
-const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
+/// Each client loads libraries and plans its statements in this time.
+const WARM_UP_INTERVAL: Duration = Duration::from_secs(4);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECALL: f64 = 0.7;
 const ZIPF_EXPONENT: f64 = 1.05;
@@ -105,7 +106,7 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
     ));
     let mut expected_update_count = initial_update_count;
     if let Some(traffic) = traffic {
-        figures.extend(compute_latencies(&traffic, control_start, &build));
+        figures.extend(compute_latencies(&traffic, control_start, &build, &timeline));
         expected_update_count += traffic.select_script(1).count_transactions() as i64;
     }
     let update_count = count_updates(&mut session)?;
@@ -133,13 +134,17 @@ fn compute_latencies(
     traffic: &TrafficReport,
     control_start: SystemTime,
     build: &BuildMeasurement,
+    timeline: &Timeline,
 ) -> Figures {
+    let publish = (timeline.windows(2).find(|pair| pair[0].0 == "publish"))
+        .map_or(control_start..control_start, |pair| pair[0].1..pair[1].1);
     let mut figures = Figures::new();
     for (script, (name, _)) in SCRIPTS.iter().enumerate() {
         let traffic = traffic.select_script(script);
         for (label, interval) in [
             ("before", control_start..build.interval.start),
             ("during", build.interval.clone()),
+            ("in the publish", publish.clone()),
         ] {
             let p99_ms = traffic.compute_p99_ms(&interval);
             figures.push((format!("{name} p99 {label}, ms"), p99_ms));

@@ -36,25 +36,28 @@ impl Report {
             .collect::<Vec<_>>()
         {
             let name = format!("{case} on {}", self.columns[column]);
-            let figures = measure(column).with_context(|| name.clone())?;
+            let mut figures = measure(column).with_context(|| name.clone())?;
+            figures.retain(|(_, value)| !value.is_nan());
             let texts = (figures.iter())
                 .map(|(figure, value)| format!("{figure}: {}", format_number(*value)));
             eprintln!("{name}: {}", texts.collect::<Vec<_>>().join("; "));
-            for (figure, value) in figures.into_iter().filter(|(_, value)| !value.is_nan()) {
-                self.find_row(case, figure).values[column].push(value);
-            }
+            self.add_figures(case, column, figures);
         }
         Ok(())
     }
 
-    fn find_row(&mut self, case: &str, figure: String) -> &mut Row {
-        match (self.rows.iter()).position(|row| row.case == case && row.figure == figure) {
-            Some(index) => &mut self.rows[index],
-            None => self.rows.push_mut(Row {
-                case: case.to_owned(),
-                figure,
-                values: vec![Vec::new(); self.columns.len()],
-            }),
+    /// A figure that earlier runs lacked gets a row after that of its predecessor.
+    fn add_figures(&mut self, case: &str, column: usize, figures: Figures) {
+        let mut next_index = self.rows.len();
+        for (figure, value) in figures {
+            let is_match = |row: &Row| row.case == case && row.figure == figure;
+            let index = self.rows.iter().position(is_match).unwrap_or_else(|| {
+                let (case, values) = (case.to_owned(), vec![Vec::new(); self.columns.len()]);
+                self.rows.insert(next_index, Row { case, figure, values });
+                next_index
+            });
+            self.rows[index].values[column].push(value);
+            next_index = index + 1;
         }
     }
 
