@@ -64,6 +64,11 @@ unsafe extern "C-unwind" fn build_index(
         let run_build = PREVIOUS_BUILD_HOOK
             .or((*(*index).rd_indam).ambuild)
             .unwrap_unchecked();
+        if is_small_build(table, index) {
+            let result = run_build(table, index, info);
+            flush_index(index);
+            return result;
+        }
         let staged = begin_build(index, (*index).rd_locator);
         let result = run_build(table, index, info);
         if !staged.is_null() {
@@ -71,6 +76,37 @@ unsafe extern "C-unwind" fn build_index(
         }
         result
     }
+}
+
+/// Returns whether the table is so small that WAL costs less than a publish (journal/postgres-misses.md).
+#[pg_guard]
+unsafe extern "C-unwind" fn is_small_build(table: Relation, index: Relation) -> bool {
+    // SAFETY: both relations are open. The lock on the table protects its TOAST table.
+    unsafe {
+        let is_logged = (*(*index).rd_rel).relpersistence as u8 == pg_sys::RELPERSISTENCE_PERMANENT;
+        if !is_logged || !tablespace::is_owned((*index).rd_locator.spcOid) {
+            return false;
+        }
+        let count_blocks = |relation| {
+            pg_sys::RelationGetNumberOfBlocksInFork(relation, pg_sys::ForkNumber::MAIN_FORKNUM)
+        };
+        let mut block_count = count_blocks(table);
+        let toast_oid = (*(*table).rd_rel).reltoastrelid;
+        if toast_oid != pg_sys::Oid::INVALID {
+            let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+            let toast_table = pg_sys::relation_open(toast_oid, lock_mode);
+            block_count = block_count.saturating_add(count_blocks(toast_table));
+            pg_sys::relation_close(toast_table, lock_mode);
+        }
+        block_count < settings::MIN_STAGED_TABLE_BLOCKS.get().unsigned_abs()
+    }
+}
+
+/// Lets other nodes read the whole index once it is exposed, as after a publish (P1).
+#[pg_guard]
+unsafe extern "C-unwind" fn flush_index(index: Relation) {
+    // SAFETY: `index` is open.
+    unsafe { pg_sys::FlushRelationBuffers(index) };
 }
 
 /// Stages the copy of an index from another tablespace to `locator`.

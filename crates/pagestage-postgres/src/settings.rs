@@ -33,6 +33,7 @@ enum PublishModeSetting {
 
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
+pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
@@ -79,6 +80,16 @@ pub fn define_settings() {
         &WARM_NEW_INDEXES,
         GucContext::Postmaster,
         GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"pagestage.min_staged_table_size",
+        c"Size of a table from which the builds of its indexes are staged.",
+        c"",
+        &MIN_STAGED_TABLE_BLOCKS,
+        0,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_BLOCKS,
     );
     GucRegistry::define_enum_guc(
         c"pagestage.publish_mode",

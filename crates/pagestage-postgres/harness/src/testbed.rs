@@ -23,6 +23,7 @@ const TEST_SETTINGS: &str = "
     pagestage.segment_size = 256kB
     pagestage.cache_entries = 32
     pagestage.page_cache_size = 4MB
+    pagestage.min_staged_table_size = 0
     pagestage.staging_quota = 4GB
     pagestage.staging_min_free_space = 0";
 

@@ -39,7 +39,7 @@ pub struct BenchOptions {
     /// this machine].
     #[arg(long)]
     standby_network: Option<String>,
-    /// Rows of the spatial table, and of the table of `--operations scans`.
+    /// Rows of the spatial table, and of the tables of `--operations load,scans`.
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1000..))]
     places: u32,
     /// Rows of the vector table.

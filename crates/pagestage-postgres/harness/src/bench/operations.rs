@@ -10,11 +10,13 @@ use crate::{Pgbench, Server, Session};
 const COMMIT_INTERVAL: Duration = Duration::from_secs(4);
 const PARTITION_COUNT: u32 = 200;
 const ROWS_PER_PARTITION: u32 = 2000;
-const WIDE_ROW_COUNT: u32 = 30_000;
+const WIDE_ROW_COUNT: u32 = 60_000;
 const WIDE_DIMENSION_COUNT: u32 = 1536;
 const REDO_ROW_COUNT: u32 = 2_000_000;
 const REDO_UPDATE_COUNT: u32 = 120_000;
 const REDO_PASS_COUNT: u32 = 3;
+
+const SUM_IDS: &str = "SELECT sum(id) FROM events";
 
 /// The start of a query for the rows of `events`. The arguments of the function follow.
 const EVENT_ROWS: &str = "SELECT id, md5(id::text) AS name, random() AS weight, 0 AS update_count,
@@ -24,7 +26,9 @@ const EVENT_ROWS: &str = "SELECT id, md5(id::text) AS name, random() AS weight, 
 pub enum Operation {
     /// Single-row commits, from one client and from 64.
     Commits,
-    /// COPY, scans, VACUUM, ANALYZE and index scans of a new table.
+    /// COPY into a new table, its first scan and its first VACUUM.
+    Load,
+    /// Sequential, index and bitmap scans, ANALYZE, and VACUUM after scattered deletions.
     Scans,
     /// A scan of vectors that are stored in a TOAST table.
     Toast,
@@ -42,7 +46,8 @@ impl Operation {
         };
         match self {
             Self::Commits => run.measure_commits(server)?,
-            Self::Scans => run.measure_scans(server, options.places)?,
+            Self::Load => run.measure_load(server, options.places)?,
+            Self::Scans => run.measure_scans(options.places)?,
             Self::Toast => run.measure_toast()?,
             Self::Partitions => run.measure_partitions()?,
             Self::Redo => run.measure_redo(server)?,
@@ -61,6 +66,12 @@ struct Run {
 impl Run {
     fn record_time(&mut self, name: &str, start_time: Instant) {
         (self.figures).push((format!("{name}, s"), start_time.elapsed().as_secs_f64()));
+    }
+
+    fn record_size(&mut self) -> Result<()> {
+        let table_bytes: i64 = (self.session).query_value("SELECT pg_table_size('events')")?;
+        (self.figures).push(("size, MB".into(), table_bytes as f64 / 1e6));
+        Ok(())
     }
 
     /// Times `statement` after a checkpoint.
@@ -112,7 +123,7 @@ impl Run {
         self.check_query("SELECT count(*) FROM events", total_count)
     }
 
-    fn measure_scans(&mut self, server: &Server, row_count: u32) -> Result<()> {
+    fn measure_load(&mut self, server: &Server, row_count: u32) -> Result<()> {
         let path = server.get_directory().join("events.copy");
         let rows = format!("{EVENT_ROWS}(1, {row_count}) AS id");
         if !path.exists() {
@@ -120,19 +131,27 @@ impl Run {
             self.session.run_statement(&statement)?;
         }
         let load = format!("COPY events FROM '{}' (FORMAT binary)", path.display());
-        let (sum_ids, id_sum) = ("SELECT sum(id) FROM events", sum_up_to(row_count));
         self.session.run_script(&format!(
             "CREATE TABLE events AS {rows} LIMIT 0; SET max_parallel_workers_per_gather = 0"
         ))?;
         self.time_statement("COPY", &load)?;
-        let table_bytes: i64 = (self.session).query_value("SELECT pg_relation_size('events')")?;
-        (self.figures).push(("size, MB".into(), table_bytes as f64 / 1e6));
-        self.time_query("first scan (hint bits)", sum_ids, id_sum)?;
+        self.record_size()?;
+        self.time_query("first scan (hint bits)", SUM_IDS, sum_up_to(row_count))?;
         (self.session).run_script(&format!("TRUNCATE events; {load}"))?;
         self.time_statement("first VACUUM", "VACUUM events")?;
-        self.time_query("scan", sum_ids, id_sum)?;
+        self.check_query(SUM_IDS, sum_up_to(row_count))
+    }
+
+    fn measure_scans(&mut self, row_count: u32) -> Result<()> {
+        self.session.run_script(&format!(
+            "CREATE TABLE events AS {EVENT_ROWS}(1, {row_count}) AS id; VACUUM events;
+             SET max_parallel_workers_per_gather = 0"
+        ))?;
+        let id_sum = sum_up_to(row_count);
+        self.record_size()?;
+        self.time_query("scan", SUM_IDS, id_sum)?;
         (self.session).run_statement("SET max_parallel_workers_per_gather = 4")?;
-        self.time_query("parallel scan", sum_ids, id_sum)?;
+        self.time_query("parallel scan", SUM_IDS, id_sum)?;
         self.time_statement("ANALYZE", "ANALYZE events")?;
         self.measure_scattered_access(id_sum)
     }
@@ -154,7 +173,7 @@ impl Run {
         self.time_query("bitmap scan", &other_query, other_expected)?;
         (self.session).run_script(&format!("DELETE FROM events WHERE {predicate}; RESET ALL"))?;
         self.time_statement("VACUUM after DELETE", "VACUUM (INDEX_CLEANUP on) events")?;
-        self.check_query("SELECT sum(id) FROM events", id_sum - expected)
+        self.check_query(SUM_IDS, id_sum - expected)
     }
 
     fn measure_toast(&mut self) -> Result<()> {
@@ -166,6 +185,7 @@ impl Run {
                    FROM generate_series(2, {WIDE_DIMENSION_COUNT})) AS source;
              VACUUM events"
         ))?;
+        self.record_size()?;
         let query = "SELECT sum((subvector(embedding, 1, 1)::real[])[1]::int) FROM events";
         self.time_query("scan", query, sum_up_to(WIDE_ROW_COUNT))
     }

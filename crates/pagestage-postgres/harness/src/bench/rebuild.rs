@@ -106,7 +106,12 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
     ));
     let mut expected_update_count = initial_update_count;
     if let Some(traffic) = traffic {
-        figures.extend(compute_latencies(&traffic, control_start, &build, &timeline));
+        figures.extend(compute_latencies(
+            &traffic,
+            control_start,
+            &build,
+            &timeline,
+        ));
         expected_update_count += traffic.select_script(1).count_transactions() as i64;
     }
     let update_count = count_updates(&mut session)?;

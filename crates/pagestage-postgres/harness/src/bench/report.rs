@@ -53,7 +53,14 @@ impl Report {
             let is_match = |row: &Row| row.case == case && row.figure == figure;
             let index = self.rows.iter().position(is_match).unwrap_or_else(|| {
                 let (case, values) = (case.to_owned(), vec![Vec::new(); self.columns.len()]);
-                self.rows.insert(next_index, Row { case, figure, values });
+                self.rows.insert(
+                    next_index,
+                    Row {
+                        case,
+                        figure,
+                        values,
+                    },
+                );
                 next_index
             });
             self.rows[index].values[column].push(value);

@@ -19,6 +19,7 @@ const SUBJECT_SETTINGS: &str = "
     pagestage.cache_entries = 32
     pagestage.max_relations = 4096
     pagestage.segment_size = 256kB
+    pagestage.min_staged_table_size = 0
     pagestage.staging_min_free_space = 0
     pagestage.staging_quota = 1GB";
 

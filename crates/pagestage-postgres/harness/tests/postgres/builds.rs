@@ -131,6 +131,45 @@ fn settings_select_logged_fenced_and_streamed_builds() -> Result<()> {
 }
 
 #[test]
+fn index_of_a_small_table_is_logged_and_is_visible_only_whole() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("pagestage.min_staged_table_size = 256kB")?;
+    session.run_script(
+        "CREATE TABLE small AS SELECT * FROM items LIMIT 1000;
+         CREATE TABLE wide (id int, body text STORAGE EXTERNAL);
+         INSERT INTO wide SELECT id, repeat(name, 200) FROM items LIMIT 100;
+         CREATE INDEX CONCURRENTLY logged ON small USING spgist (name)",
+    )?;
+    assert_eq!(session.get_statistic("committed_builds")?, 0);
+    // SP-GiST builds in shared buffers, and its first pages are not empty.
+    let number: i64 = session.query_value("SELECT pagestage_relation_number('logged')::bigint")?;
+    let export_path = testbed.directory.get_path().join("export");
+    run_command(
+        create_command("pagestage")
+            .args(["relation", "export", "--database=0"])
+            .arg(format!("--relation={number}"))
+            .arg("--cluster")
+            .arg(testbed.cluster.get_directory())
+            .arg("--output")
+            .arg(&export_path),
+    )?;
+    let pages = std::fs::read(export_path)?;
+    assert!(pages.len() > 4 * 8192 && pages.chunks(8192).all(|page| page != [0; 8192]));
+
+    let visible = testbed.list_visible_relations()?;
+    session.expect_error("CREATE UNIQUE INDEX CONCURRENTLY ON small ((id % 999))")?;
+    session.run_statement("CHECKPOINT")?;
+    assert_eq!(testbed.list_visible_relations()?, visible);
+
+    // The size of a table includes that of its TOAST table.
+    session.run_statement("CREATE INDEX ON wide (id)")?;
+    assert_eq!(session.get_statistic("committed_builds")?, 1);
+    testbed.server.kill_and_restart()?;
+    let row_count = (testbed.connect()?).compare_scans("logged", "small WHERE name > ''")?;
+    assert_eq!(row_count, 1000);
+    testbed.check_consistency()
+}
+
+#[test]
 fn another_node_reads_the_index_when_the_statement_returns() -> Result<()> {
     let (testbed, mut session) = start_with_items("")?;
     session.run_script("CREATE INDEX local ON items (name) TABLESPACE pg_default; CHECKPOINT; CREATE INDEX staged ON items (name)")?;

@@ -25,7 +25,8 @@ fn list_changed_lines(differences: &str) -> impl Iterator<Item = &str> {
 #[test]
 fn regression_suite_passes() -> Result<()> {
     let mut testbed = Testbed::create(
-        "shared_buffers = 8MB\npagestage.cache_entries = 128\ncheckpoint_timeout = 30s",
+        "shared_buffers = 8MB\npagestage.cache_entries = 128\ncheckpoint_timeout = 30s
+         pagestage.min_staged_table_size = 0",
     )?;
     testbed.start_server()?;
     // These are the settings of the database that pg_regress would create.
