@@ -91,6 +91,30 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+/// Truncations of one fork between rewrites, which [`generate_operation`] rarely combines.
+fn generate_truncation_operation() -> impl Strategy<Value = Operation> {
+    let (fork, block) = (0, 0..MAX_BLOCKS);
+    let change = prop_oneof![
+        (block.clone(), vec(1..20u8, 2..5)).prop_map(move |(first_block, fills)| Change::Write {
+            fork,
+            first_block,
+            fills
+        }),
+        Just(Change::Extend {
+            fork,
+            block_count: MAX_BLOCKS
+        }),
+        block.prop_map(move |block_count| Change::Truncate { fork, block_count }),
+    ];
+    prop_oneof![
+        8 => change.prop_map(Operation::Change),
+        4 => Just(Operation::AdvanceHorizon { lag: 0 }),
+        1 => Just(Operation::BeginRewrite),
+        1 => Just(Operation::EndRewrite { extent_mask: u8::MAX }),
+        2 => Just(Operation::Reclaim),
+    ]
+}
+
 #[derive(Debug, Clone, PartialEq)]
 struct ModelRelation {
     id: RelationId,
@@ -419,6 +443,19 @@ impl Model {
     }
 }
 
+fn check_operations(operations: impl IntoIterator<Item = (u64, Operation)>) {
+    let model = Model {
+        replica: Replica::new(),
+        catalog: Catalog::new(),
+        history: vec![Catalog::new()],
+        builds: BTreeMap::new(),
+        horizon_lsn: Lsn(0),
+        end_command: None,
+    };
+    let run_operation = |model: Model, (number, operation)| model.run_operation(number, operation);
+    (operations.into_iter().fold(model, run_operation)).check_every_lsn();
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -426,15 +463,14 @@ proptest! {
     fn every_read_matches_the_model_or_reports_reclaimed_history(
         operations in vec((0..NUMBER_COUNT, generate_operation()), 1..150),
     ) {
-        let model = Model {
-            replica: Replica::new(),
-            catalog: Catalog::new(),
-            history: vec![Catalog::new()],
-            builds: BTreeMap::new(),
-            horizon_lsn: Lsn(0),
-            end_command: None,
-        };
-        let run_operation = |model: Model, (number, operation)| model.run_operation(number, operation);
-        operations.into_iter().fold(model, run_operation).check_every_lsn();
+        check_operations(operations);
+    }
+
+    #[test]
+    fn truncations_mask_the_extents_of_earlier_rewrites(
+        operations in vec(generate_truncation_operation(), 40..80),
+    ) {
+        let operations = [Operation::Create(Visibility::Public)].into_iter().chain(operations);
+        check_operations(operations.map(|operation| (0, operation)));
     }
 }
