@@ -15,7 +15,15 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("protocol types serialize into a Vec without error");
+    assert!(
+        try_encode_to(value, output),
+        "protocol types serialize into a Vec without error"
+    );
+}
+
+/// Writes the encoding of `value`, and returns false if `output` fails.
+pub fn try_encode_to<T: Serialize + ?Sized>(value: &T, output: impl std::io::Write) -> bool {
+    postcard::to_io(value, output).is_ok()
 }
 
 /// Returns the encoding of `value`.

@@ -29,3 +29,13 @@ pub fn limit_heap_arenas() {
         unsafe { libc::mallopt(libc::M_ARENA_MAX, arena_count as libc::c_int) };
     }
 }
+
+/// Returns the free pages of the process's heap to the kernel. glibc otherwise keeps all that lie
+/// below a live allocation. It blocks the allocations of each arena in turn, so call it rarely.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `malloc_trim` has no precondition, is thread-safe, and touches no live allocation.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

@@ -58,7 +58,7 @@ pub mod testing;
 mod tests;
 mod writeback;
 
-pub use allocator::{limit_heap_arenas, limit_retained_heap};
+pub use allocator::{limit_heap_arenas, limit_retained_heap, release_free_memory};
 pub use bytes::SharedBytes;
 pub use event::Event;
 pub use exit_flag::{ExitFlag, ExitWatch};

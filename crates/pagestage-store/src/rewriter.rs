@@ -24,9 +24,6 @@ use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
 use crate::service::Service;
 
-/// Extents of one rewrite that are in flight. Their holders' credits pace them (R6).
-const WORKER_COUNT: usize = 4;
-
 /// After this long, a rewrite commits the extents that are durable and leaves the rest to the next.
 const TIME_SLICE: Duration = Duration::from_secs(30);
 
@@ -37,7 +34,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Minimum ratio of the time until a database's next scan to the duration of one that found nothing.
-const SCAN_IDLE_FACTOR: u32 = 50;
+const SCAN_IDLE_FACTOR: u32 = 20;
 
 /// Limit of the delay after failures, which doubles with each.
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
@@ -109,7 +106,7 @@ impl Schedule {
     }
 }
 
-/// Runs one rewrite of each relation that is due. Returns whether one has committed, and fails if
+/// Runs the rewrites that one scan finds due. Returns whether one has committed, and fails if
 /// all have failed.
 fn rewrite_database(service: &Service, replica: &DatabaseReplica) -> Result<bool, StoreError> {
     // This thread runs all rewrites of this leader, so an open one has been abandoned.
@@ -245,7 +242,7 @@ fn upload_ranges(
     };
     let (mut extents, mut first_error) = (Vec::new(), None);
     thread::scope(|scope| {
-        for sender in std::iter::repeat_n(sender, WORKER_COUNT.min(plan.count_ranges())) {
+        for sender in std::iter::repeat_n(sender, config.worker_count.min(plan.count_ranges())) {
             let builder = thread::Builder::new().name("rewrite".into());
             if let Err(error) = builder.spawn_scoped(scope, || run_worker(sender)) {
                 first_error.get_or_insert(build_unavailable_error(error));

@@ -37,12 +37,17 @@ const IDLE_TIME_FACTOR: u32 = 50;
 /// node's log, which all databases share, and must not rewrite a large catalog each time.
 const REQUESTED_CHECKPOINT_RATE: f64 = (2 << 20) as f64;
 
+/// Free memory is released when the catalog has shrunk by half and by this, as it does after a load.
+const MIN_RELEASED_BYTES: u64 = 16 << 20;
+
 /// What the last checkpoint covered and cost.
 #[derive(Debug)]
 pub(super) struct CheckpointHistory {
     end_time: Instant,
     duration: Duration,
     file_bytes: u64,
+    /// The highest `file_bytes` since free memory was last released.
+    peak_file_bytes: u64,
     appended_page_bytes: u64,
 }
 
@@ -52,6 +57,7 @@ impl Default for CheckpointHistory {
             end_time: Instant::now(),
             duration: Duration::ZERO,
             file_bytes: 0,
+            peak_file_bytes: 0,
             appended_page_bytes: 0,
         }
     }
@@ -183,9 +189,9 @@ impl Storage {
         // A power loss must not leave a checkpoint whose images, or their directory entries, are lost.
         self.sync_images(version)?;
         let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
-        let encoded = format::encode_state(&version.state);
         // A partial file would keep the last free space from the log, which needs it for drops (R5).
-        self.write_synced_file(&temporary_path, &encoded)
+        let file_bytes = self
+            .write_synced_file(&temporary_path, &version.state)
             .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
         if history.file_bytes == 0 {
@@ -205,8 +211,14 @@ impl Storage {
         self.durable_index
             .store(version.state.applied_index, Ordering::Release);
         self.is_checkpoint_requested.store(false, Ordering::Relaxed);
-        let (end_time, file_bytes) = (Instant::now(), encoded.len() as u64);
+        let end_time = Instant::now();
+        let mut peak_file_bytes = history.peak_file_bytes.max(file_bytes);
+        if peak_file_bytes > 2 * file_bytes + MIN_RELEASED_BYTES {
+            pagestage_shmem::release_free_memory();
+            peak_file_bytes = file_bytes;
+        }
         *history = CheckpointHistory {
+            peak_file_bytes,
             end_time,
             duration: end_time - start_time,
             file_bytes,
@@ -219,24 +231,26 @@ impl Storage {
     }
 
     /// Syncs after each chunk, so that a large file does not delay the log's fsyncs, and so that
-    /// a power loss after the rename cannot expose a partial file.
-    fn write_synced_file(&self, path: &Path, contents: &[u8]) -> StorageResult<()> {
+    /// a power loss after the rename cannot expose a partial file. Returns the file's size.
+    fn write_synced_file(&self, path: &Path, state: &State) -> StorageResult<u64> {
         let file = DurableFile::open(
             path,
             File::options().write(true).create(true).truncate(true),
         )
         .with_path("create", path)?;
         let chunk_bytes = self.config.write_back_size.as_u64() as usize;
-        for (index, chunk) in contents.chunks(chunk_bytes).enumerate() {
+        let mut offset = 0;
+        format::write_state(state, chunk_bytes, |chunk| {
             check_io("database.checkpoint.write")
-                .and_then(|()| file.write_all_at(chunk, (index * chunk_bytes) as u64))
+                .and_then(|()| file.write_all_at(chunk, offset))
                 .with_path("write", path)?;
+            offset += chunk.len() as u64;
             self.run_sync(|| {
                 check_io("database.checkpoint.fsync")
                     .and_then(|()| file.sync_data())
                     .with_path("sync", path)
-            })?;
-        }
-        Ok(())
+            })
+        })?;
+        Ok(offset)
     }
 }

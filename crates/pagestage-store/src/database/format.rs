@@ -6,10 +6,11 @@
 //!
 //! The body is the catalog, followed by the extents of its rewrites.
 
-use std::io::Read;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
-use pagestage_proto::{DatabaseId, Lsn, decode};
+use pagestage_proto::{DatabaseId, Lsn, decode, try_encode_to};
+use serde::Serialize;
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::header::{Magic, OLDEST_FORMAT_VERSION, encode_header, read_array, read_header};
@@ -19,21 +20,73 @@ use super::state::State;
 
 const STATE_MAGIC: &Magic = b"PGSTSTAT";
 
-pub(super) fn encode_state(state: &State) -> Vec<u8> {
-    let mut output = encode_header(STATE_MAGIC);
-    let fields = output.len()..output.len() + size_of::<u64>() + size_of::<u32>();
-    output.resize(fields.end, 0);
-    pagestage_proto::encode_into(&(state, state.list_rewrites()), &mut output);
-    let body = &output[fields.end..];
-    let (length, checksum) = (
-        (body.len() as u64).to_le_bytes(),
-        crc32c::crc32c(body).to_le_bytes(),
-    );
-    output[fields].copy_from_slice(&[length.as_slice(), &checksum].concat());
-    output
+/// Passes a stream to `write_chunk` in chunks of at least `chunk_bytes`.
+struct ChunkWriter<F> {
+    buffer: Vec<u8>,
+    chunk_bytes: usize,
+    write_chunk: F,
+    /// The serializer does not return the error of a write.
+    result: StorageResult<()>,
 }
 
-/// Reads exactly the bytes that [`encode_state`] produced for `database`.
+impl<F: FnMut(&[u8]) -> StorageResult<()>> Write for ChunkWriter<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= self.chunk_bytes {
+            self.flush()?;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() && self.result.is_ok() {
+            self.result = (self.write_chunk)(&self.buffer);
+        }
+        self.buffer.clear();
+        (self.result.is_ok().then_some(())).ok_or(io::ErrorKind::Other.into())
+    }
+}
+
+/// Passes `prefix` and the encoding of `body` to `write_chunk`.
+fn write_chunks(
+    prefix: Vec<u8>,
+    body: &impl Serialize,
+    chunk_bytes: usize,
+    write_chunk: impl FnMut(&[u8]) -> StorageResult<()>,
+) -> StorageResult<()> {
+    let mut writer = ChunkWriter {
+        buffer: prefix,
+        chunk_bytes,
+        write_chunk,
+        result: Ok(()),
+    };
+    let is_complete = try_encode_to(body, &mut writer) && writer.flush().is_ok();
+    writer.result?;
+    assert!(is_complete, "a catalog serializes without error");
+    Ok(())
+}
+
+/// Passes the encoding of `state` to `write_chunk`. It encodes the body twice, first for its length
+/// and checksum, because a copy in memory would double that of the replica.
+pub(super) fn write_state(
+    state: &State,
+    chunk_bytes: usize,
+    write_chunk: impl FnMut(&[u8]) -> StorageResult<()>,
+) -> StorageResult<()> {
+    let body = (state, state.list_rewrites());
+    let (mut length, mut checksum) = (0u64, 0);
+    write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
+        length += chunk.len() as u64;
+        checksum = crc32c::crc32c_append(checksum, chunk);
+        Ok(())
+    })?;
+    let mut prefix = encode_header(STATE_MAGIC);
+    prefix.extend(length.to_le_bytes());
+    prefix.extend(checksum.to_le_bytes());
+    write_chunks(prefix, &body, chunk_bytes, write_chunk)
+}
+
+/// Reads exactly the bytes that [`write_state`] produced for `database`.
 pub(super) fn read_state(
     input: &mut impl Read,
     database: DatabaseId,
@@ -98,7 +151,12 @@ mod tests {
 
     #[test]
     fn every_bit_flip_and_truncation_is_reported_as_corruption() {
-        let encoded = encode_state(&State::new(DATABASE));
+        let mut encoded = Vec::new();
+        write_state(&State::new(DATABASE), 3, |chunk| {
+            encoded.extend(chunk);
+            Ok(())
+        })
+        .unwrap();
         assert_eq!(decode_state(&encoded).unwrap().database, DATABASE);
         for bit in 0..encoded.len() * 8 {
             let mut damaged = encoded.clone();

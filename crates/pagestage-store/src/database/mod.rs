@@ -310,11 +310,9 @@ impl Database {
         generations.filter_map(get_manifest).collect()
     }
 
-    /// Yields the next rewrite of each relation whose cold pages are due (R10). Each is planned when
-    /// it is requested, with a scan of that relation's logged images.
+    /// Yields the rewrites of cold pages that are due (R10). It scans all logged images.
     pub fn iter_rewrite_plans(&self) -> impl Iterator<Item = RewritePlan<'_>> {
-        let relations = Vec::from_iter(self.storage.get_version().state.relations.keys().copied());
-        (relations.into_iter()).filter_map(|id| RewritePlan::find_due(&self.storage, id))
+        rewrite_plan::iter_plans(&self.storage)
     }
 
     /// Returns the rewrite that has begun and not ended.

@@ -23,8 +23,11 @@ use super::view::View;
 /// therefore causes the rewriting of at most this many.
 const MAX_WRITE_AMPLIFICATION: u32 = 8;
 
-/// Most ranges that one rewrite stores, and most that it removes.
+/// Most ranges that one rewrite stores.
 const MAX_REWRITE_RANGES: usize = 1024;
+
+/// Most ranges that one scan of a relation selects, before other relations get their turn.
+const MAX_SCAN_RANGES: usize = 8 * MAX_REWRITE_RANGES;
 
 /// A relation that is being written waits until its extents divided by this are due. Each rewrite
 /// has its own files on every holder, so a large relation must not consist of small ones.
@@ -54,7 +57,7 @@ fn select_ranges(
     let get_start = |fork, block: BlockNumber| (fork, block.0 - block.0 % range_size);
     let (mut ranges, mut cold_count) = (Vec::new(), 0);
     let mut images = relation.iter_image_lifetimes().peekable();
-    while ranges.len() < MAX_REWRITE_RANGES
+    while ranges.len() < MAX_SCAN_RANGES
         && let Some((first, _)) = images.peek()
     {
         let start = get_start(first.fork, first.block);
@@ -79,8 +82,54 @@ fn select_ranges(
     }
     if cold_count < range_size || ranges.len() < min_range_count.min(MAX_REWRITE_RANGES) {
         ranges.clear();
+    } else if ranges.len() > MAX_REWRITE_RANGES {
+        // The next scan decides whether the remainder is worth a rewrite.
+        ranges.truncate(ranges.len() - ranges.len() % MAX_REWRITE_RANGES);
     }
     ranges
+}
+
+/// The result of one scan of a relation.
+struct DueRanges {
+    relation: RelationId,
+    range_size: u32,
+    /// Whether `starts` are due at the pinned LSN.
+    is_pinned: bool,
+    starts: Vec<RangeStart>,
+    truncated_ranges: Vec<RangeVersion>,
+}
+
+fn find_due_ranges(storage: &Storage, id: RelationId) -> Option<DueRanges> {
+    let state = &storage.get_version().state;
+    let relation = (state.get_relation(id)).filter(|relation| relation.dropped_lsn.is_none())?;
+    let range_size = (relation.cold.get_range_size()).unwrap_or(storage.config.extent_page_count);
+    let min_range_count = match relation.is_modified_after(state.horizon_lsn) {
+        true => relation.cold.count_extents() / MIN_REWRITE_DIVISOR,
+        false => 0,
+    };
+    let lsns = relation.list_rewrite_lsns(state.horizon_lsn);
+    let select_at = |lsn: &Lsn| select_ranges(relation, *lsn, range_size, min_range_count);
+    let (is_pinned, starts) = (lsns.iter())
+        .map(|lsn| (Some(lsn) != lsns.last(), select_at(lsn)))
+        .find(|(_, starts)| !starts.is_empty())
+        .unwrap_or_default();
+    Some(DueRanges {
+        relation: id,
+        range_size,
+        is_pinned,
+        starts,
+        truncated_ranges: relation.list_truncated_ranges(*lsns.last()?, MAX_SCAN_RANGES),
+    })
+}
+
+/// Yields the rewrites that are due. Each is planned when it is requested.
+pub(super) fn iter_plans(storage: &Storage) -> impl Iterator<Item = RewritePlan<'_>> {
+    let relations = Vec::from_iter(storage.get_version().state.relations.keys().copied());
+    (relations.into_iter())
+        .filter_map(|id| find_due_ranges(storage, id))
+        .flat_map(move |mut due| {
+            std::iter::from_fn(move || RewritePlan::take_next(storage, &mut due))
+        })
 }
 
 /// Returns `version` with only the image files that `ranges` of `relation` use. Compaction can
@@ -125,34 +174,23 @@ pub struct RewritePlan<'a> {
 }
 
 impl<'a> RewritePlan<'a> {
-    /// Returns the rewrite of relation `id` that is due, if any.
-    pub(super) fn find_due(storage: &'a Storage, id: RelationId) -> Option<Self> {
-        let version = storage.get_version();
-        let horizon_lsn = version.state.horizon_lsn;
-        let relation =
-            (version.state.get_relation(id)).filter(|relation| relation.dropped_lsn.is_none())?;
-        let range_size =
-            (relation.cold.get_range_size()).unwrap_or(storage.config.extent_page_count);
-        let min_range_count = match relation.is_modified_after(horizon_lsn) {
-            true => relation.cold.count_extents() / MIN_REWRITE_DIVISOR,
-            false => 0,
-        };
-        let lsns = relation.list_rewrite_lsns(horizon_lsn);
-        let select_at = |lsn: &Lsn| select_ranges(relation, *lsn, range_size, min_range_count);
-        let (is_pinned, starts) = (lsns.iter())
-            .map(|lsn| (Some(lsn) != lsns.last(), select_at(lsn)))
-            .find(|(_, starts)| !starts.is_empty())
-            .unwrap_or_default();
-        let truncated_ranges = relation.list_truncated_ranges(*lsns.last()?, MAX_REWRITE_RANGES);
+    /// Plans the next rewrite of `due`, at the current horizon, which the begin command needs.
+    fn take_next(storage: &'a Storage, due: &mut DueRanges) -> Option<Self> {
+        let (id, range_size) = (due.relation, due.range_size);
+        let starts = Vec::from_iter(due.starts.drain(..due.starts.len().min(MAX_REWRITE_RANGES)));
+        let truncated_ranges = std::mem::take(&mut due.truncated_ranges);
         if starts.is_empty() && truncated_ranges.is_empty() {
             return None;
         }
-
-        // The horizon may have advanced during the scan, and the begin command needs the current one.
         let version = storage.get_version();
-        let relation = version.state.get_relation(id)?;
+        let relation =
+            (version.state.get_relation(id)).filter(|found| found.dropped_lsn.is_none())?;
         let lsns = relation.list_rewrite_lsns(version.state.horizon_lsn);
-        let lsn = *if is_pinned { lsns.first() } else { lsns.last() }?;
+        let lsn = *if due.is_pinned {
+            lsns.first()
+        } else {
+            lsns.last()
+        }?;
         let to_range = |(fork, first_block): RangeStart| {
             let fork_size = relation.get_fork_size(fork, lsn)?;
             let end_block = fork_size.min(first_block.saturating_add(range_size));

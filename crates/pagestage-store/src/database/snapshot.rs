@@ -29,6 +29,9 @@ type ImageMask = u128;
 /// Images that are read or written at a time.
 const BATCH_IMAGE_COUNT: usize = ImageMask::BITS as usize;
 
+/// Bytes of the catalog that are written at a time.
+const CATALOG_CHUNK_BYTES: usize = 1 << 20;
+
 /// Stands for the path in errors about the stream.
 const STREAM_NAME: &str = "the snapshot stream";
 
@@ -65,10 +68,10 @@ impl Snapshot {
         mut output: impl Write,
     ) -> Result<(), StorageError> {
         let (state, path) = (&self.version.state, Path::new(STREAM_NAME));
-        output
-            .write_all(&format::encode_state(state))
-            .and_then(|()| output.flush())
-            .with_path("write", path)?;
+        format::write_state(state, CATALOG_CHUNK_BYTES, |chunk| {
+            output.write_all(chunk).with_path("write", path)
+        })?;
+        output.flush().with_path("write", path)?;
         // The receiver reads no image before it has written every mask.
         let masks = iter_batches(state)
             .map(|_| read_array(&mut requests, path).map(ImageMask::from_le_bytes))

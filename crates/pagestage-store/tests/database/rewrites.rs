@@ -59,6 +59,21 @@ fn pages_behind_the_horizon_leave_the_image_files_and_snapshots() {
 }
 
 #[test]
+fn large_relation_takes_several_rewrites() {
+    let mut replica = Replica::new();
+    let fills = Vec::from_iter((0..4200u32).map(|block| (block % 512 / 511) as u8));
+    let relation = replica.create_relation(1, &fills);
+    assert_eq!(settle_replica(&mut replica), 4200);
+    let manifests = replica.database.list_retained_builds();
+    let extent_counts = manifests.iter().map(|(_, manifest)| manifest.extents.len());
+    assert_eq!(Vec::from_iter(extent_counts), [1024, 1024, 52]);
+    assert_eq!(
+        replica.read_latest(relation, 2000..2256).unwrap(),
+        fills[2000..2256]
+    );
+}
+
+#[test]
 fn small_relation_and_range_in_the_middle_of_a_pass_stay_logged() {
     let mut replica = create_replica();
     replica.create_relation(1, &FILLS[..15]);
