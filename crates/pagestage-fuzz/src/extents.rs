@@ -78,7 +78,9 @@ fn check_extent(extent: &[u8]) {
     let frames = index
         .locate_blocks(header.first_block, header.block_count)
         .unwrap();
-    let images = frames.to_images(&extent[frames.bytes.clone()]).unwrap();
+    let Ok(images) = frames.to_images(&extent[frames.bytes.clone()]) else {
+        return assert!(!is_verified);
+    };
     assert_eq!(images.len(), header.block_count as usize);
     let is_decoded = images.iter().all(|image| image.decompress().is_some());
     assert_eq!(is_decoded, is_verified);
