@@ -25,6 +25,7 @@ pub const PROCESS_FAULT_POINTS: &[&str] = &[
     "manager.page_cache.write_invalidated",
     "manager.page_cache.write_logged",
     "manager.page_cache.fill_fetched",
+    "manager.page_cache.entry_claimed",
     "manager.page_cache.ticket_stored",
     "manager.page_cache.fill_checked",
     "manager.page_cache.file_written",

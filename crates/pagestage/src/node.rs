@@ -333,7 +333,7 @@ impl Node {
         }
         self.log.close();
         self.mailboxes.wake_all();
-        self.page_cache.wake_reclaimer();
+        self.page_cache.wake_threads();
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -20,10 +20,11 @@ use crate::history::{Blocks, Operation};
 const FILL_FETCHED_POINT: &str = "manager.page_cache.fill_fetched";
 
 /// The steps of a fill and of a write through the cache.
-const UPDATE_POINTS: [&str; 6] = [
+const UPDATE_POINTS: [&str; 7] = [
     "manager.page_cache.write_invalidated",
     "manager.page_cache.write_logged",
     FILL_FETCHED_POINT,
+    "manager.page_cache.entry_claimed",
     "manager.page_cache.ticket_stored",
     "manager.page_cache.fill_checked",
     "manager.page_cache.file_written",

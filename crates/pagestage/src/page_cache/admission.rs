@@ -18,6 +18,8 @@ pub(super) enum Origin {
     Miss,
     /// L3: a miss of these pages would wait for the log.
     Write,
+    /// Warming, or a miss that was admitted when it was queued.
+    Background,
 }
 
 /// The decision about the pages of one chunk.
@@ -63,6 +65,12 @@ impl MissHistory {
 }
 
 impl PageCache {
+    /// Returns whether `blocks`, which are not being cached, have missed before.
+    pub(super) fn record_miss(&self, fork: ForkId, blocks: Range<u32>) -> bool {
+        let limit_pages = self.usage.limit_pages.load(SeqCst);
+        (self.miss_history).record_miss(fork, blocks, limit_pages as u64)
+    }
+
     pub(super) fn admit_pages(
         &self,
         key: ChunkKey,
@@ -82,9 +90,7 @@ impl PageCache {
         let is_full = usage.resident_pages.load(SeqCst) + added_count > target_pages
             || self.index.is_nearly_crowded();
         let needs_second_miss = is_full && origin == Origin::Miss;
-        if needs_second_miss
-            && !(self.miss_history).record_miss(key.fork, blocks, limit_pages as u64)
-        {
+        if needs_second_miss && !self.record_miss(key.fork, blocks) {
             return Admission::Refused;
         }
         let used_pages = usage.count_used_pages() + added_count;

@@ -7,9 +7,9 @@ use std::path::Path;
 use pagestage_fault::{check_io, hit};
 use pagestage_proto::PageHash;
 
-use super::handle::ChunkWords;
 use super::index::{CHUNK_PAGES, STALE_WORD, get_page_bit, split_into_chunks};
 use super::reclaimer::punch_hole;
+use super::update::ChunkWords;
 use super::{ForkId, PageCache};
 use crate::staging::segment::{Run, convert_to_bytes};
 use crate::statistics::Statistic;

@@ -73,11 +73,7 @@ impl OpenFiles {
         run: &Run,
         mode: OpenMode,
     ) -> io::Result<&File> {
-        let unlink_count = cache.file_state.unlink_count.load(SeqCst);
-        if unlink_count != self.observed_unlink_count {
-            self.observed_unlink_count = unlink_count;
-            self.close_unlinked_files();
-        }
+        self.close_unlinked_files(cache);
         self.files.try_get_or_insert((fork, run.segment), || {
             check_io("manager.page_cache.open")?;
             OpenOptions::new()
@@ -96,8 +92,17 @@ impl OpenFiles {
     }
 
     /// Other processes could not read what this one writes to a deleted or replaced file.
+    #[inline]
+    pub fn close_unlinked_files(&mut self, cache: &PageCache) {
+        let unlink_count = cache.file_state.unlink_count.load(SeqCst);
+        if unlink_count != self.observed_unlink_count {
+            self.observed_unlink_count = unlink_count;
+            self.retain_linked_files();
+        }
+    }
+
     #[cold]
-    fn close_unlinked_files(&mut self) {
+    fn retain_linked_files(&mut self) {
         let is_linked = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
         let unlinked = self.files.iter().filter(|(_, file)| !is_linked(file));
         for key in Vec::from_iter(unlinked.map(|(key, _)| *key)) {

@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::ops::{Deref, Range};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use arrayvec::ArrayVec;
 use pagestage_fault::{Mutation, check_io, hit, is_mutated};
@@ -16,24 +17,28 @@ use rustix::io::Errno;
 use super::admission::{Admission, Origin};
 use super::files::OpenFiles;
 use super::index::{
-    CHUNK_PAGES, ChunkKey, EMPTY_WORD, PageMask, STALE_WORD, Slot, get_page_bit, has_hash,
-    split_into_chunks,
+    CHUNK_PAGES, ChunkKey, EMPTY_WORD, STALE_WORD, Slot, get_page_bit, has_hash, split_into_chunks,
 };
+use super::update::ChunkWords;
 use super::{Fill, ForkId, PageCache};
 use crate::staging::file::{OpenMode, read_vectored_at, write_vectored_at};
-use crate::staging::segment::Run;
+use crate::staging::segment::{MAX_RUN_BLOCKS, Run};
 use crate::statistics::Statistic;
 
-/// A word for each page of a chunk, by index in the chunk.
-pub(super) type ChunkWords = [u64; CHUNK_PAGES as usize];
+type ChunkPages<'a> = ArrayVec<&'a Page, { CHUNK_PAGES as usize }>;
+
+/// Fills with less than this time per page between them go through the queue. Writing a page that
+/// is new to the file takes 2 to 15 microseconds.
+const MAX_QUEUED_INTERVAL: Duration = Duration::from_micros(500);
 
 /// The kernel's read-ahead serves longer prefetches, which are parts of a scan.
 const MAX_ADVISED_BLOCKS: usize = 3;
 
 pub(crate) struct CacheHandle {
-    cache: PageCache,
+    pub(super) cache: PageCache,
     slot_index: usize,
     files: Mutex<OpenFiles>,
+    last_fill_time: Mutex<Option<Instant>>,
 }
 
 /// An announced write. Dropping it leaves its pages invalidated.
@@ -71,6 +76,7 @@ impl CacheHandle {
             cache: cache.clone(),
             slot_index,
             files: Mutex::new(OpenFiles::new(max_open_files)),
+            last_fill_time: Mutex::default(),
         }
     }
 
@@ -88,13 +94,13 @@ impl CacheHandle {
             return Some(blocks);
         }
         let mut missing = None;
-        for (key, blocks) in split_into_chunks(fork, blocks) {
-            let pages = &mut pages[(blocks.start - first_block) as usize..][..blocks.len()];
-            let hit_mask = (self.cache.index.find_chunk(key))
-                .map_or(0, |slot| self.read_chunk(slot, key, blocks.clone(), pages));
-            blocks
-                .filter(|block| hit_mask & get_page_bit(*block) == 0)
-                .for_each(|block| extend_span(&mut missing, block));
+        for run in (self.cache.segments).split_blocks(fork.fork, blocks, MAX_RUN_BLOCKS) {
+            self.read_cached_pages(
+                fork,
+                &run,
+                &mut pages[run.get_indexes(first_block)],
+                &mut missing,
+            );
         }
         let miss_count = missing.as_ref().map_or(0, Range::len);
         self.add_statistic(Statistic::PageCacheHits, pages.len() - miss_count);
@@ -135,6 +141,11 @@ impl CacheHandle {
         self.store_pages(fill, pages, Origin::Miss);
     }
 
+    /// Like [`Self::complete_fill`], for pages that no query waits for and that must be cached.
+    pub fn complete_warming(&self, fill: &Fill, pages: &[impl Deref<Target = Page>]) {
+        self.store_pages(fill, pages, Origin::Background);
+    }
+
     /// Precedes a change of `blocks` in their source. A handle has one write at a time.
     pub fn begin_write(&self, fork: ForkId, blocks: Range<u32>) -> PendingWrite<'_> {
         let (cache, mut fill) = (&self.cache, None);
@@ -151,43 +162,59 @@ impl CacheHandle {
         (self.files.try_lock()).is_some_and(|mut files| files.close_oldest_file())
     }
 
-    /// Returns the pages that matched their hashes.
+    pub(super) fn close_unlinked_files(&self) {
+        self.files.lock().close_unlinked_files(&self.cache);
+    }
+
+    /// Reads the cached pages of `run` with one system call, and adds the others to `missing`.
     #[inline]
-    fn read_chunk(
+    fn read_cached_pages(
         &self,
-        slot: Slot<'_>,
-        key: ChunkKey,
-        blocks: Range<u32>,
+        fork: ForkId,
+        run: &Run,
         pages: &mut [&mut Page],
-    ) -> PageMask {
-        let zero_word = key.encode_hash(PageHash::ZERO_PAGE);
-        let mut words = ArrayVec::<u64, { CHUNK_PAGES as usize }>::new();
-        let (mut hit_mask, mut stored_mask) = (0, 0);
-        for (block, page) in blocks.clone().zip(pages.iter_mut()) {
-            let word = slot.get_word(block).load(SeqCst);
-            if word == zero_word {
-                page.fill(0);
-                hit_mask |= get_page_bit(block);
-            } else if has_hash(word) {
-                stored_mask |= get_page_bit(block);
-            }
-            words.push(word);
-        }
-        for run in (key.iter_runs(stored_mask)).flat_map(|run| self.split_blocks(key.fork, run)) {
-            let indexes = run.get_indexes(blocks.start);
-            let is_read = self
-                .read_run(key.fork, &run, &mut pages[indexes.clone()])
-                .is_ok();
-            for (block, index) in run.blocks.zip(indexes) {
-                if is_read && key.encode_hash(hash_page(pages[index])) == words[index] {
-                    hit_mask |= get_page_bit(block);
-                } else {
-                    self.discard_page(slot, block, words[index]);
+        missing: &mut Option<Range<u32>>,
+    ) {
+        let mut words = ArrayVec::<u64, MAX_RUN_BLOCKS>::new();
+        let mut slots = ArrayVec::<_, { MAX_RUN_BLOCKS / CHUNK_PAGES as usize + 1 }>::new();
+        let mut stored_blocks = None;
+        for (key, blocks) in split_into_chunks(fork, run.blocks.clone()) {
+            let slot = self.cache.index.find_chunk(key);
+            for block in blocks {
+                let word = slot.map_or(EMPTY_WORD, |slot| slot.get_word(block).load(SeqCst));
+                if has_hash(word) && word != key.encode_hash(PageHash::ZERO_PAGE) {
+                    extend_span(&mut stored_blocks, block);
                 }
+                words.push(word);
+            }
+            slots.push(slot);
+        }
+        let is_read = stored_blocks.is_some_and(|blocks| {
+            let mut stored = run.clone().skip_blocks(blocks.start - run.blocks.start);
+            stored.blocks.end = blocks.end;
+            let pages = &mut pages[stored.get_indexes(run.blocks.start)];
+            self.read_run(fork, &stored, pages).is_ok()
+        });
+        for ((key, blocks), slot) in split_into_chunks(fork, run.blocks.clone()).zip(slots) {
+            let mut hit_mask = 0;
+            for block in blocks {
+                let index = (block - run.blocks.start) as usize;
+                let (word, page) = (words[index], &mut *pages[index]);
+                if word == key.encode_hash(PageHash::ZERO_PAGE) {
+                    page.fill(0);
+                } else if !(has_hash(word) && is_read && key.encode_hash(hash_page(page)) == word) {
+                    if let Some(slot) = slot.filter(|_| has_hash(word)) {
+                        self.discard_page(slot, block, word);
+                    }
+                    extend_span(missing, block);
+                    continue;
+                }
+                hit_mask |= get_page_bit(block);
+            }
+            if let Some(slot) = slot {
+                slot.mark_protected(hit_mask);
             }
         }
-        slot.mark_protected(hit_mask);
-        hit_mask
     }
 
     #[inline]
@@ -213,37 +240,78 @@ impl CacheHandle {
     }
 
     fn store_pages(&self, fill: &Fill, pages: &[impl Deref<Target = Page>], origin: Origin) {
+        let is_queued = origin == Origin::Miss
+            && self.cache.queue.has_writer()
+            && self.is_missing_often(pages.len());
         for (key, blocks) in split_into_chunks(fill.fork, fill.blocks.clone()) {
             let admission = self.cache.admit_pages(key, blocks.clone(), origin);
-            if admission == Admission::Refused {
-                continue;
+            let pages = &pages[(blocks.start - fill.blocks.start) as usize..][..blocks.len()];
+            let pages = ChunkPages::from_iter(pages.iter().map(|page| &**page));
+            if admission == Admission::Admitted && is_queued {
+                let queue = &self.cache.queue;
+                // Behind a full queue, a first miss is not worth a wait for the disk.
+                if queue.try_push(self.slot_index, fill, blocks.start, &pages)
+                    || !self.cache.record_miss(key.fork, blocks.clone())
+                {
+                    continue;
+                }
             }
-            let get_page = |block: u32| &*pages[(block - fill.blocks.start) as usize];
-            let mut words = ChunkWords::default();
-            for block in blocks.clone() {
-                words[(block % CHUNK_PAGES) as usize] = key.encode_hash(hash_page(get_page(block)));
+            if admission != Admission::Refused {
+                self.store_images(fill, key, blocks, &pages, admission);
             }
-            let write_images = |mask| {
-                let mut runs = key
-                    .iter_runs(mask)
-                    .flat_map(|run| self.split_blocks(key.fork, run));
-                runs.try_for_each(|run| {
-                    let pages: ArrayVec<&Page, { CHUNK_PAGES as usize }> =
-                        run.blocks.clone().map(get_page).collect();
-                    self.write_run(key.fork, &run, &pages)
-                })
-            };
-            let stored_mask = (self.cache).store_chunk(fill, key, blocks, &words, write_images);
-            if admission == Admission::Protected
-                && let Some(slot) = self.cache.index.find_chunk(key)
-            {
-                slot.mark_protected(stored_mask);
-            }
-            self.add_statistic(
-                Statistic::PageCacheWrites,
-                stored_mask.count_ones() as usize,
-            );
         }
+    }
+
+    /// Records a fill, and returns whether the previous one was so recent that writing the pages in
+    /// this process would slow it noticeably.
+    fn is_missing_often(&self, page_count: usize) -> bool {
+        let now = Instant::now();
+        let previous_time = self.last_fill_time.lock().replace(now);
+        previous_time.is_some_and(|time| now - time < MAX_QUEUED_INTERVAL * page_count as u32)
+    }
+
+    /// `pages` are in one chunk of `fill`.
+    pub(super) fn store_queued_pages(&self, fill: &Fill, first_block: u32, pages: &[Page]) {
+        let blocks = first_block..first_block + pages.len() as u32;
+        for (key, blocks) in split_into_chunks(fill.fork, blocks) {
+            // The pages ahead of these in the queue may have reached the limit.
+            let admission = self
+                .cache
+                .admit_pages(key, blocks.clone(), Origin::Background);
+            if admission != Admission::Refused {
+                self.store_images(fill, key, blocks, &ChunkPages::from_iter(pages), admission);
+            }
+        }
+    }
+
+    fn store_images(
+        &self,
+        fill: &Fill,
+        key: ChunkKey,
+        blocks: Range<u32>,
+        pages: &[&Page],
+        admission: Admission,
+    ) {
+        let (mut words, first_block) = (ChunkWords::default(), blocks.start);
+        for (block, page) in blocks.clone().zip(pages) {
+            words[(block % CHUNK_PAGES) as usize] = key.encode_hash(hash_page(*page));
+        }
+        let write_images = |mask| {
+            let mut runs = (key.iter_runs(mask)).flat_map(|run| self.split_blocks(key.fork, run));
+            runs.try_for_each(|run| {
+                self.write_run(key.fork, &run, &pages[run.get_indexes(first_block)])
+            })
+        };
+        let stored_mask = (self.cache).store_chunk(fill, key, blocks, &words, write_images);
+        if admission == Admission::Protected
+            && let Some(slot) = self.cache.index.find_chunk(key)
+        {
+            slot.mark_protected(stored_mask);
+        }
+        self.add_statistic(
+            Statistic::PageCacheWrites,
+            stored_mask.count_ones() as usize,
+        );
     }
 
     fn write_run(&self, fork: ForkId, run: &Run, pages: &[&Page]) -> io::Result<()> {
@@ -282,76 +350,6 @@ impl CacheHandle {
     fn add_statistic(&self, statistic: Statistic, amount: usize) {
         if amount > 0 {
             (self.cache.statistics).add_for_slot(self.slot_index, statistic, amount);
-        }
-    }
-}
-
-impl PageCache {
-    /// Step 3 of the protocol: sets the words of `blocks`, if `fill` is still current. `write_images`
-    /// puts the pages of its mask in the file. Returns the pages whose words were set.
-    pub(super) fn store_chunk(
-        &self,
-        fill: &Fill,
-        key: ChunkKey,
-        blocks: Range<u32>,
-        words: &ChunkWords,
-        write_images: impl FnOnce(PageMask) -> io::Result<()>,
-    ) -> PageMask {
-        // Not needed for safety: it keeps a void fill from displacing the hash of a newer write.
-        if !self.versions.is_current(fill) {
-            return 0;
-        }
-        let Some(slot) = self.index.find_or_insert_chunk(key) else {
-            return 0;
-        };
-        let get_new_word = |block: u32| words[(block % CHUNK_PAGES) as usize];
-        let select_blocks = |is_selected: &dyn Fn(u32) -> bool| {
-            let selected = blocks.clone().filter(|block| is_selected(*block));
-            selected.fold(0, |mask, block| mask | get_page_bit(block))
-        };
-        let mask = select_blocks(&|block| slot.get_word(block).load(SeqCst) != get_new_word(block));
-        let ticket = self.usage.last_ticket.fetch_add(1, SeqCst) + STALE_WORD + 1;
-        slot.mark_referenced(mask);
-        let empty_mask = slot.replace_words(mask, ticket);
-        hit("manager.page_cache.ticket_stored");
-        if !slot.has_tag() || !self.versions.is_current(fill) {
-            for block in key.iter_runs(mask).flatten() {
-                let was_empty = empty_mask & get_page_bit(block) != 0;
-                slot.redeem_ticket(
-                    block,
-                    ticket,
-                    if was_empty { EMPTY_WORD } else { STALE_WORD },
-                );
-            }
-            return 0;
-        }
-        hit("manager.page_cache.fill_checked");
-        let zero_word = key.encode_hash(PageHash::ZERO_PAGE);
-        let image_mask = mask & select_blocks(&|block| get_new_word(block) != zero_word);
-        let is_written = write_images(image_mask).is_ok();
-        hit("manager.page_cache.file_written");
-        if !is_written {
-            self.record_error();
-        }
-        let stored_mask = select_blocks(&|block| {
-            let word = if is_written {
-                get_new_word(block)
-            } else {
-                STALE_WORD
-            };
-            slot.redeem_ticket(block, ticket, word) && is_written
-        });
-        self.restore_residency(key, image_mask & !stored_mask);
-        stored_mask
-    }
-
-    /// Accounts for images that were written after the reclaimer had evicted their tickets.
-    fn restore_residency(&self, key: ChunkKey, mask: PageMask) {
-        if mask != 0
-            && let Some(slot) = self.index.find_or_insert_chunk(key)
-        {
-            let empty_mask = slot.select_pages(0..CHUNK_PAGES, |word| word == EMPTY_WORD);
-            slot.replace_words(mask & empty_mask, STALE_WORD);
         }
     }
 }

@@ -19,9 +19,11 @@ mod adoption;
 mod files;
 mod handle;
 mod index;
+mod queue;
 mod reclaimer;
 #[cfg(test)]
 mod tests;
+mod update;
 mod versions;
 
 use std::ops::Range;
@@ -35,6 +37,7 @@ use self::admission::MissHistory;
 pub(crate) use self::files::FILE_EXTENSION;
 pub(crate) use self::handle::CacheHandle;
 use self::index::{ChunkIndex, split_into_chunks};
+use self::queue::FillQueue;
 pub(crate) use self::reclaimer::{ReclaimStep, Reclaimer};
 pub(crate) use self::versions::Fill;
 use self::versions::VersionTable;
@@ -99,6 +102,7 @@ pub(crate) struct PageCache {
     index: ChunkIndex,
     versions: VersionTable,
     miss_history: MissHistory,
+    queue: FillQueue,
     segments: SegmentLayout,
     max_pages: u64,
     min_relation_number: u64,
@@ -122,12 +126,14 @@ impl PageCache {
         let view_versions = VersionTable::plan_layout(layout, slot_count);
         let view_index = ChunkIndex::plan_layout(layout, max_pages);
         let view_miss_history = MissHistory::plan_layout(layout, max_pages);
+        let view_queue = FillQueue::plan_layout(layout, max_pages);
         move |region, statistics| Self {
             file_state: region.view(file_state),
             usage: region.view(usage),
             index: view_index(region, region.view(usage)),
             versions: view_versions(region),
             miss_history: view_miss_history(region),
+            queue: view_queue(region),
             segments,
             max_pages,
             min_relation_number,
@@ -176,6 +182,7 @@ impl PageCache {
     /// later fills must first be made to see the change.
     pub fn release_dead(&self, slot_index: usize) {
         self.versions.end_write(slot_index);
+        self.queue.release_dead(slot_index);
     }
 
     /// Returns the disk space of the cached pages and of the files that await deletion.

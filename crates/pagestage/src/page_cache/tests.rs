@@ -163,6 +163,40 @@ fn fill_is_void_after_an_overlapping_write_or_invalidation() {
 }
 
 #[test]
+fn queued_fill_is_stored_unless_a_write_has_overtaken_it() {
+    let test = TestCache::new(1024);
+    let (cache, writer) = (&test.cache, CacheHandle::new(&test.cache, 1, 4));
+    let push_pages = |blocks: Range<u32>| {
+        let fill = cache.begin_fill(TABLE, blocks.clone()).unwrap();
+        let pages = Vec::from_iter(blocks.clone().map(|block| create_page(TABLE, block, 1)));
+        (cache.queue).try_push(0, &fill, blocks.start, &Vec::from_iter(&pages))
+    };
+    let check_count = AtomicU32::new(0);
+    // The writer calls this before each entry.
+    writer.write_queued_fills(|| {
+        if check_count.fetch_add(1, SeqCst) == 0 {
+            assert!(push_pages(2..8) && push_pages(8..10));
+            write_page(&test.handle, TABLE, 9, 2);
+        }
+        check_count.load(SeqCst) > 2
+    });
+    let versions = [1, 2, 7, 8, 9].map(|block| read_version(&test.handle, TABLE, block));
+    assert_eq!(versions, [None, Some(1), Some(1), None, Some(2)]);
+}
+
+#[test]
+fn second_scan_caches_what_the_first_has_skipped_behind_a_full_queue() {
+    let test = TestCache::new(4096);
+    let reclaimer = std::cell::RefCell::new(Reclaimer::new(&test.cache));
+    // The writer is stuck in this check, so the queue's 128 entries are never stored.
+    CacheHandle::new(&test.cache, 1, 4).write_queued_fills(|| {
+        let hit_counts = [(); 3].map(|()| test.scan(&mut reclaimer.borrow_mut(), TABLE, 0..1000));
+        assert!(hit_counts[2] >= 1000 - 128, "{hit_counts:?}");
+        true
+    });
+}
+
+#[test]
 fn blocks_of_an_unfinished_write_are_not_cached_until_its_process_is_released() {
     let test = TestCache::new(1024);
     write_page(&test.handle, TABLE, 5, 1);
@@ -316,6 +350,9 @@ fn racing_fills_writes_and_evictions_never_yield_an_outdated_page() {
         }
     };
     std::thread::scope(|scope| {
+        scope.spawn(|| {
+            CacheHandle::new(&test.cache, 4, 4).write_queued_fills(|| is_done.load(SeqCst))
+        });
         scope.spawn(|| {
             let mut reclaimer = Reclaimer::new(&test.cache);
             while !is_done.load(SeqCst) {

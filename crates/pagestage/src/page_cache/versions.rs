@@ -21,7 +21,7 @@ pub(crate) struct Fill {
     pub(super) fork: ForkId,
     pub(super) blocks: Range<u32>,
     /// Counters only grow, so the sum changes whenever one of them does.
-    version_sum: u64,
+    pub(super) version_sum: u64,
 }
 
 /// Consecutive counters, which wrap around at the end of the table.

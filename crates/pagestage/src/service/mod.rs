@@ -115,6 +115,7 @@ impl Service {
         service.spawn_thread("recovery", recovery::watch_processes)?;
         service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
         service.spawn_thread("deletion", deletion::delete_segments)?;
+        service.spawn_thread("cache-fill", page_cache::write_queued_fills)?;
         service.spawn_thread("page-cache", page_cache::reclaim_pages)?;
         service.spawn_thread("writeback", writeback::write_back_segments)?;
         service.spawn_thread("scheduler", pacing::run_scheduler)?;

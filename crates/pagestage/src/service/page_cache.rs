@@ -1,4 +1,4 @@
-//! The service's part of the local page cache: adoption, its share of the disk, and its reclaimer.
+//! The service's part of the local page cache: adoption, its share of the disk, and its threads.
 
 use std::fs;
 use std::path::Path;
@@ -13,7 +13,7 @@ use pagestage_shmem::DeadProcess;
 use super::deletion::truncate_segment;
 use super::{BuildContext, Core};
 use crate::catalog::CatalogIndex;
-use crate::page_cache::{ForkId, ReclaimStep, Reclaimer};
+use crate::page_cache::{CacheHandle, ForkId, ReclaimStep, Reclaimer};
 use crate::staging::file::get_occupied_bytes;
 use crate::staging::page_table::{PageTable, PageWord};
 use crate::state::State;
@@ -21,6 +21,7 @@ use crate::{Persistence, Result};
 
 /// How often the limit follows the free space while the reclaimer is idle.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_OPEN_FILES: usize = 16;
 const DEMAND_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn reclaim_pages(core: &Core) -> Result<()> {
@@ -34,6 +35,13 @@ pub(super) fn reclaim_pages(core: &Core) -> Result<()> {
             reclaimer.wait_for_work(CHECK_INTERVAL, || node.is_stopped());
         }
     }
+    Ok(())
+}
+
+pub(super) fn write_queued_fills(core: &Core) -> Result<()> {
+    let (node, slot_index) = (&core.node, core.process.id().slot_index());
+    CacheHandle::new(&node.page_cache, slot_index, MAX_OPEN_FILES)
+        .write_queued_fills(|| node.is_stopped());
     Ok(())
 }
 

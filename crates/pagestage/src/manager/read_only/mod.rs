@@ -29,7 +29,7 @@ pub use self::service::ReadOnlyService;
 use super::{StorageManager, check_fork};
 use crate::catalog::CatalogIndex;
 use crate::node::WAIT_SLICE;
-use crate::page_cache::ForkId;
+use crate::page_cache::{Fill, ForkId};
 use crate::{Error, RelationDescriptor, Result};
 
 /// In [`crate::NodeConfig::data_directory`]. No start needs it.
@@ -111,17 +111,20 @@ impl ReadOnlyNode {
             return Ok(());
         };
         let pages = &mut pages[(missing.start - first_block.0) as usize..][..missing.len()];
-        self.fill_cache(index, id, BlockNumber(missing.start), pages)
+        if let Some(fill) = self.read_uncached(index, id, BlockNumber(missing.start), pages)? {
+            cache.complete_fill(&fill, pages);
+        }
+        Ok(())
     }
 
-    /// Reads pages without the cache, and offers them to it. A concurrent write voids that (L2).
-    fn fill_cache(
+    /// Reads pages without the cache, and returns their fill. A concurrent write voids it (L2).
+    fn read_uncached(
         &self,
         index: CatalogIndex,
         id: ForkId,
         first_block: BlockNumber,
         pages: &mut [&mut Page],
-    ) -> Result<()> {
+    ) -> Result<Option<Fill>> {
         let (inner, ForkId { relation, fork }) = (&self.manager.inner, id);
         let fill = (inner.node.page_cache)
             .begin_fill(id, first_block.0..first_block.0 + pages.len() as u32);
@@ -144,10 +147,7 @@ impl ReadOnlyNode {
                 run_start = offset + 1;
             }
         }
-        if let Some(fill) = fill {
-            inner.page_cache.complete_fill(&fill, pages);
-        }
-        Ok(())
+        Ok(fill)
     }
 
     /// Like [`StorageManager::prefetch`].

@@ -113,6 +113,11 @@ impl ReadOnlyService {
             reclaim_cache(node, signal, &directories);
             Ok(())
         })?;
+        common_threads.spawn_thread("cache-fill", &node, |node, signal| {
+            let cache = &node.manager.inner.page_cache;
+            cache.write_queued_fills(|| signal.is_set.load(SeqCst));
+            Ok(())
+        })?;
         if config.warms_builds {
             let signal = Arc::downgrade(&common_threads.signal);
             let is_stopping = move || {

@@ -46,7 +46,9 @@ impl ReadOnlyNode {
                 fork: Fork::MAIN,
             };
             let pages = &mut Vec::from_iter(&mut buffer[..page_count]);
-            self.fill_cache(index, id, BlockNumber(first_block), pages)?;
+            if let Some(fill) = self.read_uncached(index, id, BlockNumber(first_block), pages)? {
+                inner.page_cache.complete_warming(&fill, pages);
+            }
         }
         Ok(())
     }
