@@ -11,8 +11,8 @@ use pagestage_client::{LogAppender, Route, StoreClient};
 use pagestage_cluster::load_client_config;
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId};
 use pagestage_proto::{
-    BlockNumber, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, PageImage, Record, RelationId,
-    RelationNumber, Visibility, WriterId,
+    BlockNumber, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange, ReadPoint,
+    Record, RelationId, RelationNumber, Visibility, WriterId,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,6 +38,8 @@ struct Arguments {
 enum Load {
     /// Linearizable reads, each client with one in flight
     Read { client_count: usize },
+    /// Reads of 8 logged pages at one LSN, which any replica can answer
+    ReadPages { client_count: usize },
     /// Readers that follow the log and advance a lease
     Follow { client_count: usize },
     /// One-page commits, with one in flight
@@ -198,6 +200,22 @@ fn main() -> Result<()> {
             let mut client = clone_client();
             Ok(move || Ok(client.get_latest_lsn(database).map(drop)?))
         }),
+        Load::ReadPages { client_count } => {
+            let (mut appender, build_records) = start_writer(clone_client(), database)?;
+            let at = ReadPoint::At(appender.append_records(build_records(0, 8), TIMEOUT)?);
+            let (_, relations) = clone_client().list_relations(database, at)?;
+            let range = PageRange {
+                database,
+                relation: relations[relations.len() - 1].relation,
+                fork: Fork::MAIN,
+                first_block: BlockNumber(0),
+                block_count: 8,
+            };
+            measure_latency(arguments, client_count, || {
+                let (mut client, mut pages) = (clone_client(), vec![0; 8 * PAGE_SIZE]);
+                Ok(move || Ok(client.read_pages(range, at, &mut pages).map(drop)?))
+            })
+        }
         Load::Follow { client_count } => measure_latency(arguments, client_count, || {
             let mut client = clone_client();
             let mut lease = client.acquire_reader_lease(
