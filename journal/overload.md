@@ -23,6 +23,10 @@ Across four machines, 2,560 clients on one of them reached 7,200/s before and 12
 22,000 and 26,000 to 29,000/s (one run each). That client's network interface queued 1,000 packets and dropped a tenth of what it sent, so these figures
 measure TCP's retransmission timer.
 
+Reads of 8 pages at an LSN (`read-pages`) need no confirmation. They ran at 87,000 to 93,000/s with 64 clients, 53,000 to 58,000/s with 640, and 32,000
+to 55,000/s with 2,560, at a p99 of 0.5 to 1.2 s. The later hedge for those reads too gave 43,000 and 54,000/s, which is no gain. It was not kept: on separate
+machines their hedges move load to idle followers.
+
 ## Connections
 
 At `max_connections` the acceptor closed every new socket, including an operator's and a restarted peer's. The role cannot select

@@ -59,4 +59,4 @@ In the second run the zone went between two large publishes. The remaining slow 
 
 The [quarantine](restart-quarantine.md) needed both peers. A marker of a clean shutdown on the node's own disk would prove nothing, because
 a backup of a stopped node has it too. The final term and position are therefore left with one peer, in memory. The model finds a lost
-entry if that record is used twice, kept under another leader, or given to two peers, and none otherwise with 2 terms and 2 restarts.
+entry if that record is used twice, kept under another leader, or given to two peers, and none otherwise with 2 terms and 2 restarts, or 3 and 1.
