@@ -64,7 +64,7 @@ impl TablespaceMapping {
         std::os::unix::fs::symlink(location, link).with_path("create", link)
     }
 
-    /// Returns `None` unless `data_directory` is from a restore, and has not completed a start.
+    /// Returns `None` unless `data_directory` is from a restore, and redo may still need the mapping.
     pub fn read(data_directory: &Path) -> Result<Option<Self>> {
         let path = state_file::get_path(data_directory, FILE_NAME);
         match state_file::read_file(&path)?.map(|bytes| postcard::from_bytes(&bytes)) {
@@ -80,7 +80,8 @@ impl TablespaceMapping {
     }
 
     pub fn remove(data_directory: &Path) -> Result<()> {
-        state_file::remove_file(&state_file::get_path(data_directory, FILE_NAME))
+        state_file::remove_file(&state_file::get_path(data_directory, FILE_NAME))?;
+        state_file::sync_directory(data_directory.join(state_file::DIRECTORY))
     }
 }
 

@@ -103,6 +103,9 @@ impl BaseCopier {
         };
         let result = has_moved().and_then(|has_moved| {
             self.is_copy_outdated = has_moved;
+            if !has_moved {
+                TablespaceMapping::remove(Path::new(""))?;
+            }
             self.update_copies()
         });
         if let Err(error) = result.and_then(|()| self.drop_unused_relations()) {
@@ -160,7 +163,6 @@ impl BaseCopier {
         }
         // The files depend on all WAL up to now (W1).
         self.node.header.wal.wait_until_shipped(&self.manager)?;
-        self.is_copy_outdated = false;
         self.write_control(Control {
             wal_start: layout::align_down(redo_position, control_file.xlog_seg_size.into()),
             base_copy: Some(BaseCopy {
@@ -169,7 +171,12 @@ impl BaseCopier {
                 has_checksums: control_file.data_checksum_version != 0,
             }),
             ..self.control
-        })
+        })?;
+        if std::mem::take(&mut self.is_copy_outdated) {
+            // Until the checkpoint after a promotion, redo meets the previous primary's locations.
+            TablespaceMapping::remove(Path::new(""))?;
+        }
+        Ok(())
     }
 
     /// Stores the output of `pack` in the one of `numbers` that `previous` does not use.

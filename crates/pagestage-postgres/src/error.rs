@@ -156,7 +156,11 @@ fn get_manager_sql_state(error: &pagestage::Error) -> PgSqlErrorCode {
             ERRCODE_CONFIGURATION_LIMIT_EXCEEDED
         }
         RelationBuilding(_) => ERRCODE_OBJECT_IN_USE,
-        NodeStopped { .. } => ERRCODE_CRASH_SHUTDOWN,
+        NodeStopped { .. }
+        | BuildAborted {
+            reason: AbortReason::EpochEnded,
+            ..
+        } => ERRCODE_CRASH_SHUTDOWN,
         InvalidConfig { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
         _ => ERRCODE_IO_ERROR,
     }

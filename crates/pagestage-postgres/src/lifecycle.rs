@@ -3,7 +3,6 @@
 use std::fs;
 use std::path::Path;
 
-use pagestage_pgdata::TablespaceMapping;
 use pagestage_pgdata::state_file::{self, RunState};
 use pgrx::prelude::*;
 
@@ -65,9 +64,7 @@ fn complete_startup() -> Result<()> {
     node::get_node().set_flag(Flag::StartupComplete);
     wal::log_marker();
     // No commit may be acknowledged before the store can restore it (P6).
-    node::wait_for_flag(Flag::BaseCopyStored)?;
-    TablespaceMapping::remove(Path::new(""))?;
-    Ok(state_file::sync_directory(state_file::DIRECTORY)?)
+    node::wait_for_flag(Flag::BaseCopyStored)
 }
 
 /// Runs in the checkpointer, after it has written the buffers and before it logs the checkpoint.

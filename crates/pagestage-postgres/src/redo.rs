@@ -82,6 +82,15 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
         Record::CreateTablespace(tablespace, location) => {
             return create_restored_tablespace(tablespace, &location);
         }
+        Record::RelationMap {
+            tablespace,
+            database,
+        } => {
+            // The server would fail if the directory is already gone, as after a later drop.
+            // SAFETY: has no preconditions, and ignores the global tablespace.
+            unsafe { pg_sys::TablespaceCreateDbspace(tablespace, database, true) };
+            return Ok(false);
+        }
         Record::Change { locator, kind } if tablespace::is_owned(locator.spcOid) => {
             return filter_change(locator, kind, position);
         }

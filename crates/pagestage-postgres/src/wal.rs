@@ -84,6 +84,11 @@ pub enum Record {
     StoreTablespace(Oid),
     /// A tablespace outside the data directory, with its location.
     CreateTablespace(Oid, PathBuf),
+    /// An update of the relation map in a database's directory.
+    RelationMap {
+        tablespace: Oid,
+        database: Oid,
+    },
     /// A change of forks other than the init fork. All blocks of a record are of one relation.
     Change {
         locator: RelFileLocator,
@@ -144,6 +149,7 @@ impl Record {
         const ONLINE_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_ONLINE as u8;
         const SHUTDOWN_CHECKPOINT: u8 = pg_sys::XLOG_CHECKPOINT_SHUTDOWN as u8;
         const TABLESPACE_ID: u8 = RmgrIds::RM_TBLSPC_ID as u8;
+        const RELATION_MAP_ID: u8 = RmgrIds::RM_RELMAP_ID as u8;
         const XLOG_TBLSPC_CREATE: u8 = pg_sys::XLOG_TBLSPC_CREATE as u8;
         let describe_change = |locator, fork, kind| match fork {
             INIT_FORKNUM => Self::Other,
@@ -180,6 +186,14 @@ impl Record {
                                 (*creation).ts_id,
                                 OsStr::from_bytes(location).into(),
                             ),
+                        }
+                    }
+                    (RELATION_MAP_ID, _) => {
+                        // The first fields of `xl_relmap_update`.
+                        let [database, tablespace] = data.cast::<[Oid; 2]>().read();
+                        Self::RelationMap {
+                            tablespace,
+                            database,
                         }
                     }
                     (STORAGE_ID, XLOG_SMGR_CREATE) => {

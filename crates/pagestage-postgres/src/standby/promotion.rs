@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Attachment, Control, RunId, Snapshot};
+use pagestage_proto::ReaderLease;
 use pgrx::prelude::*;
 
 use super::replay;
@@ -17,10 +18,13 @@ use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
 use crate::{base_copy, lifecycle, redo};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 thread_local! {
     /// The end of the fenced primary's WAL.
     static FINAL_WAL_END: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Keeps the standby's pages readable until the promotion is complete.
+    static LEASE: Cell<Option<ReaderLease>> = const { Cell::new(None) };
 }
 
 /// After an error the server is still a standby, and can be promoted later.
@@ -43,6 +47,13 @@ fn fence_primary() -> Result<u64> {
     if position < get_control(&latest, system_id)?.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
+    // The service may not have noticed yet that its lease has expired.
+    let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
+    LEASE.set(Some(retry_on_timeout(|| {
+        let lease =
+            client.acquire_reader_lease(database, Some(base_lsn), "promotion", LEASE_TIMEOUT);
+        Ok(lease.map_err(pagestage_pgdata::Error::from)?)
+    })?));
     let (writer_id, run_id) = (pagestage::generate_writer_id(), RunId::generate());
     pagestage::save_writer_id(&config.data_directory, writer_id)?;
     let attachment =
@@ -98,7 +109,13 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
 
     let dropped = replay::take_replayer()?.promote(redo::get_stored_position())?;
     node.set_flag(Flag::Promoted);
-    dropped.into_iter().for_each(replay::discard_buffers);
+    dropped
+        .into_iter()
+        .for_each(replay::discard_orphaned_buffers);
     pagestage_fault::hit("postgres.promotion.completed");
+    if let Some(lease) = LEASE.take() {
+        // After an error, the lease expires by itself.
+        let _ = create_client()?.release_reader_lease(lease);
+    }
     lifecycle::recover_relations()
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use pagestage::{RelationId, Replayer};
-use pagestage_proto::{Fork, Lsn, RelationNumber};
+use pagestage_proto::{FORK_COUNT, Fork, Lsn, RelationNumber};
 use pgrx::pg_sys;
 
 use crate::error::{Error, Result};
@@ -97,13 +97,31 @@ pub fn adopt_publication(publication: Publication) -> Result<()> {
 
 pub fn advance_base(lsn: Lsn, redo_position: u64) -> Result<()> {
     let dropped = with_replayer(|replayer| Ok(replayer.advance_base(lsn, redo_position)?))?;
-    dropped.into_iter().for_each(discard_buffers);
+    dropped.into_iter().for_each(discard_orphaned_buffers);
     Ok(())
 }
 
 /// Also forgets the sizes, which the startup process caches.
-pub(super) fn discard_buffers(number: RelationNumber) {
+fn discard_buffers(number: RelationNumber) {
     relation::discard_buffers(number);
     // SAFETY: the handle is valid.
     unsafe { pg_sys::smgrrelease(relation::open_handle(number)) };
+}
+
+/// For a relation that no longer exists, [`discard_buffers`] would find no fork to search.
+pub(super) fn discard_orphaned_buffers(number: RelationNumber) {
+    let handle = relation::open_handle(number);
+    let mut forks = Fork::ALL.map(|fork| fork.0.into());
+    let mut first_blocks = [0; FORK_COUNT];
+    // SAFETY: the handle is valid, and both arrays have that length. Without cached sizes, the
+    // server scans all buffers.
+    unsafe {
+        pg_sys::smgrrelease(handle);
+        pg_sys::DropRelationBuffers(
+            handle,
+            forks.as_mut_ptr(),
+            FORK_COUNT as i32,
+            first_blocks.as_mut_ptr(),
+        );
+    }
 }

@@ -166,6 +166,26 @@ fn server_can_be_lost_in_each_step_of_a_base_copy() -> Result<()> {
 }
 
 #[test]
+fn transaction_that_is_prepared_during_a_base_copy_is_restored() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let pause = testbed.arm_point("postgres.base_copy.started", Action::Pause)?;
+    make_base_copy_due(&mut session)?;
+    pause.wait_for_hit(TIMEOUT)?;
+    // The state file is of a later transaction ID than any that the copy's checkpoint knows.
+    session.run_script(
+        "SELECT pg_current_xact_id(); BEGIN; DELETE FROM items WHERE id > 10;
+         PREPARE TRANSACTION 'late'; CHECKPOINT",
+    )?;
+    drop(pause);
+    wait_for_base_copy(&mut session)?;
+    testbed.destroy_and_restore()?;
+    let mut session = testbed.connect()?;
+    session.run_statement("COMMIT PREPARED 'late'")?;
+    assert_eq!(session.count_rows("items")?, 10);
+    Ok(())
+}
+
+#[test]
 fn base_copy_that_overlaps_a_database_move_is_discarded() -> Result<()> {
     let mut testbed = Testbed::start("allow_in_place_tablespaces = on")?;
     let mut session = testbed.connect()?;
