@@ -23,6 +23,7 @@ pub use pgbench::{Pgbench, TrafficReport};
 pub use run_directory::{RunDirectory, create_command, get_build_directory, run_command};
 pub use server::{Server, send_signal};
 pub use session::Session;
+use session::is_crash_error;
 pub use testbed::{DATABASE, Testbed};
 
 /// Bounds every wait for an event that must occur. It is not a performance limit.

@@ -155,6 +155,11 @@ impl Server {
         self.stop_with(Signal::SIGQUIT)
     }
 
+    /// Returns whether the server was stopped or killed, and not started since.
+    pub fn is_stopped(&self) -> bool {
+        self.postmaster.is_none()
+    }
+
     pub fn has_exited(&mut self) -> bool {
         !matches!(
             self.postmaster.as_mut().map(Child::try_wait),
@@ -326,6 +331,18 @@ impl Server {
         self.wait_until_ready()
     }
 
+    /// Waits until a server that was replaced has noticed that, and has refused to start again (W5).
+    pub fn wait_for_refusal(&mut self) -> Result<()> {
+        retry_until_ok(|| {
+            self.has_exited()
+                .then_some(())
+                .context("the server still runs")
+        })?;
+        let log = self.read_log_tail();
+        ensure!(log.contains("from different points in time"), "{log}");
+        Ok(())
+    }
+
     pub fn connect(&self) -> Result<Session> {
         self.connect_to("postgres")
     }
@@ -347,6 +364,10 @@ impl Server {
     pub fn read_log(&self) -> String {
         String::from_utf8_lossy(&fs::read(self.directory.join("log")).unwrap_or_default())
             .into_owned()
+    }
+
+    pub fn clear_log(&self) -> Result<()> {
+        Ok(fs::write(self.directory.join("log"), "")?)
     }
 
     /// Returns the last lines of the log, without the refusals of connection attempts.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use postgres::SimpleQueryMessage;
-use postgres::error::DbError;
+use postgres::error::{DbError, Severity, SqlState};
 use postgres::types::FromSqlOwned;
 
 pub struct Session(postgres::Client);
@@ -162,4 +162,20 @@ impl Session {
              AND oid IN (SELECT indexrelid FROM pg_index WHERE indisvalid)"
         ))
     }
+}
+
+/// Returns whether `error` reports a lost connection or a stopped service process. The cause of a
+/// failed checkpoint is only in the server log, which the caller checks separately.
+pub(crate) fn is_crash_error(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<postgres::Error>()
+        .is_some_and(|error| {
+            error.as_db_error().is_none_or(|error| {
+                error.parsed_severity() == Some(Severity::Fatal)
+                    || *error.code() == SqlState::CRASH_SHUTDOWN
+                    || error.message() == "checkpoint request failed"
+                    // A parallel worker gets this after the end of the epoch has aborted its build.
+                    || error.message().ends_with("has already committed or aborted")
+            })
+        })
 }

@@ -1,4 +1,5 @@
-//! Checks of one server while no session is in a transaction. Prepared transactions may exist.
+//! Checks of one server. Those of a primary's indexes and files need sessions without transactions,
+//! but permit prepared ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,8 +10,9 @@ use pagestage_cluster::LocalCluster;
 use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
 
 use super::index_method::{self, Scan};
-use super::instance::STORE_TABLESPACE;
-use crate::{Server, Session};
+use super::instance::{Instance, STORE_TABLESPACE, TABLESPACES};
+use super::script::SessionName;
+use crate::Session;
 
 /// A relation of one database, as the catalog describes it.
 pub struct Relation {
@@ -34,8 +36,69 @@ pub struct Relation {
     is_user_defined: bool,
 }
 
+/// The relations of each database.
+pub type Catalogs = BTreeMap<String, Vec<Relation>>;
+
+/// Lines that are equal on servers with the same logical contents.
+pub type Description = Vec<String>;
+
+/// Returns a session that no schedule uses, and that is therefore in no transaction.
+fn get_session<'a>(instance: &'a mut Instance, database: &str) -> Result<&'a mut Session> {
+    instance.get_session(&SessionName::new(3, database))
+}
+
+pub fn describe_server(instance: &mut Instance) -> Result<(Description, Catalogs)> {
+    describe_contents(instance, false)
+}
+
+/// Omits what a standby does not show: unlogged relations and prepared transactions.
+pub fn describe_replica(instance: &mut Instance) -> Result<(Description, Catalogs)> {
+    describe_contents(instance, true)
+}
+
+fn describe_contents(instance: &mut Instance, is_replica: bool) -> Result<(Description, Catalogs)> {
+    let session = get_session(instance, "postgres")?;
+    let mut lines = describe_cluster(session)?;
+    lines.retain(|line| !(is_replica && line.starts_with("prepared")));
+    let mut catalogs = Catalogs::new();
+    for database in list_databases(session)? {
+        let mut describe_database = || -> Result<_> {
+            let session = get_session(instance, &database)?;
+            let relations = list_relations(session, is_replica)?;
+            Ok((describe_relations(session, &relations)?, relations))
+        };
+        let (descriptions, relations) =
+            describe_database().with_context(|| format!("in {database}"))?;
+        lines.extend(descriptions.iter().map(|line| format!("{database}.{line}")));
+        catalogs.insert(database, relations);
+    }
+    Ok((lines, catalogs))
+}
+
+pub fn compare_descriptions(actual: &[String], expected: &[String]) -> Result<()> {
+    let subtract = |left: &[String], right: &[String]| -> Vec<String> {
+        let lines = left.iter().filter(|line| !right.contains(line));
+        lines.cloned().collect()
+    };
+    ensure!(
+        actual == expected,
+        "the contents differ: {:?}, but {:?} on the reference",
+        subtract(actual, expected),
+        subtract(expected, actual)
+    );
+    Ok(())
+}
+
+pub fn check_databases(instance: &mut Instance, catalogs: &Catalogs) -> Result<()> {
+    for (database, relations) in catalogs {
+        let session = get_session(instance, database)?;
+        check_relations(session, relations).with_context(|| format!("in {database}"))?;
+    }
+    Ok(())
+}
+
 /// Shared catalogs, and temporary relations that a crash has left in the catalog, are omitted.
-pub fn list_relations(session: &mut Session) -> Result<Vec<Relation>> {
+fn list_relations(session: &mut Session, omits_unlogged: bool) -> Result<Vec<Relation>> {
     let rows = session.query_rows(&format!(
         "WITH owners AS MATERIALIZED (
              SELECT coalesce(indrelid, relation) AS oid
@@ -54,6 +117,7 @@ pub fn list_relations(session: &mut Session) -> Result<Vec<Relation>> {
          JOIN pg_database ON datname = current_database()
          JOIN pg_tablespace ON pg_tablespace.oid = coalesce(nullif(reltablespace, 0), dattablespace)
          WHERE relkind IN ('r', 'i', 't', 'm', 'S') AND relpersistence <> 't' AND NOT relisshared
+         AND NOT ({omits_unlogged} AND relpersistence = 'u')
          ORDER BY 1"
     ))?;
     let parse_row = |row: postgres::Row| Relation {
@@ -74,12 +138,12 @@ pub fn list_relations(session: &mut Session) -> Result<Vec<Relation>> {
 }
 
 /// Returns the names of the databases that a schedule can change.
-pub fn list_databases(session: &mut Session) -> Result<Vec<String>> {
+fn list_databases(session: &mut Session) -> Result<Vec<String>> {
     session.query_column("SELECT datname::text FROM pg_database WHERE NOT datistemplate ORDER BY 1")
 }
 
 /// Returns a line for each database, tablespace and prepared transaction.
-pub fn describe_cluster(session: &mut Session) -> Result<Vec<String>> {
+fn describe_cluster(session: &mut Session) -> Result<Vec<String>> {
     session.query_column(
         "SELECT format('database %s in %s', datname, spcname)
          FROM pg_database JOIN pg_tablespace ON pg_tablespace.oid = dattablespace
@@ -89,7 +153,7 @@ pub fn describe_cluster(session: &mut Session) -> Result<Vec<String>> {
 }
 
 /// Returns a line for each user-defined relation, with a digest of its rows. It only reads.
-pub fn describe_relations(session: &mut Session, relations: &[Relation]) -> Result<Vec<String>> {
+fn describe_relations(session: &mut Session, relations: &[Relation]) -> Result<Vec<String>> {
     let mut lines = Vec::new();
     for relation in relations.iter().filter(|relation| relation.is_user_defined) {
         let name = &relation.name;
@@ -112,8 +176,9 @@ pub fn describe_relations(session: &mut Session, relations: &[Relation]) -> Resu
 
 /// Runs amcheck and compares index scans with sequential scans, on the user-defined relations and
 /// on the catalogs that schedules rewrite.
-pub fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> {
-    let has_prepared = session.count_rows("pg_prepared_xacts")? > 0;
+fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> {
+    let has_writers: bool =
+        session.query_value("SELECT pg_is_in_recovery() OR EXISTS (TABLE pg_prepared_xacts)")?;
     for relation in relations {
         let name = &relation.name;
         let table = relation.table.as_ref().unwrap_or(name);
@@ -123,21 +188,25 @@ pub fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<
             continue;
         }
         if relation.table.is_none() {
+            // Any standby takes a crashed transaction for a running one while an older one is
+            // prepared, and its rows then seem to lack their predecessors.
             let problems: Vec<String> = session.query_column(&format!(
-                "SELECT msg FROM verify_heapam('{name}', check_toast => true)"
+                "SELECT msg FROM verify_heapam('{name}', check_toast => true)
+                 WHERE NOT (pg_is_in_recovery() AND msg ~ '^tuple is root of chain'
+                     AND pg_snapshot_xmin(pg_current_snapshot()) < pg_snapshot_xmax(pg_current_snapshot()))"
             ))?;
             ensure!(problems.is_empty(), "amcheck: {name}: {problems:?}");
             continue;
         }
         if relation.is_btree {
-            // The stricter function would wait for the writes of prepared transactions.
-            let function = match has_prepared {
+            // The stricter function excludes prepared transactions and redo.
+            let function = match has_writers {
                 true => "bt_index_check",
                 false => "bt_index_parent_check",
             };
             session.run_statement(&format!("SELECT {function}('{name}', true)"))?;
         }
-        if relation.is_user_defined && !(has_prepared && relation.has_xmin_limit) {
+        if relation.is_user_defined && !(has_writers && relation.has_xmin_limit) {
             check_index_scan(session, name, table)?;
         }
     }
@@ -229,13 +298,19 @@ pub fn check_store(
 /// Removes the local files that crashed transactions have left, as PostgreSQL never does. No
 /// transaction may be prepared. The directories of `skipped_tablespace` stay unchanged.
 pub fn remove_orphaned_files(
-    server: &Server,
+    instance: &Instance,
     relations: &[Relation],
     skipped_tablespace: Option<&str>,
 ) -> Result<()> {
+    let server = &instance.server;
     let mut session = server.connect()?;
     // The next checkpoint expects the files of dropped relations to exist.
     session.run_statement("CHECKPOINT")?;
+    // Redo recreates such files, and then cannot empty the location of a dropped tablespace.
+    let names: Vec<String> = session.query_column("SELECT spcname::text FROM pg_tablespace")?;
+    for name in (TABLESPACES.iter()).filter(|&name| !names.iter().any(|other| other == name)) {
+        instance.empty_location(name)?;
+    }
     let directories: Vec<String> = session.query_column(&format!(
         "SELECT CASE spcname WHEN 'pg_default' THEN 'base'
                 ELSE format('pg_tblspc/%s/PG_17_%s', oid, catalog_version_no) END
@@ -284,20 +359,18 @@ fn list_numbered_files(directory: &Path) -> Result<Vec<(PathBuf, String)>> {
 }
 
 /// Fails if a process crashed, or if one that serves no client logged an error.
-pub fn check_log(server: &Server) -> Result<()> {
-    for line in server.read_log().lines() {
-        let is_crash = [
-            " PANIC: ",
-            "TRAP: ",
-            "terminated by signal",
-            "reinitializing",
-        ]
-        .iter()
-        .any(|text| line.contains(text));
-        let is_background_error = line.contains(" ERROR:  ")
-            && !line.contains("client backend ERROR:")
-            && !line.contains("parallel worker ERROR:");
-        ensure!(!is_crash && !is_background_error, "server log: {line}");
-    }
+pub fn check_log_line(line: &str) -> Result<()> {
+    let is_crash = [
+        " PANIC: ",
+        "TRAP: ",
+        "terminated by signal",
+        "reinitializing",
+    ]
+    .iter()
+    .any(|text| line.contains(text));
+    let is_background_error = line.contains(" ERROR:  ")
+        && !line.contains("client backend ERROR:")
+        && !line.contains("parallel worker ERROR:");
+    ensure!(!is_crash && !is_background_error, "server log: {line}");
     Ok(())
 }

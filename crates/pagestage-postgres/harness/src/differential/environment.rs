@@ -3,11 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use pagestage_client::Route;
 use pagestage_cluster::{ClusterOptions, LocalCluster};
-use pagestage_proto::DatabaseId;
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{DatabaseId, StoreNodeId};
 
 use crate::run_directory::get_program;
 use crate::{RunDirectory, Server, TIMEOUT};
+
+pub const STORE_NODE_COUNT: usize = 3;
 
 /// A store cannot drop a database, so it is replaced after this many schedules.
 const DATABASES_PER_STORE: u32 = 12;
@@ -74,9 +78,11 @@ impl Store {
     pub fn start() -> Result<Self> {
         let directory = RunDirectory::create()?;
         let options = ClusterOptions {
+            store_node_count: STORE_NODE_COUNT,
             compute_node_count: 0,
-            // An old disk waits for the lease of its previous run.
-            store_overrides: "replication.writer_lease = '1s'".parse()?,
+            // An old disk waits for the writer's lease, and only a reader's lease keeps history.
+            store_overrides: "replication.writer_lease = '1s'\ndatabase.retention = '1s'"
+                .parse()?,
             ..ClusterOptions::new(get_program("pagestage"))
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;
@@ -95,5 +101,20 @@ impl Store {
         }
         self.database_count += 1;
         Ok(DatabaseId(self.database_count))
+    }
+
+    /// Ends all readers' leases, as their timeouts would.
+    pub fn release_leases(&self) -> Result<()> {
+        let mut client = self.cluster.create_client()?;
+        for index in 0..STORE_NODE_COUNT {
+            let route = Route::Nodes(&[StoreNodeId(index as _)]);
+            if let AdminResponse::NodeStatus(status) =
+                client.send_admin_request(route, AdminRequest::GetNodeStatus)?
+            {
+                (status.reader_leases.iter())
+                    .try_for_each(|status| client.release_reader_lease(status.lease))?;
+            }
+        }
+        Ok(())
     }
 }

@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use rand::prelude::*;
 
+use super::environment::STORE_NODE_COUNT;
 use super::index_method::{INDEX_METHODS, IndexMethod};
 use super::instance::{STORE_TABLESPACE, TABLESPACES};
 use super::runner::Runner;
-use super::script::{Recovery, SessionName, Step};
+use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
 use super::statements::{self, Scope, TEMPLATES};
 
 const OPERATION_COUNT: usize = 70;
@@ -52,6 +53,7 @@ pub struct Generator<'a, 'b> {
     last_id: u32,
     /// Whether the subject's disk was copied since its last start.
     has_disk_copy: bool,
+    standby_count: usize,
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
@@ -64,6 +66,7 @@ impl<'a, 'b> Generator<'a, 'b> {
         let method_count = rng.random_range(1..=5);
         let index_methods = INDEX_METHODS.sample(&mut rng, method_count).collect();
         Self {
+            standby_count: rng.random_range(0..=STANDBY_COUNT),
             runner,
             rng,
             template_weights,
@@ -87,6 +90,9 @@ impl<'a, 'b> Generator<'a, 'b> {
         }
         self.run_template(Scope::Idle, statements::CREATE_DATABASE)?;
         for _ in 0..OPERATION_COUNT {
+            if self.standby_count > 0 && self.rng.random_ratio(1, 6) {
+                self.run_standby_event()?;
+            }
             match self.rng.random_range(0..100) {
                 0..4 => self.recover_servers()?,
                 4..8 => self.switch_session()?,
@@ -106,6 +112,10 @@ impl<'a, 'b> Generator<'a, 'b> {
                     self.transactions.clear();
                     self.runner.run_step(Step::Verify)?;
                 }
+                33 => {
+                    let step = Step::KillStoreNode(self.rng.random_range(0..STORE_NODE_COUNT));
+                    self.runner.run_step(step)?;
+                }
                 _ => self.run_random_template()?,
             }
         }
@@ -115,7 +125,24 @@ impl<'a, 'b> Generator<'a, 'b> {
             self.finish_prepared(usize::MAX)?;
             self.recover_servers()?;
         }
-        Ok(())
+        (0..self.standby_count).try_for_each(|index| {
+            let step = Step::Standby(index, StandbyEvent::Verify);
+            self.runner.run_step(step).map(drop)
+        })
+    }
+
+    fn run_standby_event(&mut self) -> Result<()> {
+        let event = match self.rng.random_range(0..16) {
+            0 => StandbyEvent::Restore,
+            1 | 2 => StandbyEvent::Crash,
+            3 => StandbyEvent::Stop,
+            4 => StandbyEvent::Suspend,
+            5 => StandbyEvent::ExpireLease,
+            6..11 => StandbyEvent::PauseReplay,
+            _ => StandbyEvent::Verify,
+        };
+        let step = Step::Standby(self.rng.random_range(0..self.standby_count), event);
+        self.runner.run_step(step).map(drop)
     }
 
     fn choose_text(&mut self, texts: &[&str]) -> String {
@@ -138,6 +165,12 @@ impl<'a, 'b> Generator<'a, 'b> {
         }
         let recovery = match self.rng.random_range(0..16) {
             _ if std::mem::take(&mut self.has_disk_copy) => Recovery::OldDisk,
+            10 | 11 if self.standby_count > 0 => {
+                Recovery::Failover(self.rng.random_range(0..self.standby_count))
+            }
+            12 | 13 if self.standby_count > 0 => {
+                Recovery::Takeover(self.rng.random_range(0..self.standby_count))
+            }
             0 | 1 => Recovery::Restart,
             2 => Recovery::DoubleCrash,
             3..6 => Recovery::Restore,
@@ -287,6 +320,7 @@ impl<'a, 'b> Generator<'a, 'b> {
     fn run_cluster_template(&mut self, template: &str) -> Result<()> {
         self.finish_prepared(usize::MAX)?;
         self.transactions.clear();
+        self.runner.run_step(Step::Disconnect)?;
         // These statements inspect directories, so their result depends on orphaned files.
         if self.runner.has_orphaned_files() {
             self.runner.run_step(Step::Verify)?;

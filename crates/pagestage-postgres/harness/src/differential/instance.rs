@@ -13,12 +13,17 @@ use pagestage_proto::PAGE_SIZE;
 use postgres::error::SqlState;
 use rand::prelude::*;
 
-use super::script::SessionName;
+use super::script::{STANDBY_COUNT, SessionName};
 use crate::{Server, Session, retry_until_ok, run_command};
 
 /// On the reference, this is a local tablespace like the others.
 pub const STORE_TABLESPACE: &str = "pagestage";
 pub const TABLESPACES: &[&str] = &[STORE_TABLESPACE, "local_a", "local_b"];
+
+/// The directories of the subject and its standbys, whose roles change at a promotion.
+pub const SERVER_NAMES: [&str; STANDBY_COUNT + 1] = ["server-0", "server-1", "server-2"];
+
+const TABLESPACE_PARENTS: [&str; 2] = ["tablespaces", "moved-tablespaces"];
 
 /// A statement's rows and row count as text, or the server's error.
 pub type Outcome = Result<Vec<String>, StatementError>;
@@ -37,15 +42,21 @@ pub struct Instance {
 }
 
 impl Instance {
-    /// Returns a stopped server in `directory`, with a copy of the data directory `template`.
-    pub fn create(directory: PathBuf, template: &Path) -> Result<Self> {
+    /// Returns a stopped server in `directory`, without a data directory.
+    pub fn new(directory: PathBuf) -> Result<Self> {
         let instance = Self {
-            tablespace_parent: directory.join("tablespaces"),
+            tablespace_parent: directory.join(TABLESPACE_PARENTS[0]),
             server: Server::new(directory)?,
             sessions: BTreeMap::new(),
         };
-        copy_directory(template, &instance.server.get_data_directory())?;
         instance.create_tablespace_directories()?;
+        Ok(instance)
+    }
+
+    /// Like [`Self::new`], with a copy of the data directory `template`.
+    pub fn create(directory: PathBuf, template: &Path) -> Result<Self> {
+        let instance = Self::new(directory)?;
+        copy_directory(template, &instance.server.get_data_directory())?;
         Ok(instance)
     }
 
@@ -56,29 +67,42 @@ impl Instance {
         Ok(())
     }
 
+    /// Deletes all files in the location of the tablespace `name`.
+    pub fn empty_location(&self, name: &str) -> Result<()> {
+        fs::remove_dir_all(self.tablespace_parent.join(name))?;
+        self.create_tablespace_directories()
+    }
+
     fn delete_files(&self) -> Result<()> {
         fs::remove_dir_all(self.server.get_data_directory())?;
         Ok(fs::remove_dir_all(&self.tablespace_parent)?)
     }
 
-    /// Replaces all files of the stopped server by running the restore `command`.
-    pub fn restore_files(&mut self, mut command: Command, moves_tablespaces: bool) -> Result<()> {
+    /// Leaves the stopped server without a data directory, and with empty tablespace locations.
+    pub fn clear_files(&mut self, moves_tablespaces: bool) -> Result<()> {
         self.delete_files()?;
         if moves_tablespaces {
-            let previous_parent = self.tablespace_parent.clone();
-            self.tablespace_parent.as_mut_os_string().push("_");
-            for name in TABLESPACES {
-                command.arg(format!(
-                    "--tablespace-mapping={}={}",
-                    previous_parent.join(name).display(),
-                    self.tablespace_parent.join(name).display()
-                ));
-            }
+            let is_first = self.tablespace_parent.ends_with(TABLESPACE_PARENTS[0]);
+            (self.tablespace_parent).set_file_name(TABLESPACE_PARENTS[usize::from(is_first)]);
             // Its links are to the previous locations.
             self.delete_disk_copy()?;
         }
-        run_command(&mut command)?;
         self.create_tablespace_directories()
+    }
+
+    /// Makes the restore `command` move the tablespaces of any server to this one's locations.
+    pub fn map_tablespaces(&self, command: &mut Command) {
+        let directories = SERVER_NAMES.map(|name| self.server.get_directory().with_file_name(name));
+        let parents = directories.map(|path| TABLESPACE_PARENTS.map(|parent| path.join(parent)));
+        for parent in parents.as_flattened() {
+            for name in TABLESPACES {
+                command.arg(format!(
+                    "--tablespace-mapping={}={}",
+                    parent.join(name).display(),
+                    self.tablespace_parent.join(name).display()
+                ));
+            }
+        }
     }
 
     /// Returns each directory of the server with the path of its copy.
@@ -122,8 +146,8 @@ impl Instance {
     }
 
     /// Deletes, empties, overwrites or shifts each file of the page cache (L1, L2).
-    pub fn damage_page_cache(&self, seed: u64) -> Result<()> {
-        let mut rng = StdRng::seed_from_u64(seed);
+    pub fn damage_page_cache(&self, seed: usize) -> Result<()> {
+        let mut rng = StdRng::seed_from_u64(seed as u64);
         let mut damage_file = |path: &Path| -> io::Result<()> {
             let contents = fs::read(path)?;
             let file = File::options().write(true).open(path)?;
@@ -159,9 +183,9 @@ impl Instance {
     }
 
     pub fn stop_server(&mut self) -> Result<()> {
-        self.server.stop()?;
+        let result = self.server.stop();
         self.sessions.clear();
-        Ok(())
+        result
     }
 
     pub fn kill_server(&mut self) -> Result<()> {
@@ -219,6 +243,7 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 impl Drop for Instance {
     fn drop(&mut self) {
         if !self.server.has_exited() {
+            let _ = self.server.resume();
             // Unlike SIGKILL, an immediate shutdown removes the shared memory segments.
             let _ = self.server.stop_immediately();
         }

@@ -10,6 +10,7 @@ mod index_method;
 mod instance;
 mod runner;
 mod script;
+mod standby;
 mod statements;
 
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use self::environment::{DataTemplates, Store};
 use self::generator::Generator;
-use self::runner::{Counters, Runner};
+use self::runner::{Counters, Runner, add_counters};
 use self::script::Step;
 
 #[derive(clap::Args)]
@@ -96,9 +97,7 @@ pub fn run_schedules(options: &ScheduleOptions) -> Result<()> {
             match result {
                 Ok(schedule_counters) => {
                     eprintln!("seed {seed} agrees");
-                    for (name, count) in schedule_counters {
-                        *counters.entry(name).or_default() += count;
-                    }
+                    add_counters(counters, schedule_counters);
                 }
                 Err(failure) => {
                     println!("# seed {seed} fails\n{failure}");

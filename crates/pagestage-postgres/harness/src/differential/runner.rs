@@ -1,18 +1,21 @@
 //! Runs each step on the subject, which has the extension, and on the reference, which does not.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use pagestage_cluster::Node;
 use pagestage_fault::{Action, Rule};
 use pagestage_proto::DatabaseId;
 use postgres::error::SqlState;
 
-use super::checks::{self, Relation};
+use super::checks::{self, check_databases, compare_descriptions, describe_server};
 use super::environment::{DataTemplates, Store};
-use super::instance::{Instance, Outcome, STORE_TABLESPACE, StatementError};
-use super::script::{Recovery, SessionName, Step};
-use crate::retry_until_ok;
+use super::instance::{Instance, Outcome, SERVER_NAMES, STORE_TABLESPACE, StatementError};
+use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
+use super::standby::Standby;
+use crate::{retry_until_ok, run_command};
 
 const SUBJECT_SETTINGS: &str = "
     shared_preload_libraries = pagestage
@@ -31,9 +34,16 @@ const OLD_DISK_REFUSALS: [&str; 2] = ["from different points in time", "is an ou
 /// How often each kind of step and each error code occurred.
 pub type Counters = BTreeMap<String, u64>;
 
+pub fn add_counters(totals: &mut Counters, counters: Counters) {
+    for (name, count) in counters {
+        *totals.entry(name).or_default() += count;
+    }
+}
+
 struct Servers {
     subject: Instance,
     reference: Instance,
+    standbys: [Option<Standby>; STANDBY_COUNT],
 }
 
 pub struct Runner<'a> {
@@ -43,6 +53,7 @@ pub struct Runner<'a> {
     /// `None` until a step needs them.
     servers: Option<Servers>,
     has_orphaned_files: bool,
+    has_promoted: bool,
     /// The steps so far, including one that failed.
     pub steps: Vec<Step>,
     pub counters: Counters,
@@ -56,6 +67,7 @@ impl<'a> Runner<'a> {
             store,
             servers: None,
             has_orphaned_files: false,
+            has_promoted: false,
             steps: Vec::new(),
             counters: Counters::new(),
         })
@@ -102,7 +114,24 @@ impl<'a> Runner<'a> {
             }
             Step::Disconnect => self.close_sessions()?,
             Step::Verify => self.verify_servers()?,
-            Step::DamageCache(seed) => self.get_servers()?.subject.damage_page_cache(*seed)?,
+            Step::DamageCache(seed) => (self.get_servers()?.list_extended_instances())
+                .try_for_each(|instance| instance.damage_page_cache(*seed))?,
+            Step::KillStoreNode(index) => {
+                self.increment_counter(step.to_string());
+                self.store.cluster.kill_node(Node::Store(*index))?;
+                self.store.cluster.up()?;
+            }
+            Step::Standby(index, event) => {
+                self.increment_counter(step.to_string());
+                (self.run_standby_event(*index, *event)).with_context(|| {
+                    let standby = self
+                        .servers
+                        .as_ref()
+                        .and_then(|servers| servers.standbys.get(*index)?.as_ref());
+                    let log = standby.map(|standby| standby.instance.server.read_log_tail());
+                    format!("on standby {index}, {}\n", log.unwrap_or_default())
+                })?;
+            }
             Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
             Step::RenewBaseCopy => {
                 self.increment_counter(step.to_string());
@@ -151,9 +180,10 @@ impl<'a> Runner<'a> {
             self.store_database.0
         );
         let servers = Servers {
-            subject: create_instance("subject", &subject_settings)?,
+            subject: create_instance(SERVER_NAMES[0], &subject_settings)?,
             // SIGKILL loses no write.
             reference: create_instance("reference", "fsync = off")?,
+            standbys: Default::default(),
         };
         (self.list_settings().iter()).try_for_each(|setting| servers.append_setting(setting))?;
         Ok(servers)
@@ -168,7 +198,9 @@ impl<'a> Runner<'a> {
     }
 
     fn compare_statement(&mut self, session: &SessionName, sql: &str) -> Result<Outcome> {
-        let Servers { subject, reference } = self.get_servers()?;
+        let Servers {
+            subject, reference, ..
+        } = self.get_servers()?;
         let actual = subject.run_statement(session, sql)?;
         if actual.as_ref().is_err_and(is_documented_refusal) {
             return Ok(actual);
@@ -194,8 +226,77 @@ impl<'a> Runner<'a> {
         servers.reference.close_sessions()
     }
 
+    /// Creates the standby `index` unless it exists.
+    fn restore_standby(&mut self, index: usize) -> Result<()> {
+        ensure!(index < STANDBY_COUNT, "there is no standby {index}");
+        let (store, store_database) = (self.store, self.store_database);
+        let settings = self.list_settings().join("\n");
+        let servers = self.get_servers()?;
+        if servers.standbys[index].is_some() {
+            return Ok(());
+        }
+        let directories: [PathBuf; _] =
+            SERVER_NAMES.map(|name| store.directory.get_path().join(name));
+        let unused = directories.iter().find(|directory| !directory.exists());
+        let instance = Instance::new(unused.expect("each server has a directory").clone())?;
+        let mut command =
+            (instance.server).create_restore_command(store.cluster.get_directory(), store_database);
+        instance.map_tablespaces(&mut command);
+        run_command(command.arg("--standby"))?;
+        instance.server.append_settings(&settings)?;
+        instance.server.enable_faults()?;
+        servers.standbys[index] = Some(Standby::start(instance)?);
+        Ok(())
+    }
+
+    fn run_standby_event(&mut self, index: usize, event: StandbyEvent) -> Result<()> {
+        if event == StandbyEvent::Restore {
+            self.get_servers()?
+                .standbys
+                .get_mut(index)
+                .map(Option::take);
+        }
+        self.restore_standby(index)?;
+        let Servers {
+            subject,
+            reference,
+            standbys,
+        } = self.get_servers()?;
+        let standby = standbys[index].as_mut().expect("it was restored");
+        standby.run_event(event, subject, reference)?;
+        let counters = std::mem::take(&mut standby.counters);
+        add_counters(&mut self.counters, counters);
+        if event == StandbyEvent::ExpireLease {
+            self.store.release_leases()?;
+        }
+        Ok(())
+    }
+
+    fn promote_standby(&mut self, index: usize, is_subject_killed: bool) -> Result<()> {
+        self.restore_standby(index)?;
+        self.has_promoted = true;
+        let servers = self.get_servers()?;
+        servers.reference.kill_server()?;
+        servers.reference.server.spawn_postmaster()?;
+        if is_subject_killed {
+            servers.subject.kill_server()?;
+        } else {
+            servers.subject.server.pause()?;
+        }
+        let standby = servers.standbys[index].take().expect("it was restored");
+        let mut previous = std::mem::replace(&mut servers.subject, standby.promote()?);
+        if !is_subject_killed {
+            previous.server.resume()?;
+            previous.server.wait_for_refusal()?;
+        }
+        servers.wait_until_ready()
+    }
+
     fn recover_servers(&mut self, recovery: Recovery) -> Result<()> {
         self.has_orphaned_files |= recovery != Recovery::Restart;
+        if let Recovery::Failover(index) | Recovery::Takeover(index) = recovery {
+            return self.promote_standby(index, recovery == Recovery::Failover(index));
+        }
         let servers = self.get_servers()?;
         for instance in [&mut servers.subject, &mut servers.reference] {
             match recovery {
@@ -205,7 +306,8 @@ impl<'a> Runner<'a> {
         }
         servers.reference.server.spawn_postmaster()?;
         match recovery {
-            Recovery::Restart | Recovery::Crash => {}
+            Recovery::Restart | Recovery::Crash | Recovery::Failover(_) | Recovery::Takeover(_) => {
+            }
             Recovery::DoubleCrash => crash_after_redo(&mut servers.subject)?,
             Recovery::Restore => self.restore_subject(false)?,
             Recovery::MovedRestore => self.restore_subject(true)?,
@@ -233,10 +335,16 @@ impl<'a> Runner<'a> {
         let (store, store_database) = (self.store, self.store_database);
         // The store receives a changed configuration file only after a delay.
         let settings = self.list_settings().join("\n");
+        // The base copy can still be that of an earlier primary.
+        let has_promoted = self.has_promoted;
         let subject = &mut self.get_servers()?.subject;
-        let command =
+        subject.clear_files(moves_tablespaces)?;
+        let mut command =
             (subject.server).create_restore_command(store.cluster.get_directory(), store_database);
-        subject.restore_files(command, moves_tablespaces)?;
+        if moves_tablespaces || has_promoted {
+            subject.map_tablespaces(&mut command);
+        }
+        run_command(&mut command)?;
         subject.server.append_settings(&settings)
     }
 
@@ -263,7 +371,9 @@ impl<'a> Runner<'a> {
         let (store, store_database) = (self.store, self.store_database);
         let has_orphaned_files = self.has_orphaned_files;
         let mut cache_counters = Counters::new();
-        let Servers { subject, reference } = self.get_servers()?;
+        let Servers {
+            subject, reference, ..
+        } = self.get_servers()?;
         let (expected, reference_relations) =
             describe_server(reference).context("on the reference")?;
         let (actual, relations) = describe_server(subject)?;
@@ -290,24 +400,32 @@ impl<'a> Runner<'a> {
             checks::check_store(session, &store.cluster, store_database, &relations)?;
         }
         let has_prepared = session.count_rows("pg_prepared_xacts")? > 0;
-        checks::check_log(&subject.server)?;
+        (subject.server.read_log().lines()).try_for_each(checks::check_log_line)?;
         if has_orphaned_files && !has_prepared {
-            checks::remove_orphaned_files(&subject.server, &relations, Some(STORE_TABLESPACE))?;
-            checks::remove_orphaned_files(&reference.server, &reference_relations, None)?;
+            checks::remove_orphaned_files(subject, &relations, Some(STORE_TABLESPACE))?;
+            checks::remove_orphaned_files(reference, &reference_relations, None)?;
             self.has_orphaned_files = false;
         }
-        for (name, count) in cache_counters {
-            *self.counters.entry(name).or_default() += count;
-        }
+        add_counters(&mut self.counters, cache_counters);
         self.close_sessions()
     }
 }
 
 impl Servers {
+    /// Returns the servers with the extension.
+    fn list_extended_instances(&self) -> impl Iterator<Item = &Instance> {
+        let standbys = self.standbys.iter().flatten();
+        standbys
+            .map(|standby| &standby.instance)
+            .chain([&self.subject])
+    }
+
     fn append_setting(&self, setting: &str) -> Result<()> {
-        self.subject.server.append_settings(setting)?;
-        // At this level PostgreSQL does not log the pages of a new database, and can lose them.
-        let setting = setting.replace("wal_level = minimal", "wal_level = replica");
+        (self.list_extended_instances())
+            .try_for_each(|instance| instance.server.append_settings(setting))?;
+        // With these, PostgreSQL can lose the pages of a new database, or crash in the redo of BRIN.
+        let setting = (setting.replace("wal_level = minimal", "wal_level = replica"))
+            .replace("full_page_writes = off", "full_page_writes = on");
         self.reference.server.append_settings(&setting)
     }
 
@@ -349,48 +467,4 @@ fn crash_after_redo(subject: &mut Instance) -> Result<()> {
     })?;
     ensure!(pause.count_hits() > 0, "the server does not start");
     subject.kill_server()
-}
-
-/// The relations of each database.
-type Catalogs = BTreeMap<String, Vec<Relation>>;
-
-/// Returns lines that are equal on servers with the same logical contents.
-fn describe_server(instance: &mut Instance) -> Result<(Vec<String>, Catalogs)> {
-    let session = instance.get_session(&SessionName::new(0, "postgres"))?;
-    let mut lines = checks::describe_cluster(session)?;
-    let mut catalogs = Catalogs::new();
-    for database in checks::list_databases(session)? {
-        let mut describe_database = || -> Result<_> {
-            let session = instance.get_session(&SessionName::new(0, &database))?;
-            let relations = checks::list_relations(session)?;
-            Ok((checks::describe_relations(session, &relations)?, relations))
-        };
-        let (descriptions, relations) =
-            describe_database().with_context(|| format!("in {database}"))?;
-        lines.extend(descriptions.iter().map(|line| format!("{database}.{line}")));
-        catalogs.insert(database, relations);
-    }
-    Ok((lines, catalogs))
-}
-
-fn compare_descriptions(actual: &[String], expected: &[String]) -> Result<()> {
-    let subtract = |left: &[String], right: &[String]| -> Vec<String> {
-        let lines = left.iter().filter(|line| !right.contains(line));
-        lines.cloned().collect()
-    };
-    ensure!(
-        actual == expected,
-        "the contents differ: {:?}, but {:?} on the reference",
-        subtract(actual, expected),
-        subtract(expected, actual)
-    );
-    Ok(())
-}
-
-fn check_databases(instance: &mut Instance, catalogs: &Catalogs) -> Result<()> {
-    for (database, relations) in catalogs {
-        let session = instance.get_session(&SessionName::new(0, database))?;
-        checks::check_relations(session, relations).with_context(|| format!("in {database}"))?;
-    }
-    Ok(())
 }

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result};
 
+use self::StandbyEvent::{Crash, ExpireLease, PauseReplay, Restore, Stop, Suspend, Verify};
+
 /// Identifies a connection. It is opened by the first statement that names it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionName {
@@ -41,6 +43,29 @@ pub enum Recovery {
     /// A crash after which the subject has the files of the last [`Step::CopyDisk`]. If it refuses
     /// them, it is restored.
     OldDisk,
+    /// The promotion of the standby with this index, after a crash of the subject.
+    Failover(usize),
+    /// The same while the subject is suspended. It wakes afterwards, and must stop.
+    Takeover(usize),
+}
+
+pub const STANDBY_COUNT: usize = 2;
+
+/// Each first restores, starts or wakes the standby as needed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StandbyEvent {
+    /// Replaces the standby with a new one.
+    Restore,
+    Crash,
+    Stop,
+    /// SIGSTOP of every process.
+    Suspend,
+    /// Also ends the leases of all standbys. Those that run acquire new ones.
+    ExpireLease,
+    /// Compares the standby with the reference.
+    Verify,
+    /// Also pauses replay until the next comparison, which first checks that nothing has changed.
+    PauseReplay,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -59,8 +84,11 @@ pub enum Step {
     CopyDisk,
     /// Makes the subject begin a new base copy, which the next steps overlap.
     RenewBaseCopy,
-    /// Damages or deletes each file of the subject's page cache. The seed selects how.
-    DamageCache(u64),
+    /// Damages or deletes each file of every page cache. The seed selects how.
+    DamageCache(usize),
+    /// SIGKILL and a start of the store node with this index.
+    KillStoreNode(usize),
+    Standby(usize, StandbyEvent),
     Recover(Recovery),
 }
 
@@ -83,11 +111,40 @@ const COMMANDS: &[(&str, Step)] = &[
     ("\\old-disk", Step::Recover(Recovery::OldDisk)),
 ];
 
+type CreateStep = fn(usize) -> Step;
+
+/// These take a number.
+const INDEXED_COMMANDS: &[(&str, CreateStep)] = &[
+    ("\\damage-cache", Step::DamageCache),
+    ("\\kill-store-node", Step::KillStoreNode),
+    ("\\failover", |index| {
+        Step::Recover(Recovery::Failover(index))
+    }),
+    ("\\takeover", |index| {
+        Step::Recover(Recovery::Takeover(index))
+    }),
+    ("\\restore-standby", |index| Step::Standby(index, Restore)),
+    ("\\crash-standby", |index| Step::Standby(index, Crash)),
+    ("\\stop-standby", |index| Step::Standby(index, Stop)),
+    ("\\suspend-standby", |index| Step::Standby(index, Suspend)),
+    ("\\expire-standby", |index| {
+        Step::Standby(index, ExpireLease)
+    }),
+    ("\\verify-standby", |index| Step::Standby(index, Verify)),
+    ("\\pause-standby", |index| Step::Standby(index, PauseReplay)),
+];
+
 impl fmt::Display for Step {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Configure(setting) => write!(formatter, "\\set {setting}"),
-            Self::DamageCache(seed) => write!(formatter, "\\damage-cache {seed}"),
+            &(Self::DamageCache(number)
+            | Self::KillStoreNode(number)
+            | Self::Standby(number, _)
+            | Self::Recover(Recovery::Failover(number) | Recovery::Takeover(number))) => {
+                let command = (INDEXED_COMMANDS.iter()).find(|(_, create)| create(number) == *self);
+                write!(formatter, "{} {number}", command.expect("it is listed").0)
+            }
             Self::Statement(SessionName { number, database }, sql) => {
                 write!(formatter, "{number}@{database}: {sql}")
             }
@@ -109,8 +166,10 @@ impl FromStr for Step {
         if let Some(setting) = line.strip_prefix("\\set ") {
             return Ok(Self::Configure(setting.to_owned()));
         }
-        if let Some(seed) = line.strip_prefix("\\damage-cache ") {
-            return Ok(Self::DamageCache(seed.parse()?));
+        if let Some((word, number)) = line.split_once(' ')
+            && let Some((_, create)) = INDEXED_COMMANDS.iter().find(|(name, _)| *name == word)
+        {
+            return Ok(create(number.parse()?));
         }
         let parse_statement = || {
             let (session, sql) = line.split_once(": ")?;

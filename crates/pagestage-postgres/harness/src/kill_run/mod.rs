@@ -1,4 +1,5 @@
-//! Seeded kills of server processes and store nodes during builds, commits and checkpoints.
+//! Seeded kills of server processes and store nodes, restores and promotions during builds, commits
+//! and checkpoints.
 //!
 //! Each round runs the workload, injects one fault, recovers, and compares the database with what
 //! the clients were told. The seed fixes the faults and the statements, but not their interleaving.
@@ -7,8 +8,8 @@ mod workload;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
@@ -17,7 +18,12 @@ use pagestage_fault::Action;
 use rand::prelude::*;
 
 use self::workload::Workload;
-use crate::{TIMEOUT, Testbed, send_signal};
+use crate::{Server, TIMEOUT, Testbed, retry_until_ok, send_signal};
+
+/// The cache adopts a part of each index, and the rest is deleted.
+const SETTINGS: &str = "
+    pagestage.page_cache_size = 1MB
+    max_standby_streaming_delay = 100ms";
 
 /// Points at which the process that arrives is killed, after which the postmaster resets.
 const CRASH_POINTS: &[&str] = &[
@@ -70,12 +76,15 @@ enum Fault {
     ServerDiskAt(&'static str),
     /// The same while the store is killed too.
     ServerDiskAndStore,
+    Standby,
+    /// Promotes the standby while the server is suspended at a crash point. The server then wakes.
+    PromotionAt(&'static str),
 }
 
 impl Fault {
     fn choose(rng: &mut StdRng) -> Self {
         let point = CRASH_POINTS[rng.random_range(0..CRASH_POINTS.len())];
-        match rng.random_range(0..22) {
+        match rng.random_range(0..28) {
             0 => Self::Postmaster,
             1 => Self::Service,
             2 => Self::Server,
@@ -86,31 +95,36 @@ impl Fault {
             8 => Self::ServerDisk,
             9..13 => Self::ServerDiskAt(point),
             13 => Self::ServerDiskAndStore,
+            14 | 15 => Self::Standby,
+            16..20 => Self::PromotionAt(point),
             _ => Self::CrashPoint(point),
         }
     }
 
     fn kills_server(self) -> bool {
-        !matches!(self, Self::StoreNode(_) | Self::Store)
+        !matches!(self, Self::StoreNode(_) | Self::Store | Self::Standby)
     }
 }
 
 pub fn run_kills(options: &KillOptions) -> Result<()> {
-    // The cache adopts a part of each index, and the rest is deleted.
-    let mut testbed = Testbed::start("pagestage.page_cache_size = 1MB")?;
+    let mut testbed = Testbed::start(SETTINGS)?;
     let mut rng = StdRng::seed_from_u64(options.seed);
     let mut workload = Workload::create(&testbed.server)?;
+    let mut standby = testbed.start_standby("standby", "")?;
     let mut fault_counts = BTreeMap::new();
     for round in 1..=options.kills {
         let fault = Fault::choose(&mut rng);
         eprintln!("kill {round} of {}: {fault:?}", options.kills);
-        run_round(&mut testbed, &mut workload, fault, &mut rng).with_context(|| {
-            format!(
-                "kill {round} ({fault:?}) of seed {}; {}",
-                options.seed,
-                testbed.server.read_log_tail()
-            )
-        })?;
+        run_round(&mut testbed, &mut standby, &mut workload, fault, &mut rng).with_context(
+            || {
+                format!(
+                    "kill {round} ({fault:?}) of seed {}; {}\non the standby, {}",
+                    options.seed,
+                    testbed.server.read_log_tail(),
+                    standby.read_log_tail()
+                )
+            },
+        )?;
         *fault_counts.entry(fault).or_insert(0) += 1;
     }
     for (fault, fault_count) in fault_counts {
@@ -126,6 +140,7 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
 
 fn run_round(
     testbed: &mut Testbed,
+    standby: &mut Server,
     workload: &mut Workload,
     fault: Fault,
     rng: &mut StdRng,
@@ -137,25 +152,53 @@ fn run_round(
     let reset_count = testbed.server.count_resets();
     let sessions = workload.connect_sessions(&testbed.server)?;
     let is_stopped = AtomicBool::new(false);
-    thread::scope(|scope| {
+    let standby_directory = standby.get_directory().to_owned();
+    let observed_ids = thread::scope(|scope| {
+        let reader = scope.spawn(|| workload::read_standby(&standby_directory, &is_stopped));
         let clients =
             scope.spawn(|| workload.run_clients(sessions, seed, &is_stopped, fault.kills_server()));
         thread::sleep(delay);
-        let injected = inject_fault(testbed, fault, reset_count);
+        let injected = inject_fault(testbed, standby, fault, reset_count);
         is_stopped.store(true, Ordering::Relaxed);
         if injected.is_err() {
             // Otherwise the clients could wait for the store forever.
             let _ = testbed.server.kill();
+            let _ = standby.kill();
         }
-        injected.and(clients.join().expect("the clients do not panic"))
+        injected.and(clients.join().expect("the clients do not panic"))?;
+        reader.join().expect("the reader does not panic")
     })?;
     ensure!(
         fault.kills_server() || testbed.server.count_resets() == reset_count,
-        "a store fault reset the server"
+        "a fault of another node reset the server"
     );
     check_server_log(&testbed.server.read_log())?;
-    workload.verify_database(&mut testbed.connect()?)?;
-    testbed.check_consistency()
+    workload.verify_database(&mut testbed.connect()?, observed_ids)?;
+    testbed.check_consistency()?;
+    if let Fault::PromotionAt(_) = fault {
+        // Until its next base copy, the new primary's tablespace has the previous location.
+        testbed.connect()?.run_statement("CHECKPOINT")?;
+        let mapping = testbed
+            .server
+            .get_data_directory()
+            .join("pagestage/tablespace-mapping");
+        retry_until_ok(|| {
+            (!mapping.exists())
+                .then_some(())
+                .context("no new base copy")
+        })?;
+        fs::remove_dir_all(standby.get_directory())?;
+        let name = standby.get_directory().file_name().unwrap_or_default();
+        *standby = testbed.start_standby(&name.to_string_lossy(), "")?;
+    }
+    retry_until_ok(|| {
+        let mut session = standby.wait_for_replay(&mut testbed.connect()?)?;
+        match workload.verify_standby(&mut session) {
+            // Autovacuum continues on the primary.
+            Err(error) if workload::is_recovery_conflict(&error) => Err(error),
+            result => Ok(result.context("on the standby")),
+        }
+    })?
 }
 
 /// Fails if any process, including a background one, logged an error that no fault explains.
@@ -186,7 +229,12 @@ pub fn check_server_log(log: &str) -> Result<()> {
 }
 
 /// Returns when the store and the server serve again.
-fn inject_fault(testbed: &mut Testbed, fault: Fault, reset_count: usize) -> Result<()> {
+fn inject_fault(
+    testbed: &mut Testbed,
+    standby: &mut Server,
+    fault: Fault,
+    reset_count: usize,
+) -> Result<()> {
     match fault {
         Fault::CrashPoint(name) => {
             testbed
@@ -215,6 +263,17 @@ fn inject_fault(testbed: &mut Testbed, fault: Fault, reset_count: usize) -> Resu
             testbed.server.spawn_postmaster()?;
             pause.wait_for_hit(TIMEOUT)?;
             testbed.server.kill()?;
+        }
+        Fault::Standby => return standby.kill_and_restart(),
+        Fault::PromotionAt(name) => {
+            let pause = testbed.arm_point(name, Action::Pause)?;
+            pause.wait_for_hit(TIMEOUT)?;
+            testbed.server.pause()?;
+            drop(pause);
+            standby.promote()?;
+            std::mem::swap(&mut testbed.server, standby);
+            standby.resume()?;
+            return standby.wait_for_refusal();
         }
         Fault::ServerDisk => return testbed.destroy_and_restore(),
         Fault::ServerDiskAt(name) => {

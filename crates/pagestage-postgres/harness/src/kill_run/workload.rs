@@ -1,14 +1,15 @@
 //! The clients of a kill run, and the model of what they were told.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use postgres::error::{Severity, SqlState};
+use postgres::error::SqlState;
 use rand::prelude::*;
 
-use crate::{Server, Session};
+use crate::{Server, Session, is_crash_error};
 
 const WRITER_COUNT: usize = 3;
 const INITIAL_ROW_COUNT: i64 = 40_000;
@@ -74,6 +75,9 @@ pub struct Workload {
     ddl_count: u64,
 }
 
+/// The highest `id` of each writer.
+pub type LastIds = [i64; WRITER_COUNT];
+
 type Step<'model> = Box<dyn FnMut(&mut Session) -> Result<()> + Send + 'model>;
 
 impl Workload {
@@ -135,10 +139,37 @@ impl Workload {
     }
 
     /// Checks that every acknowledged row is present, and every index is whole or absent.
-    pub fn verify_database(&mut self, session: &mut Session) -> Result<()> {
+    /// `observed_ids` are the last ids that the standby has shown.
+    pub fn verify_database(&mut self, session: &mut Session, observed_ids: LastIds) -> Result<()> {
         if session.count_rows("pg_prepared_xacts")? > 0 {
             session.run_statement("COMMIT PREPARED 'ddl'")?;
         }
+        // An interrupted concurrent command leaves an invalid index, as in any PostgreSQL server.
+        for name in session.query_column::<String>(
+            "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid",
+        )? {
+            session.run_statement(&format!("DROP INDEX {name}"))?;
+        }
+        self.verify_contents(session)?;
+        for (tracked, observed_id) in self.last_ids.iter().zip(observed_ids) {
+            ensure!(
+                observed_id <= tracked.acknowledged,
+                "the standby has shown id {observed_id}; the last is {tracked:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Follows [`Self::verify_database`], which leaves no outcome unknown.
+    pub fn verify_standby(&mut self, session: &mut Session) -> Result<()> {
+        self.verify_contents(session)?;
+        session.run_statement(
+            "SELECT bt_index_check(indexrelid, true) FROM pg_index
+             WHERE indexrelid::regclass::text IN ('ledger_pkey', 'ledger_btree')",
+        )
+    }
+
+    fn verify_contents(&mut self, session: &mut Session) -> Result<()> {
         verify_rows(session, -1, 1, INITIAL_ROW_COUNT)?;
         for (writer, tracked) in (0..).zip(&mut self.last_ids) {
             let last_id = session.query_value(&format!(
@@ -151,12 +182,6 @@ impl Workload {
                 (last_id - ROWS_PER_WRITER).max(0) + 1,
                 last_id,
             )?;
-        }
-        // An interrupted concurrent command leaves an invalid index, as in any PostgreSQL server.
-        for name in session.query_column::<String>(
-            "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid",
-        )? {
-            session.run_statement(&format!("DROP INDEX {name}"))?;
         }
         for ((name, _, predicate), tracked) in INDEXES.iter().zip(&mut self.index_existence) {
             let exists =
@@ -180,6 +205,57 @@ impl Workload {
             self.ddl_count
         )
     }
+}
+
+/// Checks that each snapshot of the standby in `directory` has a whole range of ids of each writer,
+/// with and without the primary key. Returns the highest ids.
+pub fn read_standby(directory: &Path, is_stopped: &AtomicBool) -> Result<LastIds> {
+    let mut last_ids = LastIds::default();
+    let mut read_rows = |session: &mut Session| -> Result<()> {
+        for (writer, previous_id) in last_ids.iter_mut().enumerate() {
+            let query = format!(
+                "SELECT id::bigint FROM ledger WHERE writer = {writer} AND payload = md5(id::text)"
+            );
+            for scan in ["seqscan", "indexscan"] {
+                session.run_script(&format!(
+                    "RESET ALL; SET enable_{scan} = off; SET jit = off"
+                ))?;
+                let mut ids: Vec<i64> = session.query_column(&query)?;
+                ids.sort_unstable();
+                let last_id = ids.last().copied().unwrap_or(0);
+                let first_id = (last_id - ROWS_PER_WRITER).max(0) + 1;
+                ensure!(
+                    last_id >= *previous_id && ids.iter().copied().eq(first_id..=last_id),
+                    "without {scan}, the standby has {} rows of writer {writer} up to id {last_id}, \
+                     after id {previous_id}",
+                    ids.len()
+                );
+                *previous_id = last_id;
+            }
+        }
+        Ok(())
+    };
+    while !is_stopped.load(Ordering::Relaxed) {
+        match Session::connect(directory, "postgres")
+            .and_then(|mut session| read_rows(&mut session))
+        {
+            Err(error) if is_crash_error(&error) || is_recovery_conflict(&error) => {}
+            result => result?,
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+    Ok(last_ids)
+}
+
+pub fn is_recovery_conflict(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(postgres::Error::code);
+    code.is_some_and(|code| {
+        [
+            SqlState::T_R_SERIALIZATION_FAILURE,
+            SqlState::T_R_DEADLOCK_DETECTED,
+        ]
+        .contains(code)
+    })
 }
 
 fn insert_row(session: &mut Session, writer: usize, last_id: &mut Tracked<i64>) -> Result<()> {
@@ -232,18 +308,4 @@ fn verify_rows(session: &mut Session, writer: i32, first_id: i64, last_id: i64) 
         ids.len()
     );
     Ok(())
-}
-
-/// Returns whether `error` reports a lost connection or a stopped service process. The cause of a
-/// failed checkpoint is only in the server log, which the round checks separately.
-fn is_crash_error(error: &anyhow::Error) -> bool {
-    error
-        .downcast_ref::<postgres::Error>()
-        .is_some_and(|error| {
-            error.as_db_error().is_none_or(|error| {
-                error.parsed_severity() == Some(Severity::Fatal)
-                    || *error.code() == SqlState::CRASH_SHUTDOWN
-                    || error.message() == "checkpoint request failed"
-            })
-        })
 }

@@ -55,3 +55,42 @@ fn recovery_accepts_the_link_of_a_dropped_tablespace_whose_location_is_reused() 
           \moved-restore",
     )
 }
+
+#[test]
+fn repeated_redo_updates_the_relation_map_of_a_dropped_database() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE pagestage LOCATION '{tablespaces}/pagestage'
+          0@postgres: CREATE DATABASE dropped TABLESPACE pagestage
+          \renew-base-copy
+          \renew-base-copy
+          0@dropped: VACUUM FULL pg_class
+          \disconnect
+          0@postgres: DROP DATABASE dropped
+          \restore-and-crash",
+    )
+}
+
+#[test]
+fn promoted_standby_keeps_its_tablespace_locations_in_a_crash() -> Result<()> {
+    replay_script(
+        r"\restore-standby 0
+          0@postgres: CREATE TABLESPACE pagestage LOCATION '{tablespaces}/pagestage'
+          0@postgres: CREATE TABLE table_1 TABLESPACE pagestage AS SELECT generate_series(1, 9000)
+          \failover 0
+          \crash",
+    )
+}
+
+#[test]
+fn standby_discards_the_buffers_of_a_crashed_transaction() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE pagestage LOCATION '{tablespaces}/pagestage'
+          \restore-standby 0
+          0@postgres: BEGIN
+          0@postgres: CREATE TABLE table_1 TABLESPACE pagestage AS SELECT 1
+          \verify-standby 0
+          \crash
+          \failover 0
+          0@postgres: CHECKPOINT",
+    )
+}
