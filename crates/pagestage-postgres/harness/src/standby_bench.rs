@@ -1,12 +1,13 @@
 //! Measures running standbys over TCP: how soon an index is usable, reads, and promotion.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{Session, retry_until_ok};
+use crate::{Session, TIMEOUT, retry_until_ok};
 
 const WRITER_COUNT: u32 = 8;
 const READERS_PER_STANDBY: usize = 4;
@@ -114,6 +115,19 @@ fn map_in_parallel<T: Send, R: Send>(
     })
 }
 
+fn print_distribution(name: &str, samples: &[Duration]) {
+    let mut samples = samples.to_vec();
+    samples.sort_unstable();
+    let get_percentile =
+        |percent: usize| samples.get((samples.len() * percent).div_ceil(100).saturating_sub(1));
+    let [median, p99, max] =
+        [50, 99, 100].map(|percent| get_percentile(percent).copied().unwrap_or_default());
+    println!(
+        "{name}, {} samples: median {median:.1?}, p99 {p99:.1?}, maximum {max:.1?}",
+        samples.len()
+    );
+}
+
 impl Bench<'_> {
     /// Returns the number of acknowledged updates, each of which adds 1 to a `version`. A writer
     /// ends at its first error.
@@ -125,28 +139,27 @@ impl Bench<'_> {
             self.table
         );
         let write_rows = |_| {
-            let (mut session, start_time, mut count) =
-                (Session::connect_tcp(host)?, Instant::now(), 0);
-            while !is_done.load(SeqCst) && session.run_statement(&statement).is_ok() {
-                count += 1;
-                let due_time = Duration::from_secs(1) * count * WRITER_COUNT / *rate;
+            let (mut session, start_time) = (Session::connect_tcp(host)?, Instant::now());
+            let mut latencies = Vec::new();
+            while !is_done.load(SeqCst) {
+                let send_time = Instant::now();
+                if session.run_statement(&statement).is_err() {
+                    break;
+                }
+                latencies.push(send_time.elapsed());
+                let due_time =
+                    Duration::from_secs(1) * latencies.len() as u32 * WRITER_COUNT / *rate;
                 thread::sleep(due_time.saturating_sub(start_time.elapsed()));
             }
-            Ok(i64::from(count))
+            Ok(latencies)
         };
         thread::scope(|scope| {
-            let (writers, start_time) = (
-                scope.spawn(|| map_in_parallel(0..WRITER_COUNT, write_rows)),
-                Instant::now(),
-            );
+            let writers = scope.spawn(|| map_in_parallel(0..WRITER_COUNT, write_rows));
             let result = operation();
             is_done.store(true, SeqCst);
-            let count: i64 = writers.join().expect("writers do not panic")?.iter().sum();
-            println!(
-                "{:.0} updates/s",
-                count as f64 / start_time.elapsed().as_secs_f64()
-            );
-            result.map(|()| count)
+            let latencies = writers.join().expect("writers do not panic")?.concat();
+            print_distribution("update", &latencies);
+            result.map(|()| latencies.len() as i64)
         })
     }
 
@@ -164,33 +177,50 @@ impl Bench<'_> {
         })?;
         let count_indexes =
             format!("pg_index WHERE indexrelid = to_regclass('{table}_key') AND indisvalid");
+        let read_row = format!(
+            "SELECT version FROM {table} WHERE id = (SELECT 1 + (random() * ({} - 1))::int)",
+            self.options.rows
+        );
         let mut delays = Vec::new();
         for _ in 0..self.options.rounds {
             primary.run_statement(&format!("DROP INDEX CONCURRENTLY {table}_key"))?;
-            map_in_parallel(&mut standbys, |standby| {
+            let commit_time = OnceLock::<Instant>::new();
+            let use_index = |standby: &mut Session| {
                 retry_until_ok(|| {
                     (standby.count_rows(&count_indexes)? == 0)
                         .then_some(())
                         .context("the old index exists")
-                })
-            })?;
-            primary.run_statement(&format!(
-                "CREATE INDEX CONCURRENTLY {table}_key ON {table} (key)"
-            ))?;
-            let commit_time = Instant::now();
-            delays.extend(map_in_parallel(&mut standbys, |standby| {
-                while standby.count_rows(&count_indexes)? == 0 {}
+                })?;
+                // The session serves other queries meanwhile, and so keeps its connections to the store.
+                while commit_time.get().is_none() {
+                    standby.run_statement(&read_row)?;
+                    thread::sleep(Duration::from_millis(10));
+                }
+                while standby.count_rows(&count_indexes)? == 0 {
+                    ensure!(
+                        commit_time.wait().elapsed() < TIMEOUT,
+                        "the index does not become valid"
+                    );
+                }
+                let valid_time = commit_time.wait().elapsed();
                 standby.run_statement(&self.format_lookups(1))?;
-                Ok(commit_time.elapsed())
-            })?);
+                Ok((valid_time, commit_time.wait().elapsed()))
+            };
+            thread::scope(|scope| {
+                let readers = scope.spawn(|| map_in_parallel(&mut standbys, use_index));
+                // A standby could otherwise see the new index while it waits for the drop.
+                thread::sleep(Duration::from_millis(500));
+                let result = primary.run_statement(&format!(
+                    "CREATE INDEX CONCURRENTLY {table}_key ON {table} (key)"
+                ));
+                commit_time.get_or_init(Instant::now);
+                let samples = readers.join().expect("readers do not panic");
+                result.and(samples).map(|samples| delays.extend(samples))
+            })?;
         }
-        delays.sort_unstable();
-        let [median, p99, max] =
-            [50, 99, 100].map(|percent| delays[(delays.len() * percent).div_ceil(100) - 1]);
-        println!(
-            "commit to first lookup, {} samples: median {median:.1?}, p99 {p99:.1?}, maximum {max:.1?}",
-            delays.len()
-        );
+        let (valid_times, lookup_times): (Vec<_>, Vec<_>) = delays.into_iter().unzip();
+        print_distribution("commit to a valid index", &valid_times);
+        print_distribution("commit to the end of the first lookup", &lookup_times);
         Ok(())
     }
 
