@@ -154,6 +154,14 @@ impl StoreClient {
         &self.pool.routing.map
     }
 
+    /// Sends what any replica can answer to a random follower first, which leaves the leader to the
+    /// writer. A follower applies a record up to 10 ms after the leader.
+    pub fn set_follower_preference(&mut self, prefers_followers: bool) {
+        let seed = &mut self.pool.routing.follower_seed;
+        *seed = prefers_followers
+            .then(|| seed.unwrap_or_else(|| generate_token().unwrap_or(0) as usize));
+    }
+
     /// Uses `map`, which another client received, unless this one knows a newer one.
     pub fn update_cluster_map(&mut self, map: &ClusterMap) {
         self.pool.routing.update_map(map);

@@ -38,6 +38,8 @@ pub(crate) struct RoutingTable {
     pub(crate) leaders: HashMap<DatabaseId, StoreNodeId>,
     /// Makes the next request carry a request for the map.
     pub(crate) is_stale: bool,
+    /// Selects the follower that [`Route::Replica`] asks first. Without it, that is the leader.
+    pub(crate) follower_seed: Option<usize>,
 }
 
 impl RoutingTable {
@@ -59,6 +61,7 @@ impl RoutingTable {
             shared_map: Arc::default(),
             leaders: HashMap::new(),
             is_stale: true,
+            follower_seed: None,
         }
     }
 
@@ -110,6 +113,13 @@ impl RoutingTable {
                 if let Some(&leader) = self.leaders.get(&database) {
                     nodes.retain(|node| *node != leader);
                     nodes.insert(0, leader);
+                }
+                if let (Route::Replica(_), Some(seed), 2..) =
+                    (route, self.follower_seed, nodes.len())
+                {
+                    let follower_count = nodes.len() - 1;
+                    nodes.rotate_left(1);
+                    nodes[..follower_count].rotate_left(seed % follower_count);
                 }
                 nodes
             }

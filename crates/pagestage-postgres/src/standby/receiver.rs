@@ -65,6 +65,7 @@ impl Follower {
     pub fn receive_wal(&mut self, node: &Node, segment_bytes: u64) -> Result<()> {
         let mut client = StoreClient::new(&node.config.store).map_err(pagestage::Error::from)?;
         client.set_timeout(Some(REQUEST_TIMEOUT));
+        client.set_follower_preference(true);
         // The startup process fetches the WAL up to this LSN.
         let mut lsn = self.attachment.get_statistics().base_lsn;
         while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {

@@ -184,6 +184,10 @@ impl Attachment {
         // A builder's scan is background work of the store (R6).
         let is_paced = is_building || remote.is_paced;
         remote.client.set_read_pacing(is_paced);
+        // Only a read-only node reads while no service runs.
+        remote
+            .client
+            .set_follower_preference(!self.node.is_running());
         if let Some(map) = self.node.store_map.read_if_changed(&mut remote.map_stamp) {
             remote.client.update_cluster_map(&map);
         }
