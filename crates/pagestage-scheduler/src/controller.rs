@@ -1,8 +1,8 @@
 //! The feedback loop: it finds the highest rate at which latency stays near its baseline.
 //!
 //! The baseline is the latency of *quiet* ticks, in which the node has no background work or runs it
-//! at the floor. If latency rises for another reason, the rate falls to the floor, the baseline
-//! follows, and the rate recovers. The controller reads no clock.
+//! at the floor. A *probe* goes to the floor to get such ticks: during long work, and when the rate has
+//! halved, because latency may have risen for another reason. The controller reads no clock.
 
 #[cfg(test)]
 mod tests;
@@ -22,15 +22,20 @@ const MIN_REQUESTS_PER_SECOND: u32 = 10;
 const MIN_WINDOW_TICKS: u32 = 4;
 const MIN_WINDOW_SAMPLES: u32 = 8;
 
-/// The baseline is the median of this many quiet windows, and at most the slowest of the latest few.
+/// The baseline is the median of this many quiet windows, within the range of the latest few.
 const BASELINE_WINDOW_COUNT: usize = 31;
-const LATEST_WINDOW_COUNT: usize = 4;
+const RISE_WINDOW_COUNT: usize = 2;
+const FALL_WINDOW_COUNT: usize = 4;
 
-/// After this many windows without a quiet one, the rate stays at the floor until it has one.
+/// A probe follows this many windows without a quiet one.
 const PROBE_PERIOD_WINDOWS: u32 = 100;
 
+/// Work lasts this many ticks beyond its last step. Windows of only the steps themselves would have
+/// the same latency at any rate.
+const WORK_GAP_TICKS: u32 = 10;
+
 /// Ticks at the floor in which the work in progress ends.
-const DRAIN_TICKS: u32 = 8;
+const DRAIN_TICKS: u32 = 6;
 
 /// Rate of the first work under load. Later work starts where the last one ended.
 const INITIAL_RATE: f64 = (128 << 20) as f64;
@@ -87,6 +92,10 @@ struct Signal {
     /// Newest first.
     quiet_latencies: VecDeque<f64>,
     windows_since_quiet: u32,
+    /// The highest rate since the last quiet window.
+    peak_rate: f64,
+    /// Quiet windows that the current probe still needs.
+    probe_window_count: usize,
     gain: f64,
     rate: f64,
     /// The rate at the last window that used most of it. An unused rate returns to this value.
@@ -102,6 +111,8 @@ impl Signal {
             work_window: Window::default(),
             quiet_latencies: VecDeque::new(),
             windows_since_quiet: 0,
+            peak_rate: INITIAL_RATE,
+            probe_window_count: 1,
             gain: INITIAL_GAIN,
             rate: INITIAL_RATE,
             proven_rate: INITIAL_RATE,
@@ -125,15 +136,13 @@ impl Signal {
             if let Some((latency, _)) = self.quiet_window.add_tick(samples, usage) {
                 self.quiet_latencies.truncate(BASELINE_WINDOW_COUNT - 1);
                 self.quiet_latencies.push_front(latency);
-                self.windows_since_quiet = 0;
+                (self.windows_since_quiet, self.peak_rate) = (0, self.rate);
+                self.probe_window_count = self.probe_window_count.saturating_sub(1);
             }
         } else {
             self.quiet_window = Window::default();
         }
-        let needs_probe = usage.is_active
-            && (self.quiet_latencies.is_empty()
-                || self.windows_since_quiet >= PROBE_PERIOD_WINDOWS);
-        if needs_probe {
+        if usage.is_active && self.probe_window_count > 0 {
             return Some(0.0);
         }
         if usage.is_active
@@ -141,16 +150,23 @@ impl Signal {
         {
             self.windows_since_quiet += 1;
             self.adjust_rate(config, latency, used_rate);
+            self.peak_rate = self.peak_rate.max(self.rate);
+            if self.windows_since_quiet >= PROBE_PERIOD_WINDOWS || self.rate < self.peak_rate / 2.0
+            {
+                self.probe_window_count = RISE_WINDOW_COUNT;
+            }
         }
         Some(self.rate)
     }
 
     fn compute_baseline(&self) -> f64 {
         let mut latencies = Vec::from(self.quiet_latencies.clone());
-        let latest = latencies.iter().take(LATEST_WINDOW_COUNT);
-        let slowest_latest = latest.copied().fold(0.0, f64::max);
+        let iter_latest = |count| self.quiet_latencies.iter().copied().take(count);
         latencies.sort_unstable_by(f64::total_cmp);
-        latencies[latencies.len() / 2].min(slowest_latest)
+        latencies[latencies.len() / 2].clamp(
+            iter_latest(RISE_WINDOW_COUNT).fold(f64::MAX, f64::min),
+            iter_latest(FALL_WINDOW_COUNT).fold(0.0, f64::max),
+        )
     }
 
     fn adjust_rate(&mut self, config: &PacingConfig, latency: f64, used_rate: f64) {
@@ -183,6 +199,8 @@ pub(crate) struct Controller {
     /// `signals` at the start of the current disturbance.
     saved_signals: Option<[Signal; RequestKind::ALL.len()]>,
     floor_tick_count: u32,
+    /// Ticks for which the last step still counts as work.
+    work_tick_count: u32,
 }
 
 impl Default for Controller {
@@ -191,6 +209,7 @@ impl Default for Controller {
             signals: RequestKind::ALL.map(Signal::new),
             saved_signals: None,
             floor_tick_count: 0,
+            work_tick_count: 0,
         }
     }
 }
@@ -217,8 +236,13 @@ impl Controller {
         &mut self,
         config: &PacingConfig,
         take_samples: impl Fn(RequestKind) -> LatencySamples,
-        usage: Usage,
+        mut usage: Usage,
     ) -> Option<f64> {
+        self.work_tick_count = match usage.is_active {
+            true => WORK_GAP_TICKS,
+            false => self.work_tick_count.saturating_sub(1),
+        };
+        usage.is_active = self.work_tick_count > 0;
         let min_rate = config.min_rate.0 as f64;
         let is_quiet = !usage.is_active || self.floor_tick_count > DRAIN_TICKS;
         let rate = (self.signals.iter_mut())

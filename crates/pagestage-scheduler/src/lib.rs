@@ -5,6 +5,7 @@
 //! | `work` | The kinds of background work, and their costs |
 //! | `latency` | Histograms of foreground latency |
 //! | `controller` | The feedback loop, which turns those latencies into one rate |
+//! | `disk_limit` | Caps that rate on a throttled disk |
 //! | `queue` | Shares that rate fairly |
 //! | `scheduler` | Combines both, and spaces the chunks of large transfers |
 //! | `priority`, `truncation` | Keep single steps from delaying a request |
@@ -13,6 +14,7 @@
 
 mod config;
 mod controller;
+mod disk_limit;
 mod latency;
 mod priority;
 mod queue;

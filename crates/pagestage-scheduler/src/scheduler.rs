@@ -6,6 +6,7 @@ use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 
 use crate::controller::Controller;
+use crate::disk_limit::DiskLimit;
 use crate::latency::LatencySamples;
 use crate::queue::{Claim, FairQueue, Rates};
 use crate::{Credit, LatencyHistograms, PacingConfig, SlotLimits, Work, yield_cpu_if_due};
@@ -33,6 +34,7 @@ const MAX_CONCURRENT_WRITES: usize = 2;
 #[derive(Debug)]
 pub struct Scheduler {
     control: Mutex<(PacingConfig, Controller)>,
+    disk_limit: Mutex<DiskLimit>,
     queue: FairQueue,
     /// A semaphore: each write in progress has one message in the channel.
     write_slots: (Sender<()>, Receiver<()>),
@@ -49,6 +51,7 @@ impl Scheduler {
     pub fn new(config: PacingConfig) -> Self {
         let scheduler = Self {
             control: Mutex::new((config, Controller::default())),
+            disk_limit: Mutex::default(),
             queue: FairQueue::default(),
             write_slots: crossbeam_channel::bounded(MAX_CONCURRENT_WRITES),
         };
@@ -75,6 +78,9 @@ impl Scheduler {
         let take_samples = |kind| LatencySamples::take(histograms, kind);
         let adaptive_rate =
             (controller.advance(config, take_samples, usage)).filter(|_| config.adaptive_rate);
+        let ceiling = self.disk_limit.lock().advance(usage.is_active);
+        let ceiling = ceiling.map_or(f64::MAX, |rate| rate.max(config.min_rate.0 as f64));
+        let adaptive_rate = adaptive_rate.map(|rate| rate.min(ceiling));
         self.queue.set_rates(compute_rates(config, adaptive_rate));
         usage.cost_bytes
     }
@@ -142,7 +148,9 @@ impl Scheduler {
         let mut offset = 0;
         space_chunks(data, Some(WRITE_RATE_FACTOR * rate), |chunk| {
             self.write_slots.0.send(()).expect("self owns the receiver");
+            let start_time = Instant::now();
             let result = write_chunk(chunk, offset);
+            (self.disk_limit.lock()).record_write(start_time..Instant::now(), chunk.len(), rate);
             self.write_slots.1.recv().expect("self owns the sender");
             offset += chunk.len() as u64;
             result

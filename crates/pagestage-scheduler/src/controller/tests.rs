@@ -98,8 +98,8 @@ fn limit_ends_with_the_load() {
 fn rate_recovers_from_a_rise_of_latency_with_another_cause() {
     let mut simulation = Simulation::new(1000.0);
     simulation.run(5, create_model(4.0, 400.0));
-    simulation.run(10, create_model(12.0, 400.0));
-    assert_near(simulation.run(10, create_model(12.0, 400.0)), 400.0);
+    simulation.run(2, create_model(12.0, 400.0));
+    assert_near(simulation.run(5, create_model(12.0, 400.0)), 400.0);
 }
 
 #[test]
