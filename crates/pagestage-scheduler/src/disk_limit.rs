@@ -17,6 +17,10 @@ const MAX_STALL_INTERVAL: Duration = Duration::from_millis(500);
 const INITIAL_CEILING_FRACTION: f64 = 0.7;
 const RAMP_TIME: Duration = Duration::from_secs(60);
 
+/// The same until a second measurement agrees within the tolerance. Stalls can have other causes.
+const UNCONFIRMED_RAMP_TIME: Duration = Duration::from_secs(8);
+const CONFIRMATION_TOLERANCE: f64 = 0.3;
+
 /// Throughput below this fraction of the rate indicates an outage, and not a limit.
 const MIN_LIMIT_FRACTION: f64 = 0.125;
 
@@ -25,8 +29,10 @@ const MIN_LIMIT_FRACTION: f64 = 0.125;
 pub(crate) struct DiskLimit {
     /// The end of the last stall, and the bytes written since.
     last_stall: Option<(Instant, u64)>,
-    /// The limit in bytes per second, and the work since it was measured in units of [`RAMP_TIME`].
-    limit: Option<(f64, f64)>,
+    /// The limit in bytes per second, and its ramp time.
+    limit: Option<(f64, Duration)>,
+    /// Since the limit was measured.
+    work_time: Duration,
 }
 
 impl DiskLimit {
@@ -43,15 +49,21 @@ impl DiskLimit {
             && let limit = written_bytes as f64 / (span.end - last_end).as_secs_f64()
             && limit >= MIN_LIMIT_FRACTION * rate
         {
-            self.limit = Some((limit, 0.0));
+            let agrees = |(last, _): (f64, _)| (limit / last - 1.0).abs() < CONFIRMATION_TOLERANCE;
+            let ramp_time = match self.limit.is_some_and(agrees) {
+                true => RAMP_TIME,
+                false => UNCONFIRMED_RAMP_TIME,
+            };
+            (self.limit, self.work_time) = (Some((limit, ramp_time)), Duration::ZERO);
         }
     }
 
     /// Processes one tick, and returns the ceiling of the rate. Past the limit it rises ever faster.
     pub fn advance(&mut self, has_work: bool) -> Option<f64> {
-        let (limit, age) = self.limit.as_mut()?;
-        *age += f64::from(has_work) * TICK_INTERVAL.div_duration_f64(RAMP_TIME);
-        Some(*limit * (INITIAL_CEILING_FRACTION + (1.0 - INITIAL_CEILING_FRACTION) * age.powi(4)))
+        let (limit, ramp_time) = self.limit?;
+        self.work_time += TICK_INTERVAL * has_work.into();
+        let age = self.work_time.div_duration_f64(ramp_time);
+        Some(limit * (INITIAL_CEILING_FRACTION + (1.0 - INITIAL_CEILING_FRACTION) * age.powi(4)))
     }
 }
 
@@ -85,13 +97,19 @@ mod tests {
     }
 
     #[test]
-    fn ceiling_passes_the_limit_only_after_enough_work() {
-        let mut limit = record_writes(&[(0, 100), (150, 151), (200, 300)]);
-        let ramp_ticks = RAMP_TIME.div_duration_f64(TICK_INTERVAL) as usize;
-        let mut advance_ramp =
-            |has_work| (0..ramp_ticks).flat_map(|_| limit.advance(has_work)).last();
-        let megabytes =
-            [false, true, true].map(|has_work| (advance_ramp(has_work).unwrap() / 1e6).round());
-        assert_eq!(megabytes, [70.0, 100.0, 550.0]);
+    fn ceiling_reaches_a_confirmed_limit_later() {
+        let spans = [(0, 100), (150, 151), (200, 300), (350, 351), (400, 500)];
+        for (span_count, ramp_time) in [(3, UNCONFIRMED_RAMP_TIME), (5, RAMP_TIME)] {
+            let mut limit = record_writes(&spans[..span_count]);
+            let tick_count = ramp_time.div_duration_f64(TICK_INTERVAL) as usize;
+            let mut advance_ramp = |has_work| {
+                let ceiling = (0..tick_count).flat_map(|_| limit.advance(has_work)).last();
+                (ceiling.unwrap() / 1e6).round()
+            };
+            assert_eq!(
+                [false, true, true].map(&mut advance_ramp),
+                [70.0, 100.0, 550.0]
+            );
+        }
     }
 }
