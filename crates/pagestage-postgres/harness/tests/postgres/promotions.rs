@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use nix::sys::signal::Signal;
 use pagestage_cluster::CertificateAuthority;
 use pagestage_fault::{Action, Rule};
-use pagestage_postgres_harness::{DATABASE, TIMEOUT};
+use pagestage_postgres_harness::{DATABASE, TIMEOUT, send_signal};
 use pagestage_transport::Role;
 
 use super::standbys::assert_same_items;
@@ -145,6 +146,24 @@ fn crash_at_each_step_of_a_promotion_loses_nothing() -> Result<()> {
         );
         testbed.check_consistency()?;
     }
+    Ok(())
+}
+
+#[test]
+fn sequence_does_not_repeat_after_a_crash_before_the_first_checkpoint() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    primary.run_statement("CREATE DATABASE stored TABLESPACE pagestage")?;
+    // The stored page allows 32 more values without a WAL record.
+    (testbed.server.connect_to("stored")?).run_script(
+        "CREATE SEQUENCE ids; CREATE TABLE items (id int); SELECT nextval('ids'); CHECKPOINT",
+    )?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    send_signal(standby.find_process("checkpointer")?, Signal::SIGSTOP)?;
+    standby.promote()?;
+    let insert = "INSERT INTO items VALUES (nextval('ids')) RETURNING id";
+    let first_id: i32 = standby.connect_to("stored")?.query_value(insert)?;
+    standby.kill_and_restart()?;
+    assert!(standby.connect_to("stored")?.query_value::<i32>(insert)? > first_id);
     Ok(())
 }
 

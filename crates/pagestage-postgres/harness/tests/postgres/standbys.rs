@@ -127,17 +127,20 @@ fn standby_follows_truncations_rewrites_crashes_and_restores() -> Result<()> {
     Ok(())
 }
 
+/// Runs `script`, and starts a standby that cancels no query.
+fn start_without_conflicts(script: &str) -> Result<(Testbed, Session, Server)> {
+    let (testbed, mut primary) = start_with_items("wal_level = logical")?;
+    // The slot prevents the pruning of catalogs, for which replay would wait.
+    primary.run_statement("SELECT pg_create_logical_replication_slot('catalogs', 'pgoutput')")?;
+    primary.run_script(script)?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = -1")?;
+    Ok((testbed, primary, standby))
+}
+
 #[test]
 fn old_snapshot_keeps_its_rows_while_an_index_is_replaced() -> Result<()> {
-    let (testbed, mut primary) = start_with_items("wal_level = logical")?;
-    // The slot prevents the pruning of catalogs, which would be a recovery conflict.
-    primary.run_script(
-        "SELECT pg_create_logical_replication_slot('catalogs', 'pgoutput');
-         INSERT INTO items VALUES (0, 'deleted'); CREATE INDEX items_id ON items (id)",
-    )?;
-    let standby = testbed.start_standby(
-        "standby",
-        "max_standby_streaming_delay = -1\nlog_recovery_conflict_waits = on",
+    let (_testbed, mut primary, standby) = start_without_conflicts(
+        "INSERT INTO items VALUES (0, 'deleted'); CREATE INDEX items_id ON items (id)",
     )?;
     let mut old = standby.wait_for_replay(&mut primary)?;
     old.run_script("BEGIN ISOLATION LEVEL REPEATABLE READ; SET enable_seqscan = off; SELECT 1")?;
@@ -160,6 +163,26 @@ fn old_snapshot_keeps_its_rows_while_an_index_is_replaced() -> Result<()> {
     );
     old.run_statement("COMMIT")?;
     assert_same_items(&standby, &mut primary).map(drop)
+}
+
+#[test]
+fn planner_skips_an_index_that_is_dropped_after_it_was_listed() -> Result<()> {
+    let (_testbed, mut primary, standby) = start_without_conflicts(
+        "CREATE INDEX items_id ON items (id); CREATE INDEX items_name ON items (name)",
+    )?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    // The planner stops at the metapage of the first index.
+    let rule = Rule {
+        pid: Some(session.query_value::<i32>("SELECT pg_backend_pid()")? as u32),
+        ..Rule::once(Action::Pause)
+    };
+    let fault = (standby.enable_faults()?).arm_point("manager.page_cache.fill_fetched", rule)?;
+    let query = BackgroundScript::start_in(session, "SELECT FROM items WHERE id = 1")?;
+    fault.wait_for_hit(TIMEOUT)?;
+    primary.run_statement("DROP INDEX CONCURRENTLY items_name")?;
+    standby.wait_for_replay(&mut primary)?;
+    drop(fault);
+    query.join()
 }
 
 #[test]
