@@ -18,6 +18,9 @@ const TICKS_PER_SECOND: usize = 1000 / TICK_INTERVAL.as_millis() as usize;
 /// A kind of request with fewer arrivals than this in the last second sets no limit.
 const MIN_REQUESTS_PER_SECOND: u32 = 10;
 
+/// The load has ended when this many expected requests in a row have not arrived.
+const MAX_MISSING_REQUESTS: usize = 8;
+
 /// A window ends when it has both minimums.
 const MIN_WINDOW_TICKS: u32 = 4;
 const MIN_WINDOW_SAMPLES: u32 = 8;
@@ -87,6 +90,8 @@ struct Signal {
     kind: RequestKind,
     /// The request count of each tick of the last second, newest first.
     request_counts: VecDeque<u32>,
+    /// Whether a request has completed during the current work.
+    has_concurrent_requests: bool,
     quiet_window: Window,
     work_window: Window,
     /// Newest first.
@@ -107,6 +112,7 @@ impl Signal {
         Self {
             kind,
             request_counts: VecDeque::new(),
+            has_concurrent_requests: false,
             quiet_window: Window::default(),
             work_window: Window::default(),
             quiet_latencies: VecDeque::new(),
@@ -127,9 +133,7 @@ impl Signal {
         usage: Usage,
         is_quiet: bool,
     ) -> Option<f64> {
-        self.request_counts.truncate(TICKS_PER_SECOND - 1);
-        self.request_counts.push_front(samples.count_samples());
-        if self.request_counts.iter().sum::<u32>() < MIN_REQUESTS_PER_SECOND {
+        if !self.update_presence(samples.count_samples(), usage.is_active) {
             return None;
         }
         if is_quiet {
@@ -157,6 +161,20 @@ impl Signal {
             }
         }
         Some(self.rate)
+    }
+
+    /// Returns whether there are requests to protect. A load that ended before the work began stops
+    /// counting at once. During the work the same silence may be a stall, so it takes a second.
+    fn update_presence(&mut self, request_count: u32, has_work: bool) -> bool {
+        self.request_counts.truncate(TICKS_PER_SECOND - 1);
+        self.request_counts.push_front(request_count);
+        self.has_concurrent_requests =
+            has_work && (self.has_concurrent_requests || request_count > 0);
+        let total_count: u32 = self.request_counts.iter().sum();
+        let silent_ticks = self.request_counts.iter().take_while(|count| **count == 0);
+        let missing_count = total_count as usize * silent_ticks.count() / TICKS_PER_SECOND;
+        total_count >= MIN_REQUESTS_PER_SECOND
+            && (self.has_concurrent_requests || missing_count < MAX_MISSING_REQUESTS)
     }
 
     fn compute_baseline(&self) -> f64 {

@@ -95,6 +95,13 @@ fn limit_ends_with_the_load() {
 }
 
 #[test]
+fn load_that_ended_before_the_work_does_not_limit_it() {
+    let mut simulation = Simulation::new(1000.0);
+    simulation.requests_per_second = 0.0;
+    assert_near(simulation.run(1, |_| 4.0), DEMAND / MIB);
+}
+
+#[test]
 fn rate_recovers_from_a_rise_of_latency_with_another_cause() {
     let mut simulation = Simulation::new(1000.0);
     simulation.run(5, create_model(4.0, 400.0));
