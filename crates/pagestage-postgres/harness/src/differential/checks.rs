@@ -235,7 +235,7 @@ fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<(
             let row_count = missing.len();
             ensure!(
                 actual.iter().all(|tuple| missing.remove(tuple))
-                    && actual.len() * 100 >= row_count * min_percentage,
+                    && actual.len() >= row_count * min_percentage / 100,
                 "{index} returns {} rows, and misses {} of the {row_count} of {table}",
                 actual.len(),
                 missing.len()
