@@ -373,7 +373,8 @@ impl<'a, 'b> Generator<'a, 'b> {
 
     /// Such an index has no init fork, so it has no storage in the tablespace after a restart.
     fn may_leave_unlogged_invalid_index(&mut self, script: &str) -> Result<bool> {
-        let Some(table) = (self.values.get("table")).filter(|_| script.contains("CONCURRENTLY")) else {
+        let Some(table) = (self.values.get("table")).filter(|_| script.contains("CONCURRENTLY"))
+        else {
             return Ok(false);
         };
         let query = format!("SELECT relpersistence FROM pg_class WHERE oid = '{table}'::regclass");

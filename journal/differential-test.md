@@ -1,0 +1,47 @@
+# The differential test
+
+## Problem
+
+Recovery faults in the PostgreSQL adapter needed particular sequences of DDL and crashes, and hand-written tests had missed five. Restores and
+standbys replay far more WAL than a crash does, onto files and pages that are ahead of it.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What a standby must show | A stock streaming standby; the reference server | The reference. A stock standby cannot map a tablespace that is created later, so it cannot run on the same machine. The test instead allows for what any standby does: it keeps the locks of a crash or a savepoint while older transactions run. |
+| How to find a page from a standby's future | Compare after it has caught up; pause replay | Both. The paused standby must show the old contents after further steps, with 1 MB of buffers and a retention of 1 s. |
+| Faults during a statement | In the schedules; in the kill run | The kill run, whose model permits unknown outcomes. It promotes at each crash point, and wakes the old primary. |
+
+## Does it find the known faults?
+
+Each fix was reverted by itself, by a temporary change to redo.
+
+| Reverted | Failed schedules | Symptom |
+|---|---|---|
+| Redo takes a database's move for a drop | 3 of 39 | "relation does not exist in the store" |
+| Redo repeats the drop of a database whose OID is reused | 5 of 38 | Missing relations, and an index without pages |
+| Redo recreates a dropped relation | 2 of 249 | The startup process crashes, with BRIN and `full_page_writes = off`. The check of the store was off; with it, 5 of 38 fail on leaked relations. |
+
+## Faults found
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The redo of a database's file copy was repeated after its source had changed | **Lost a database**, if a restore's recovery was interrupted | Restartpoints before and after it (patch 40) |
+| A base copy had the state file of a transaction that was prepared after its checkpoint | **Lost the prepared transaction.** The fault is PostgreSQL's, which computes the file's name in the wrong epoch. | Patch 42 |
+| Redo kept the link of a dropped tablespace whose location was reused | The restore was refused. With an unlogged table there, no start succeeded. | The restore accepts the second link; patch 41 |
+| Redo updated the relation map of a database whose directory was gone | No start succeeded | Redo creates the directory |
+| A promoted standby forgot its tablespace mapping before its first checkpoint | After a crash it used the old primary's directory | The mapping lasts until the next base copy |
+| A standby kept dirty buffers of a crashed transaction's relations | Checkpoints and evictions failed after a promotion | The server skips forks that do not exist, so the standby scans all buffers |
+| A standby whose lease had expired fenced the primary, and then stopped | No primary | A promotion takes a lease first |
+| An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Not fixed; documented and excluded |
+
+The first fix flushed the target's buffers instead of taking a restartpoint. The sync requests of files that an administrator had removed then
+outlived their directory, and the checkpointer panicked.
+
+## Faults of the test
+
+- An HNSW scan found none of the live rows when the coordinates formed two clusters, or when 2 rows were among 300 dead ones. The reference did the same
+  without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
+- The reference crashed once in the redo of BRIN with `full_page_writes = off`. It now always writes full pages.
+- Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.
