@@ -82,4 +82,4 @@ checkpoints were not built: random writes touch most leaves between two checkpoi
 The index is in memory, at 13 to 20 bytes per logged page version, or 0.25% of the logged data. A
 streamed build needs one descriptor per extent instead. A checkpoint rewrites the whole catalog, so
 its frequency falls as the catalog grows. A store of many terabytes of logged pages per node would
-need an index on disk.
+need an index on disk; [cold pages become extents](cold-pages.md) instead.

@@ -49,10 +49,16 @@ impl Testbed {
 
     /// Like [`Self::create`]; `tls` selects whether the store requires mutual TLS.
     pub fn create_with_tls(settings: &str, tls: bool) -> Result<Self> {
+        Self::create_with_store(settings, tls, "")
+    }
+
+    /// Like [`Self::create_with_tls`], with the TOML `store_settings` on each store node.
+    pub fn create_with_store(settings: &str, tls: bool, store_settings: &str) -> Result<Self> {
         let directory = RunDirectory::create()?;
         let options = ClusterOptions {
             compute_node_count: 0,
             tls,
+            store_overrides: store_settings.parse()?,
             ..ClusterOptions::new(get_program("pagestage"))
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;

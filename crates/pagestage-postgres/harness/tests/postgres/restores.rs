@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use pagestage_client::Route;
 use pagestage_fault::Action;
 use pagestage_postgres_harness::{DATABASE, TIMEOUT};
-use pagestage_proto::ReadPoint;
+use pagestage_proto::{BlockNumber, Fork, ReadPoint, Request, Response};
 
 use super::*;
 
@@ -68,6 +69,48 @@ fn restore_keeps_commits_prepared_transactions_and_settings() -> Result<()> {
     let mut session = testbed.connect()?;
     session.run_script("COMMIT PREPARED 'pending'; DROP TABLE scratch")?;
     assert_eq!(session.count_rows("prepared")?, 1);
+    testbed.check_consistency()
+}
+
+/// Waits until the store has rewritten extents of each relation of 1 MiB or more,
+/// and returns their number.
+fn wait_for_rewrites(testbed: &Testbed) -> Result<usize> {
+    let mut client = testbed.cluster.create_client()?;
+    retry_until_ok(|| {
+        let at = ReadPoint::ProvisionalAt(client.get_latest_lsn(DATABASE)?);
+        let (_, mut relations) = client.list_relations(DATABASE, at)?;
+        relations.retain(|info| info.fork_sizes[0] >= Some(128));
+        for info in &relations {
+            let request = Request::ListExtents {
+                database: DATABASE,
+                relation: info.relation,
+                fork: Fork::MAIN,
+                block: BlockNumber(0),
+            };
+            let response = client.send_request(Route::Leader(DATABASE), &request)?;
+            let is_rewritten = matches!(&response, Response::Extents(extents)
+                if extents.iter().any(|extent| extent.id.build.generation.is_rewrite()));
+            ensure!(is_rewritten, "{info:?} has no rewritten extent");
+        }
+        Ok(relations.len())
+    })
+}
+
+#[test]
+fn restore_reads_tables_indexes_wal_and_base_copy_from_rewritten_extents() -> Result<()> {
+    let store_settings = "database = { retention = '1s', extent_page_count = 16 }";
+    let mut testbed = Testbed::create_with_store("shared_buffers = 2MB", false, store_settings)?;
+    testbed.start_server()?;
+    testbed.connect()?.run_script(&format!(
+        "CREATE TABLE items (id int, name text); {}; CREATE INDEX items_name ON items (name);
+         DELETE FROM items WHERE id % 3 = 0 OR id > 30000; VACUUM items; CHECKPOINT; {}",
+        format_insert("items", 1, ITEM_COUNT),
+        format_insert("items", 1, ITEM_COUNT)
+    ))?;
+    assert!(wait_for_rewrites(&testbed)? >= 4);
+    testbed.destroy_and_restore()?;
+    let row_count = (testbed.connect()?).compare_scans("items_name", "items WHERE name > ''")?;
+    assert_eq!(row_count as i64, 20_000 + ITEM_COUNT);
     testbed.check_consistency()
 }
 
