@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL prefetches only for random access, and leaves sequential access to the kernel.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use pagestage::{Persistence, ReadAhead, ReadOnlyNode, RelationDescriptor, StorageManager};
@@ -12,7 +12,11 @@ use pgrx::prelude::*;
 
 use crate::{relation, settings};
 
+/// Readahead stops after this many reads in a row that the local page cache has served.
+const MAX_CACHED_READ_COUNT: u32 = 1024;
+
 thread_local! {
+    static CACHED_READ_COUNT: Cell<u32> = const { Cell::new(MAX_CACHED_READ_COUNT) };
     static READ_AHEAD: RefCell<ReadAhead> = RefCell::default();
 }
 
@@ -116,11 +120,13 @@ pub fn read_blocks(
     }
     let store_read_count = source.get_manager().get_remote_read_count();
     source.read(descriptor.relation, fork, BlockNumber(first_block), pages)?;
+    let is_cached = source.get_manager().get_remote_read_count() == store_read_count;
+    CACHED_READ_COUNT.set(match is_cached {
+        true => CACHED_READ_COUNT.get().saturating_add(1),
+        false => 0,
+    });
     // SAFETY: writes a process-local flag.
-    unsafe {
-        smgr_read_stalled =
-            !is_announced && source.get_manager().get_remote_read_count() != store_read_count
-    };
+    unsafe { smgr_read_stalled = !is_announced && !is_cached };
     Ok(())
 }
 
@@ -131,6 +137,9 @@ fn prefetch_sequence(
     fork: Fork,
     blocks: Range<u32>,
 ) -> pagestage::Result<()> {
+    if CACHED_READ_COUNT.get() >= MAX_CACHED_READ_COUNT {
+        return Ok(());
+    }
     let ranges = READ_AHEAD.with_borrow_mut(|read_ahead| {
         read_ahead.plan_prefetches(
             (descriptor.relation.number, fork),
