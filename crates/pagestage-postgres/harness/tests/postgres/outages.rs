@@ -130,6 +130,31 @@ fn statement_that_commits_several_times_waits_for_the_store_at_its_end() -> Resu
 }
 
 #[test]
+fn wait_for_an_extension_lock_can_be_cancelled_under_a_buffer_lock() -> Result<()> {
+    let testbed = Testbed::start("pagestage.log_capacity = 1MB\nshared_buffers = 128MB")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE TABLE local (id int) TABLESPACE pg_default; CREATE INDEX ON local (id);
+         INSERT INTO local SELECT generate_series(1, 1000)",
+    )?;
+    testbed.cluster.kill_all_nodes()?;
+    // A page split extends the index while it holds the page's lock. The two split different pages.
+    let mut start_splits = |series: &str, event: &str| -> Result<BackgroundScript> {
+        let statement = format!("INSERT INTO local SELECT generate_series({series})");
+        let script = BackgroundScript::start(&testbed, &statement)?;
+        wait_for_event(&mut session, &format!("pid = {}", script.pid), event)?;
+        Ok(script)
+    };
+    let holder = start_splits("1001, 200000", "DataFileExtend")?;
+    let waiter = start_splits("-1000, -1", "extend")?;
+    cancel_script(&mut session, waiter)?;
+    testbed.cluster.up()?;
+    holder.join()?;
+    assert_eq!(session.count_rows("local")?, 200_000);
+    testbed.check_consistency()
+}
+
+#[test]
 fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;

@@ -9,6 +9,7 @@ const ROW_COUNT: i64 = 7 * PAGE_COUNT;
 fn start_with_table() -> Result<(Testbed, Session)> {
     let testbed = Testbed::start(
         "autovacuum = off\nshared_buffers = 8MB\nmax_connections = 10\npagestage.page_cache_size = 0
+         full_page_writes = off
          max_parallel_workers_per_gather = 0\nmax_parallel_maintenance_workers = 0",
     )?;
     let mut session = testbed.connect()?;
@@ -107,8 +108,7 @@ fn scans_of_a_table_and_its_toast_table_interleave() -> Result<()> {
 fn redo_prefetches_pages_without_an_image() -> Result<()> {
     let (mut testbed, mut session) = start_with_table()?;
     session.run_script(
-        "ALTER SYSTEM SET full_page_writes = off; SELECT pg_reload_conf(); CHECKPOINT;
-         DELETE FROM items WHERE id % 70 = 0",
+        "CHECKPOINT; DELETE FROM items WHERE id % 70 = 0",
     )?;
     testbed.server.kill_and_restart()?;
     let mut session = testbed.connect()?;
