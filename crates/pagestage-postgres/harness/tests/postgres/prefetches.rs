@@ -107,9 +107,7 @@ fn scans_of_a_table_and_its_toast_table_interleave() -> Result<()> {
 #[test]
 fn redo_prefetches_pages_without_an_image() -> Result<()> {
     let (mut testbed, mut session) = start_with_table()?;
-    session.run_script(
-        "CHECKPOINT; DELETE FROM items WHERE id % 70 = 0",
-    )?;
+    session.run_script("CHECKPOINT; DELETE FROM items WHERE id % 70 = 0")?;
     testbed.server.kill_and_restart()?;
     let mut session = testbed.connect()?;
     let wait_count = session.get_statistic("unprefetched_reads")?;
