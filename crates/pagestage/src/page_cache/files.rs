@@ -1,6 +1,6 @@
 //! Names of cache files, and a process's bounded set of open ones.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::num::NonZeroUsize;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -34,8 +34,17 @@ impl PageCache {
         self.segments.get_directory(relation, run).join(name)
     }
 
-    /// Returns the relation of a cache file, or `None` if an earlier instance has left it.
-    pub(super) fn parse_path(&self, path: &Path) -> Option<RelationId> {
+    /// Lists the files with their relations. A file of an earlier instance has none.
+    pub fn list_files(&self) -> impl Iterator<Item = (PathBuf, Option<RelationId>)> {
+        let directories = self.segments.directories.iter().flat_map(fs::read_dir);
+        let paths = directories.flatten().flatten().map(|entry| entry.path());
+        (paths.filter(|path| path.extension() == Some(FILE_EXTENSION.as_ref()))).map(|path| {
+            let relation = self.parse_path(&path);
+            (path, relation)
+        })
+    }
+
+    fn parse_path(&self, path: &Path) -> Option<RelationId> {
         let fields = path.file_stem()?.to_str()?.split('-');
         let mut fields = fields.map(|field| field.parse::<u64>().ok());
         let instance = fields.next()??;

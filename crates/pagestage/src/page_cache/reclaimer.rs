@@ -16,9 +16,9 @@ use pagestage_proto::{PAGE_SIZE, RelationId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
+use super::PageCache;
 use super::files::OpenFiles;
 use super::index::{CHUNK_PAGES, ChunkKey, EMPTY_WORD, PageMask, Slot};
-use super::{FILE_EXTENSION, PageCache};
 use crate::staging::file::{OpenMode, get_occupied_bytes};
 use crate::statistics::Statistic;
 
@@ -151,19 +151,16 @@ impl<'a> Reclaimer<'a> {
         let (cache, start_time) = (self.cache, Instant::now());
         self.searched_drop_count = Some(cache.usage.drop_count.load(SeqCst));
         self.dropped_files.clear();
-        for directory in &cache.segments.directories {
-            if cache.max_pages > 0 {
-                // An operator may have deleted the whole directory.
+        if cache.max_pages > 0 {
+            // An operator may have deleted a whole directory.
+            for directory in &cache.segments.directories {
                 let _ = DirBuilder::new().mode(0o700).create(directory);
             }
-            let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-            for path in entries.map(|entry| entry.path()) {
-                if path.extension() == Some(FILE_EXTENSION.as_ref())
-                    && !cache.parse_path(&path).is_some_and(&is_live)
-                {
-                    let page_count = count_occupied_pages(&path);
-                    self.dropped_files.push((path, page_count));
-                }
+        }
+        for (path, relation) in cache.list_files() {
+            if !relation.is_some_and(&is_live) {
+                let page_count = count_occupied_pages(&path);
+                self.dropped_files.push((path, page_count));
             }
         }
         for slot in cache.index.iter_used_slots() {

@@ -25,7 +25,7 @@ const BUILD_GRANT_SURPLUS: u32 = 256;
 const BUILD_GRANT_SURPLUS_FACTOR: u32 = 7;
 
 /// A smaller relation cannot cause a flush burst, and is left to the kernel's write-back.
-const MIN_WRITEBACK_BYTES: u64 = 16 << 20;
+pub(super) const MIN_WRITEBACK_BYTES: u64 = 16 << 20;
 
 pub(super) struct StagingSpace {
     accounts: HashMap<RelationId, Account>,

@@ -1,28 +1,31 @@
-//! Steady write-back of segment files (S4).
+//! Steady write-back of segment files, and of the page cache that adopts them (S4).
 //!
 //! Left alone, the kernel writes a large file's dirty pages all at once, which stalls other I/O
 //! on that disk. This thread sweeps the files in scheduled steps shortly before that happens. It gives
 //! no durability and evicts nothing, and a build that ends before its first sweep writes no disk block.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::RelationId;
 use pagestage_scheduler::{TICK_INTERVAL, Work};
 use pagestage_shmem::{get_cache_state, start_writeback, wait_for_writeback};
 
 use super::Core;
+use super::space::MIN_WRITEBACK_BYTES;
 use crate::Result;
-use crate::staging::file::is_on_tmpfs;
-use crate::staging::segment::Run;
+use crate::staging::file::{get_occupied_bytes, is_on_tmpfs};
 use crate::statistics::Statistic;
 
-const STEP_BLOCKS: usize = 32;
+const STEP_BYTES: u64 = 256 << 10;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_DIRTY_EXPIRE_CENTISECONDS: u64 = 3000;
 
 /// Fraction of the kernel's background threshold at which sweeps start before they are due.
 const START_DIRTY_FRACTION: f64 = 0.75;
+
+/// Near that threshold, the page cache's files are listed this many times in each interval.
+const PRESSURE_DIVISOR: u32 = 20;
 
 /// Age at which the number of dirty pages is read again.
 const SAMPLE_LIFETIME: Duration = Duration::from_millis(50);
@@ -32,43 +35,59 @@ pub(super) fn write_back_segments(core: &Core) -> Result<()> {
     let interval =
         (node.config.staging.writeback_interval).unwrap_or_else(compute_default_interval);
     let mut pressure = DirtyPressure::measure();
+    let mut cache_sweep_time = Instant::now();
     while !node.wait_for_stop(interval.min(MAX_CHECK_INTERVAL)) {
         let candidates = core.registry.lock().space.schedule_writebacks(interval);
         for (files, is_due) in candidates {
             let mut is_needed = || is_due || pressure.is_high();
             for segment in files.list_runs(node, usize::MAX) {
                 if is_needed() {
-                    write_back_segment(core, files.relation, segment, &mut is_needed);
+                    let path = node.segments.get_path(files.relation, &segment);
+                    write_back_file(core, &path, &mut is_needed);
                 }
             }
+        }
+        // An adopted file may have been dirty for a whole interval already.
+        let divisor = if pressure.is_high() {
+            PRESSURE_DIVISOR
+        } else {
+            2
+        };
+        if cache_sweep_time.elapsed() >= interval / divisor {
+            write_back_page_cache(core);
+            cache_sweep_time = Instant::now();
         }
     }
     Ok(())
 }
 
-/// Sweeps `segment` for as long as `is_needed` returns true.
-fn write_back_segment(
-    core: &Core,
-    relation: RelationId,
-    segment: Run,
-    mut is_needed: impl FnMut() -> bool,
-) {
+fn write_back_page_cache(core: &Core) {
+    let is_large = |metadata| get_occupied_bytes(&metadata) >= MIN_WRITEBACK_BYTES;
+    for (path, relation) in core.node.page_cache.list_files() {
+        let is_live = || relation.is_some_and(|relation| core.node.find_live(relation).is_ok());
+        if fs::metadata(&path).is_ok_and(is_large) {
+            write_back_file(core, &path, is_live);
+        }
+    }
+}
+
+/// Sweeps the file for as long as `is_needed` returns true.
+fn write_back_file(core: &Core, path: &Path, mut is_needed: impl FnMut() -> bool) {
     let node = &core.node;
     // No fence is needed, as nothing is read or written. A missing file was deleted.
-    let Ok(file) = File::open(node.segments.get_path(relation, &segment)) else {
+    let Ok(file) = File::open(path) else {
         return;
     };
-    if is_on_tmpfs(&file) {
+    if is_on_tmpfs(&file) || get_cache_state(&file, 0, 0).is_ok_and(|state| state.dirty_bytes == 0)
+    {
         return;
     }
-    let steps = node
-        .segments
-        .split_blocks(segment.fork, segment.blocks, STEP_BLOCKS);
-    for step in steps {
+    let file_bytes = file.metadata().map_or(0, |metadata| metadata.len());
+    for offset in (0..file_bytes).step_by(STEP_BYTES as usize) {
         if !is_needed() || node.is_stopped() {
             return;
         }
-        let (offset, length) = (step.file_offset, step.count_bytes());
+        let length = STEP_BYTES.min(file_bytes - offset);
         // A kernel that cannot count them is paced as if every page were dirty.
         let dirty_bytes =
             get_cache_state(&file, offset, length).map_or(length, |state| state.dirty_bytes);

@@ -196,3 +196,31 @@ fn limit_leaves_half_of_the_free_space_and_what_builds_have_declared() {
         percent => Err(percent),
     });
 }
+
+#[test]
+fn writeback_continues_after_the_adoption() {
+    let node = TestNode::start_cached(8192, |config| {
+        config.staging.segment_size = ByteSize::gib(1);
+        config.staging.writeback_interval = Some(Duration::from_millis(20));
+    });
+    let relation = commit_build(&node, 2048);
+    node.assert_cleaned_up(relation);
+    let file = std::fs::File::open(node.list_cache_files().remove(0)).unwrap();
+    let initial_bytes = node.manager.get_statistics().writeback_bytes;
+    // The kernel may clean the page first, and tmpfs has no dirty pages.
+    let is_dirty =
+        || pagestage_shmem::get_cache_state(&file, 0, 0).map(|state| state.dirty_bytes > 0);
+    wait_until(|| {
+        write_pages(
+            &node.manager,
+            relation,
+            0..64,
+            rand::random_range(2..u32::MAX),
+        )
+        .unwrap();
+        let has_swept = node.manager.get_statistics().writeback_bytes > initial_bytes;
+        (has_swept || is_dirty().is_ok_and(|is_dirty| !is_dirty))
+            .then_some(())
+            .ok_or("no sweep")
+    });
+}
