@@ -19,6 +19,18 @@ use crate::staging::segment::{Run, SegmentNumber};
 /// Extension of a cache file. Cleanup deletes no other file.
 pub(crate) const FILE_EXTENSION: &str = "cache";
 
+/// Returns the instance and the relation of a cache file.
+pub(crate) fn parse_path(path: &Path) -> Option<(u32, RelationId)> {
+    let fields = path.file_stem()?.to_str()?.split('-');
+    let mut fields = fields.map(|field| field.parse::<u64>().ok());
+    let instance = fields.next()??.try_into().ok()?;
+    let relation = RelationId {
+        number: RelationNumber(fields.next()??),
+        generation: Generation(fields.next()??),
+    };
+    Some((instance, relation))
+}
+
 impl PageCache {
     /// Returns `DIRECTORY/INSTANCE-NUMBER-GENERATION-FORK-SEGMENT.cache`. The directory is the one
     /// that belongs to the staging directory of the same segment.
@@ -39,20 +51,12 @@ impl PageCache {
         let directories = self.segments.directories.iter().flat_map(fs::read_dir);
         let paths = directories.flatten().flatten().map(|entry| entry.path());
         (paths.filter(|path| path.extension() == Some(FILE_EXTENSION.as_ref()))).map(|path| {
-            let relation = self.parse_path(&path);
+            let is_current = |(instance, _): &_| *instance == self.file_state.instance.load(SeqCst);
+            let relation = parse_path(&path)
+                .filter(is_current)
+                .map(|(_, relation)| relation);
             (path, relation)
         })
-    }
-
-    fn parse_path(&self, path: &Path) -> Option<RelationId> {
-        let fields = path.file_stem()?.to_str()?.split('-');
-        let mut fields = fields.map(|field| field.parse::<u64>().ok());
-        let instance = fields.next()??;
-        let relation = RelationId {
-            number: RelationNumber(fields.next()??),
-            generation: Generation(fields.next()??),
-        };
-        (instance == self.file_state.instance.load(SeqCst).into()).then_some(relation)
     }
 
     /// Makes every process check its handles before its next access.

@@ -34,7 +34,7 @@ use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
 use pagestage_shmem::{CacheAligned, Event, Layout, Region, Shared, shared_struct};
 
 use self::admission::MissHistory;
-pub(crate) use self::files::FILE_EXTENSION;
+pub(crate) use self::files::{FILE_EXTENSION, parse_path};
 pub(crate) use self::handle::CacheHandle;
 use self::index::{ChunkIndex, split_into_chunks};
 use self::queue::FillQueue;

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use pagestage_proto::WriterId;
+use pagestage_proto::{RelationId, WriterId};
 
 use crate::page_cache;
 use crate::staging::file::get_occupied_bytes;
@@ -101,10 +101,12 @@ impl NodeDirectories {
         Ok(())
     }
 
-    /// Deletes every page cache file.
-    pub fn remove_cache_files(&self) -> Result<()> {
+    /// Deletes the page cache files, except those of the relations that `is_kept` selects.
+    pub fn remove_cache_files(&self, is_kept: impl Fn(RelationId) -> bool) -> Result<()> {
         for path in list_files(&self.page_cache, page_cache::FILE_EXTENSION)? {
-            remove_segment(&path).map_err(|error| Error::from_io("delete", &path, &error))?;
+            if !page_cache::parse_path(&path).is_some_and(|(_, relation)| is_kept(relation)) {
+                remove_segment(&path).map_err(|error| Error::from_io("delete", &path, &error))?;
+            }
         }
         Ok(())
     }

@@ -79,8 +79,8 @@ pub(crate) struct Core {
 }
 
 impl Service {
-    /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging and page
-    /// cache directories and admits processes. After an error, the same process may call it again.
+    /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging
+    /// directories and admits processes. After an error, the same process may call it again.
     pub fn start(region: &Region, config: &NodeConfig) -> Result<Self> {
         Self::start_interruptible(region, config, || false)
     }
@@ -193,7 +193,7 @@ impl Drop for Service {
         if let Err(error) = self.core.directories.remove_segments() {
             tracing::warn!(%error, "segment files remain until the next start");
         }
-        if let Err(error) = self.core.directories.remove_cache_files() {
+        if let Err(error) = self.core.directories.remove_cache_files(|_| false) {
             tracing::warn!(%error, "page cache files remain until the next start");
         }
     }
@@ -230,7 +230,12 @@ impl Core {
         hit("manager.start.catalog_rebuilt");
         directories.remove_segments()?;
         // P2: a write between a build's commit record and the crash that lost it has left a file.
-        directories.remove_cache_files()?;
+        // Deleting sparse files takes many seconds, so the reclaimer does that for live relations and
+        // for the local generations of a promoted read-only node.
+        directories.remove_cache_files(|relation| {
+            relation.generation.epoch() == Epoch(0)
+                || node.catalog.find_relation(relation).is_some()
+        })?;
         hit("manager.start.staging_emptied");
 
         // From here on only the threads of `names` wait for a name server.

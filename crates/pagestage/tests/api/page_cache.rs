@@ -153,12 +153,16 @@ fn restart_forgets_the_cached_pages_that_were_never_durable() {
     let contents = std::fs::read(&path).unwrap();
     node.service = None;
     assert!(!path.exists());
-    std::fs::write(&path, contents).unwrap();
+    std::fs::write(&path, &contents).unwrap();
+    let aborted_generation = relation.generation.0 + 1;
+    let aborted_path = path.with_file_name(format!("1-{NUMBER}-{aborted_generation}-0-0.cache"));
+    std::fs::write(&aborted_path, contents).unwrap();
 
     (0..3).for_each(|index| node.cluster.start_node(index));
     node.restart();
-    assert!(!path.exists());
+    assert!(!aborted_path.exists());
     assert_eq!(read_versions(&node.manager, relation, 0..4), Ok(vec![1; 4]));
+    wait_until(|| (!path.exists()).then_some(()).ok_or("the old file exists"));
 }
 
 #[test]
