@@ -179,6 +179,10 @@ fn describe_relations(session: &mut Session, relations: &[Relation]) -> Result<V
 fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> {
     let has_writers: bool =
         session.query_value("SELECT pg_is_in_recovery() OR EXISTS (TABLE pg_prepared_xacts)")?;
+    let has_old_transaction: bool = session.query_value(
+        "SELECT pg_snapshot_xmin(snapshot) < pg_snapshot_xmax(snapshot)
+         FROM pg_current_snapshot() AS snapshot",
+    )?;
     for relation in relations {
         let name = &relation.name;
         let table = relation.table.as_ref().unwrap_or(name);
@@ -188,12 +192,12 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
             continue;
         }
         if relation.table.is_none() {
-            // Any standby takes a crashed transaction for a running one while an older one is
-            // prepared, and its rows then seem to lack their predecessors.
+            // An old transaction makes amcheck expect too much. Any standby takes a later one that
+            // crashed for running, and a concurrent rebuild omits the TOAST values of dead rows.
             let problems: Vec<String> = session.query_column(&format!(
-                "SELECT msg FROM verify_heapam('{name}', check_toast => true)
-                 WHERE NOT (pg_is_in_recovery() AND msg ~ '^tuple is root of chain'
-                     AND pg_snapshot_xmin(pg_current_snapshot()) < pg_snapshot_xmax(pg_current_snapshot()))"
+                "SELECT msg FROM verify_heapam('{name}', check_toast => NOT {has_old_transaction})
+                 WHERE NOT ({has_old_transaction} AND pg_is_in_recovery()
+                            AND msg ~ '^tuple is root of chain')"
             ))?;
             ensure!(problems.is_empty(), "amcheck: {name}: {problems:?}");
             continue;

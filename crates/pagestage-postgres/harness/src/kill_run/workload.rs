@@ -248,11 +248,13 @@ pub fn read_standby(directory: &Path, is_stopped: &AtomicBool) -> Result<LastIds
 }
 
 pub fn is_recovery_conflict(error: &anyhow::Error) -> bool {
-    let error = error.downcast_ref().and_then(postgres::Error::as_db_error);
-    error.is_some_and(|error| {
-        [SqlState::T_R_SERIALIZATION_FAILURE, SqlState::T_R_DEADLOCK_DETECTED].contains(error.code())
-            // On any standby, a concurrent drop can remove an index that the planner has listed.
-            || error.message().starts_with("could not open relation with OID")
+    let code = error.downcast_ref().and_then(postgres::Error::code);
+    code.is_some_and(|code| {
+        [
+            SqlState::T_R_SERIALIZATION_FAILURE,
+            SqlState::T_R_DEADLOCK_DETECTED,
+        ]
+        .contains(code)
     })
 }
 

@@ -55,18 +55,23 @@ fn vacuum_truncates_an_unlogged_table_that_lost_a_write() -> Result<()> {
 fn commit_prepared_completes_in_a_session_that_cannot_attach() -> Result<()> {
     let testbed = Testbed::start("autovacuum = off")?;
     testbed.connect()?.run_script(
-        "CREATE TABLE stored (id int); BEGIN; DROP TABLE stored; PREPARE TRANSACTION 'drop'",
+        "CREATE TABLE stored (id int); BEGIN; DROP TABLE stored; PREPARE TRANSACTION 'drop';
+         CREATE TABLE other (id int); BEGIN; DROP TABLE other; PREPARE TRANSACTION 'synchronous'",
     )?;
 
     let mut session = testbed.connect()?;
     let pid: i32 = session.query_value("SELECT pg_backend_pid()")?;
     let rule = Rule::always(Action::Error(nix::libc::EMFILE)).with_pid(pid as u32);
     let failure = (testbed.server.enable_faults()?).arm_point("postgres.attach.started", rule)?;
-    // A session that cannot wait for the store would end without an acknowledgement (W2).
     session.run_script("SET synchronous_commit = local; COMMIT PREPARED 'drop'")?;
-    assert_eq!(session.count_rows("pg_locks WHERE pid IS NULL")?, 0);
     let log = testbed.server.read_log();
     assert!(log.contains("The next checkpoint drops"), "{log}");
+    // A session that cannot wait for the store ends without an acknowledgement (W2).
+    let result = session.run_script("RESET synchronous_commit; COMMIT PREPARED 'synchronous'");
+    assert_fails_with(result, "connection closed");
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("pg_locks WHERE pid IS NULL")?, 0);
+    assert_eq!(testbed.server.count_resets(), 0);
 
     drop(failure);
     session.run_statement("CHECKPOINT")?;
