@@ -61,6 +61,7 @@ unsafe extern "C-unwind" {
 }
 
 /// Results of [`TransactionIdGetStatus`], from `access/clog.h`.
+pub const TRANSACTION_STATUS_IN_PROGRESS: c_int = 0;
 pub const TRANSACTION_STATUS_COMMITTED: c_int = 1;
 pub const TRANSACTION_STATUS_ABORTED: c_int = 2;
 

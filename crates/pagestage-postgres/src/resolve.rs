@@ -98,7 +98,15 @@ fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
         pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
         let is_covered =
             !pg_sys::TransactionIdPrecedes(intent.xid, (*pg_sys::TransamVariables).oldestClogXid);
-        let status = is_covered.then(|| ffi::TransactionIdGetStatus(intent.xid, &mut 0));
+        // After a standby's crash, an intent can be ahead of redo, and so of the commit log.
+        let next_xid = (pg_sys::ReadNextFullTransactionId().value as u32).into();
+        let status =
+            is_covered.then(
+                || match pg_sys::TransactionIdPrecedes(intent.xid, next_xid) {
+                    true => ffi::TransactionIdGetStatus(intent.xid, &mut 0),
+                    false => ffi::TRANSACTION_STATUS_IN_PROGRESS,
+                },
+            );
         pg_sys::LWLockRelease(lock);
         status
     };

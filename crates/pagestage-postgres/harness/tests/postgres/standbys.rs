@@ -247,3 +247,22 @@ fn standby_that_outlives_its_lease_is_reset() -> Result<()> {
     standby.wait_for_reset(1)?;
     assert_same_items(&standby, &mut primary).map(drop)
 }
+
+#[test]
+fn standby_starts_with_an_intent_that_is_ahead_of_its_commit_log() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    primary.run_script("CHECKPOINT; SET synchronous_commit = off")?;
+    // A page of the commit log covers 32,768 transactions.
+    primary.run_statement(
+        "DO 'BEGIN FOR i IN 1..33000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END'",
+    )?;
+    primary.run_script("RESET synchronous_commit; CREATE INDEX ON items (name)")?;
+    standby.wait_for_replay(&mut primary)?;
+    standby.kill()?;
+    // Power loss keeps the intent's empty file, but not the unsynced page.
+    let path = standby.get_data_directory().join("pg_xact/0000");
+    fs::File::options().write(true).open(path)?.set_len(8192)?;
+    standby.start()?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}
