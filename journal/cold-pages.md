@@ -64,12 +64,12 @@ The changes were measured together, on other machines of the same kind:
 The wrong guess was that trimming would return all of it. The nodes settled at 893 to 955 MiB, and at 363 MiB after a restart. The probable
 cause is that the holders' length tables, of 1 KiB each, fill the holes that index leaves of about that size leave behind.
 
-Not done: allocating those tables per build, and skipping leaves of only recent images in the scans. A scan of that index takes about 3 s and
-may use 5% of a core, so rewriting and pruning each lagged by up to a minute.
+Not done: allocating those tables per build, and skipping leaves of only recent images in the scans. A scan
+may use 5% of a core, and rewriting and pruning each paused for up to a minute.
 
 ## Scans
 
-[The store's manual](../docs/store.md#size-limits) has the rates. They are 52% to 61% of the sum of the capped disks; the cause of the
+[The store's manual](../docs/store.md#size-limits) has the rates. They are 51% to 60% of the sum of the capped disks; the cause of the
 gap was not investigated.
 
 ## What remains of the logged path
