@@ -1,5 +1,7 @@
 //! Signals and limits for one process.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::fs;
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -40,8 +42,15 @@ impl Process {
         Fault::with_undo(move || _ = self.send_signal(Signal::CONT))
     }
 
-    /// Lowers the descriptor limit to the lowest free descriptor.
+    /// Lowers the descriptor limit to the lowest free descriptor, unless another fault has lowered
+    /// it. The later of two undos would otherwise restore the lowered limit for good.
     pub fn exhaust_descriptors(self) -> Option<Fault> {
+        thread_local! {
+            static LIMITED_PIDS: RefCell<HashSet<Pid>> = RefCell::default();
+        }
+        if LIMITED_PIDS.with_borrow(|pids| pids.contains(&self.pid)) {
+            return None;
+        }
         let is_free = |descriptor: &u64| {
             Path::new(&format!("/proc/{}/fd/{descriptor}", self.pid))
                 .symlink_metadata()
@@ -52,7 +61,9 @@ impl Process {
             ..getrlimit(Resource::Nofile)
         };
         let old_limit = prlimit(Some(self.pid), Resource::Nofile, limit).ok()?;
+        LIMITED_PIDS.with_borrow_mut(|pids| pids.insert(self.pid));
         Some(Fault::with_undo(move || {
+            LIMITED_PIDS.with_borrow_mut(|pids| pids.remove(&self.pid));
             // The signal has no effect, and shows that the pid still names the process.
             if self.send_signal(Signal::URG) {
                 let _ = prlimit(Some(self.pid), Resource::Nofile, old_limit);
