@@ -4,8 +4,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::time::Instant;
 
-use pagestage::{Persistence, ReadAhead, ReadOnlyNode, RelationDescriptor, StorageManager};
+use pagestage::{
+    Persistence, ReadAhead, ReadOnlyNode, ReadWindow, RelationDescriptor, StorageManager,
+};
 use pagestage_proto::{BlockNumber, Fork, Page, RelationId};
 use pgrx::pg_sys::RelFileLocator;
 use pgrx::prelude::*;
@@ -17,6 +20,7 @@ const MAX_CACHED_READ_COUNT: u32 = 1024;
 
 thread_local! {
     static CACHED_READ_COUNT: Cell<u32> = const { Cell::new(MAX_CACHED_READ_COUNT) };
+    static READ_WINDOW: RefCell<ReadWindow> = RefCell::default();
     static READ_AHEAD: RefCell<ReadAhead> = RefCell::default();
 }
 
@@ -140,11 +144,15 @@ fn prefetch_sequence(
     if CACHED_READ_COUNT.get() >= MAX_CACHED_READ_COUNT {
         return Ok(());
     }
+    let depth = READ_WINDOW.with_borrow_mut(|window| {
+        let get_round_trip = || source.get_manager().get_round_trip_time();
+        window.record_read(Instant::now(), blocks.len() as u32, get_round_trip)
+    });
     let ranges = READ_AHEAD.with_borrow_mut(|read_ahead| {
         read_ahead.plan_prefetches(
             (descriptor.relation.number, fork),
             blocks,
-            settings::READAHEAD_DEPTH.get().unsigned_abs(),
+            depth.min(settings::READAHEAD_DEPTH.get().unsigned_abs()),
             || descriptor.fork_sizes[usize::from(fork.0)].unwrap_or(0),
         )
     });

@@ -12,7 +12,7 @@ use pagestage_proto::{Fork, RelationNumber};
 const MAX_SEQUENCE_COUNT: usize = 8;
 
 /// Blocks per prefetch, whatever the size of the host's reads.
-const MAX_REQUEST_BLOCKS: u32 = 32;
+pub(crate) const MAX_REQUEST_BLOCKS: u32 = 32;
 
 /// Each block that is read adds this much to the distance. A round trip takes as long as the
 /// transfer of about 100 pages, so unused pages cost less than a slow start.

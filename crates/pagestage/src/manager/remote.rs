@@ -1,6 +1,7 @@
 //! Reads from the page store.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
@@ -30,6 +31,8 @@ pub(super) struct RemoteReader {
     prefetches: PrefetchBuffer,
     /// Whether no prefetch covered a part of the last read.
     was_unprefetched: bool,
+    /// The shortest such read.
+    min_latency: Option<Duration>,
     is_paced: bool,
 }
 
@@ -57,6 +60,7 @@ impl RemoteReader {
             buffer: Vec::new(),
             prefetches: PrefetchBuffer::default(),
             was_unprefetched: false,
+            min_latency: None,
             is_paced: false,
         })
     }
@@ -77,7 +81,11 @@ impl RemoteReader {
             let images = (self.prefetches).receive_pages(&mut self.client, range, min_lsn)?;
             self.was_unprefetched = images.is_empty();
             if images.is_empty() {
-                return self.read_pages(range, at, pages);
+                let start_time = Instant::now();
+                self.read_pages(range, at, pages)?;
+                let latency = start_time.elapsed();
+                self.min_latency = Some(self.min_latency.map_or(latency, |min| min.min(latency)));
+                return Ok(());
             }
             for (page, image) in pages.iter_mut().zip(images) {
                 **page = *image;
@@ -116,6 +124,14 @@ impl RemoteReader {
             }
         }
         Ok(())
+    }
+}
+
+impl StorageManager {
+    /// Returns the time of this attachment's fastest read from the store that was not prefetched,
+    /// or zero before the first.
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.inner.remote.lock().min_latency.unwrap_or_default()
     }
 }
 
@@ -169,7 +185,7 @@ impl StorageManager {
         if build_id.database == self.get_database() && self.inner.node.is_running() {
             // Begin and abort records are not awaited when they are appended.
             let log = &self.inner.node.log;
-            let _ = log.wait_until_durable(log.get_last_lsn(), std::time::Duration::from_secs(1));
+            let _ = log.wait_until_durable(log.get_last_lsn(), Duration::from_secs(1));
         }
         Ok(self.inner.lock_remote().client.get_build_status(build_id)?)
     }
