@@ -23,7 +23,7 @@ The cache did not exist yet in these runs. All changes were measured in one buil
 | `VACUUM` after scattered deletions | 0.65 | 6.20 | 2.38 | Both table passes prefetch (patch 21). |
 | Scan of 30,000 toasted vectors | 0.21 | 3.75 | 0.90 | A process keeps eight received ranges instead of one, and readahead starts after two reads. |
 | Validation's index scan, B-tree | 0.37 | 3.87 | 0.90 | Readahead tolerates gaps, and uses all replicas. |
-| Sequential scan, 504 MB | 0.56 | 2.31 | 1.69 | All replicas, and a window of 8 MB |
+| Sequential scan, 504 MB | 0.56 | 2.31 | 1.69 | All replicas, and a larger window |
 | The same in parallel | 0.10 | 1.23 | 0.66 | All replicas |
 | First scan, which sets hint bits | 0.60 | 3.10 | 1.73 | Hints dirty no page while 128 records await the store (patch 22). |
 
@@ -40,16 +40,30 @@ did, so a process opens no second connection to a node.
 
 Holders used to decompress the pages of an extent. They now send the stored frames, as replicas do for logged pages.
 
-The plan was a window that follows the measured bandwidth-delay product. Fixed windows, with two scans each in two rounds:
+With a retention of 30 s, a table of 505 MB was scanned while it became extents: 1.2 to 1.6 s before, and 1.2 to 1.8 s after. With four workers it
+was 1.03 to 1.15 s, and 0.98 to 1.13.
 
-| Window | Scan of 504 MB, s |
+## The window
+
+Alone on a link of 400 MB/s, a scan of 504 MB was limited by its CPU from 8 MB on, at 16 us per page, a third of it zstd:
+
+| Fixed window | Seconds |
 |---|---|
 | 2 MB | 1.25, 1.15, 1.91, 1.72 |
 | 8 MB | 1.33, 1.18, 1.30, 1.29 |
 | 16 MB | 1.62, 1.23, 1.06, 0.85 |
 
-From 8 MB the backend is limited by its CPU, at 16 us per page, a third of it zstd. A larger window costs nothing but unused pages, and the window
-already grows only with the length of a scan. So it is capped at 8 MB, the product for 1 GB/s and 8 ms, and nothing is estimated.
+So the first choice was a fixed 8 MB, on the guess that a large window costs only unused pages. That was wrong. In a rebuild whose table had four times
+the size of the cache, on a link of 160 MB/s, other sessions waited behind the three scanning processes. These builds have LTO. The fixed windows alternated.
+
+| Window | Build's table scan, s | Validation's table scan, s | Read p99, ms | Commit p99, ms |
+|---|---|---|---|---|
+| 1 MB | 3.0, 3.2, 6.3 | 5.2, 7.2, 5.4 | 15, 18, 11 | 87, 64, 77 |
+| 2 MB | 3.4, 3.1 | 5.6, 3.5 | 30, 15 | 92, 42 |
+| 8 MB | 3.2, 2.9, 2.8 | 5.2, 3.7, 3.7 | 35, 38, 43 | 111, 91, 109 |
+| What the process reads in two round trips plus 8 ms (chosen) | 4.6, 2.4, 4.6 | 3.7, 3.2, 3.6 | 26, 19, 25 | 53, 53, 103 |
+
+The store paces a builder's scan, which may explain the spread of the first column. Alone, the chosen window scanned 505 MB in 1.14 to 1.37 s, against 1.34 to 1.45.
 
 ## The log under a first VACUUM
 
@@ -102,3 +116,20 @@ The stream rates are inferred from each database's number; the leaders were not 
 that. A commit takes two round trips, to the leader and on to a follower, plus 1.5 ms as on loopback. Stock with two synchronous standbys takes one: 3.9 to 4.2 ms
 against 7.2 to 7.3 on another cluster. Sending each append to all replicas would close that gap, and several streams for the log would double the
 rate to a slow leader. Both change the consensus path, and were not built.
+
+## The targets
+
+[postgres.md](../docs/postgres.md#benchmark) has the last run of each case. The least time of a publish is taken as its compressed size over the 145 MB/s of the
+slowest store node, with zstd ratios of other indexes of each type: 2.3, 2.0, 1.9, 1.1 and 1.3. An idle publish of the IVFFlat index took 1.2 to 1.4 s against that 1.0.
+Heap pages were 3.1 times smaller on the network, so one process's scan in 1.25 s used 131 of 157 to 169 MB/s.
+
+The vector indexes ran three times, each time with three alternating rounds. The cells are medians, staged against stock.
+
+| Run | IVFFlat: rebuild | First queries | HNSW: rebuild | First queries | Read p99 | Commit p99, ms |
+|---|---|---|---|---|---|---|
+| No LTO, jitter entropy, readahead also for cached pages | 2.3x | 1.29x | 1.19x | 1.33x | 3.2x | 87 |
+| Busy hosts, which also caused an election | 2.7x | 0.90x | 1.71x | 1.88x | 13x | 674, once 6,805 |
+| Last | 2.0x | 0.86x | 1.29x | 1.27x | 3.0x | 841 |
+
+HNSW's validation inserts the rows that changed during the build, and each insertion dirties many incompressible pages. Commits probably queue behind those in the
+node's log. That was not profiled. An IVFFlat index of a gigabyte was not run.
