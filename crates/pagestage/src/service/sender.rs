@@ -12,8 +12,8 @@ use pagestage_client::bulk::{
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{
-    AbortReason, BlockNumber, BuildPage, BuildPhase, Digest, Fork, Manifest, PAGE_SIZE, PageHash,
-    PageImage, Record, StoreError, WaitReason,
+    AbortReason, BlockNumber, BuildOutcome, BuildPage, BuildPhase, Digest, Fork, Manifest,
+    PAGE_SIZE, PageHash, PageImage, Record, StoreError, WaitReason,
 };
 
 use super::early_upload::UploadPlanner;
@@ -389,6 +389,16 @@ impl<'a> PageSender<'a> {
         Ok(pages)
     }
 
+    /// Returns why the store has ended the build, so that the builder is told the logged reason.
+    fn fetch_abort_reason(&self) -> Result<AbortReason> {
+        let status = self.create_client().get_build_status(self.build.id);
+        self.build.check_running(&self.core.node)?;
+        match status.map(|status| status.outcome) {
+            Ok(BuildOutcome::Aborted(reason)) => Ok(reason),
+            _ => Err(StoreError::BuildEnded(self.build.id).into()),
+        }
+    }
+
     fn convert_error(&self, error: UploadError) -> Error {
         // A cancellation or a source error follows from an abort, whose cause is the better one.
         if let Err(cause) = self.build.check_running(&self.core.node) {
@@ -396,6 +406,10 @@ impl<'a> PageSender<'a> {
         }
         let (reason, errno) = match error {
             UploadError::StoreFull(_) => return StoreError::StoreFull.into(),
+            UploadError::Refused(StoreError::BuildEnded(_)) => match self.fetch_abort_reason() {
+                Ok(reason) => (reason, None),
+                Err(error) => return error,
+            },
             UploadError::Refused(error) => return error.into(),
             UploadError::Corrupt(_) => (AbortReason::StagingCorrupt, None),
             UploadError::Io(error) => (AbortReason::StagingIo, error.raw_os_error()),

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use pagestage_client::StoreClient;
+use pagestage_proto::WriterId;
+
 use crate::concurrency::run_concurrently;
 use crate::support::*;
 
@@ -133,4 +136,35 @@ fn store_has_the_last_write_of_writers_and_truncations_that_race_the_upload() {
     let mut expected = Vec::from_iter(last_versions.into_iter().flat_map(|version| [version; 20]));
     expected.extend((80..2000).map(|block| if block % 40 < 30 { block / 40 * 40 } else { 0 }));
     assert_eq!(node.read_published(NUMBER, MAIN), Some(expected));
+}
+
+#[test]
+fn builder_of_a_replaced_writer_is_not_told_that_the_store_refused_its_upload() {
+    let node = start_node();
+    let build = stage_uploaded_build(&node);
+    let relation = build.relation();
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    (client.attach_writer(node.config.database, WriterId(1), true)).unwrap();
+    // The next early upload and the next heartbeat race to find that the epoch has ended.
+    let appended = (node.manager.zero_extend(relation, MAIN, 96))
+        .and_then(|()| write_pages(&node.manager, relation, 64..96, 1));
+    let error = appended.err().unwrap_or_else(|| {
+        wait_until(|| {
+            node.manager
+                .zero_extend(relation, MAIN, 96)
+                .err()
+                .ok_or("the build is running")
+        })
+    });
+    assert!(
+        matches!(
+            error,
+            Error::NodeStopped { .. }
+                | Error::BuildAborted {
+                    reason: AbortReason::EpochEnded,
+                    ..
+                }
+        ),
+        "{error}"
+    );
 }
