@@ -284,11 +284,11 @@ impl Bench<'_> {
                 thread::sleep(10 * READ_DURATION);
                 let (overlay_bytes, start_time) =
                     (standby.get_statistic("overlay_bytes")?, Instant::now());
-                ensure!(
-                    standby.query_value::<bool>("SELECT pg_promote()")?,
-                    "the promotion timed out"
-                );
-                standby.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+                // A waiting `pg_promote` would hold a snapshot, and could be cancelled.
+                standby.run_statement("SELECT pg_promote(wait => false)")?;
+                retry_until_ok(|| {
+                    standby.run_statement("SELECT pg_logical_emit_message(true, '', '')")
+                })?;
                 println!(
                     "promotion to first commit, with an overlay of {} MB: {:.2?}",
                     overlay_bytes / 1_000_000,

@@ -168,6 +168,21 @@ fn sequence_does_not_repeat_after_a_crash_before_the_first_checkpoint() -> Resul
 }
 
 #[test]
+fn promotion_cancels_the_queries_that_hold_up_replay() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = -1")?;
+    let mut blocker = standby.wait_for_replay(&mut primary)?;
+    blocker.run_script("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM items")?;
+    primary.run_script(
+        "DELETE FROM items WHERE id % 2 = 0; VACUUM items; DELETE FROM items WHERE id > 9",
+    )?;
+    standby.promote()?;
+    assert!(blocker.count_rows("items").is_err());
+    assert_eq!(standby.connect()?.count_rows("items")?, 5);
+    Ok(())
+}
+
+#[test]
 fn standby_needs_only_a_reader_certificate_until_its_promotion() -> Result<()> {
     let mut testbed = Testbed::create_with_tls("shared_buffers = 2MB", true)?;
     let directory = testbed.cluster.get_directory().to_owned();
