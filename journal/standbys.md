@@ -49,3 +49,15 @@ publication would hold up replay for every running query. The planner instead le
 ## Warming
 
 `pagestage.warm_new_indexes` is off by default: with 39 standbys it reads every index 39 times from the store, whether or not queries need it.
+
+## Review
+
+A review of the code found five faults. Tests reproduce the first four.
+
+| Fault | Fix |
+|---|---|
+| A promotion fenced the primary although replay could not reach the end of the WAL, because of a recovery target or of a `max_connections` below the primary's. The standby then stopped, which left no server. | Both are checked before the fence. |
+| After the primary had lowered `max_connections`, a new standby got the new configuration and the old control file, and could not start. | A start with a lower value renews the base copy. |
+| A base copy can have the intent of a transaction whose page of the commit log it lacks. A standby looked the transaction up at the first checkpoint record, and stopped. | The standby does not look up an intent that its replay has not reached. |
+| `DROP DATABASE` drops the store's relations before it logs its record. A checkpoint in between made the standby discard their buffers, and it spun forever on a cursor's pin. | An earlier record ends the database's sessions. |
+| A promoted server had not synced the WAL that it had received. After power loss it would have refetched the gap, and padded the store's last page with zeros over its own later WAL. | The promotion syncs `pg_wal`. |

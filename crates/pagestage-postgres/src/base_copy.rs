@@ -102,7 +102,7 @@ impl BaseCopier {
             Ok(TablespaceMapping::read(Path::new(""))?.is_some_and(|mapping| !mapping.is_empty()))
         };
         let result = has_moved().and_then(|has_moved| {
-            self.is_copy_outdated = has_moved;
+            self.is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
             if !has_moved {
                 TablespaceMapping::remove(Path::new(""))?;
             }

@@ -40,8 +40,14 @@ pub enum Error {
     NotPromoted,
     #[error("a standby cannot write to the store")]
     ReadOnly,
-    #[error("a standby can be promoted only after all WAL, and not at a recovery target")]
+    #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
     IncompleteReplay,
+    #[error("{name} = {value} is lower than the primary's value, {required}")]
+    SettingTooLow {
+        name: &'static str,
+        value: i32,
+        required: i32,
+    },
     #[error("the store, which crash recovery also needs, is not accessible in single-user mode")]
     SingleUserMode,
     #[error("the service process could not start; its error is earlier in the server log")]
@@ -113,6 +119,7 @@ impl Error {
             | Self::NotStandby
             | Self::NotPromoted
             | Self::IncompleteReplay
+            | Self::SettingTooLow { .. }
             | Self::ServiceFailed
             | Self::ServicePanicked
             | Self::ForeignDatabase(_)

@@ -37,6 +37,8 @@ pub enum Flag {
     Promoted = 512,
     /// The store has the pages that the server replayed as a standby.
     OverlayDrained = 1024,
+    /// With the current settings, a standby could not start from the previous run's base copy.
+    SettingsLowered = 2048,
 }
 
 shared_struct! {

@@ -78,7 +78,11 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
             remove_resolved_intents(redo_position, &pending_intents)?;
             replay::advance_base(lsn, redo_position)?;
         }
-        Record::Publication(_) | Record::PublishedPages | Record::StoreCheckpoint { .. } => {}
+        Record::DatabaseDrop(database) if replay::is_live() => replay::terminate_sessions(database),
+        Record::Publication(_)
+        | Record::PublishedPages
+        | Record::StoreCheckpoint { .. }
+        | Record::DatabaseDrop(_) => {}
         Record::CreateTablespace(tablespace, location) => {
             return create_restored_tablespace(tablespace, &location);
         }

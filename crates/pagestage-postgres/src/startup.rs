@@ -35,6 +35,9 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         DataDirectory::open(control_file)
             .and_then(DataDirectory::begin_run)
             .or_raise();
+        if standby::check_required_settings(control_file).is_err() {
+            node::get_node().set_flag(Flag::SettingsLowered);
+        }
         node::get_node().set_flag(Flag::DirectoryAccepted);
         if control_file.state == DBState::DB_SHUTDOWNED {
             // A later failure would count as a crash, and empty all unlogged relations.

@@ -184,14 +184,15 @@ pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
 
 fn drop_relations(database: Oid) -> Result<()> {
     let manager = node::get_manager()?;
-    // SAFETY: the position is the end of a record. The drops must follow all WAL about them (W1).
-    unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
+    // The drops must follow all WAL about them (W1).
+    wal::log_database_drop(database);
     for descriptor in list_relations(database)? {
         admission::prepare_drop(&manager)?;
         manager.drop_relation(descriptor.relation)?;
     }
     // A crash must not lose a drop whose intent is gone.
     manager.flush_log()?;
+    pagestage_fault::hit("postgres.drop_database.relations_dropped");
     // The intents of a failed CREATE DATABASE would drop the relations of a second attempt with
     // the same OID. The wait covers a checkpoint that has already listed them.
     let mut intents = intent::list_intents()?;

@@ -33,6 +33,8 @@ const TABLESPACE_RECORD: u8 = 0x10;
 const PUBLICATION_RECORD: u8 = 0x20;
 /// `v1 LSN REDO_POSITION`, and one pending intent per further line.
 const CHECKPOINT_RECORD: u8 = 0x30;
+/// `v1 OID` of a database.
+const DATABASE_DROP_RECORD: u8 = 0x40;
 
 /// From `catalog/storage_xlog.h`, which `pgrx` does not bind.
 const XLOG_SMGR_CREATE: u8 = 0x10;
@@ -82,6 +84,8 @@ pub enum Record {
     },
     Intents(Vec<Intent>),
     StoreTablespace(Oid),
+    /// Precedes the drop of a database's relations in the store. The server's own record follows it.
+    DatabaseDrop(Oid),
     /// A tablespace outside the data directory, with its location.
     CreateTablespace(Oid, PathBuf),
     /// An update of the relation map in a database's directory.
@@ -118,6 +122,7 @@ impl Record {
             .and_then(|fields| fields.split(' ').map(|field| field.parse().ok()).collect());
         Ok(match (record_type, &numbers.unwrap_or_default()[..]) {
             (TABLESPACE_RECORD, &[oid]) => Self::StoreTablespace((oid as u32).into()),
+            (DATABASE_DROP_RECORD, &[oid]) => Self::DatabaseDrop((oid as u32).into()),
             (PUBLICATION_RECORD, &[number, generation, commit_lsn, ref sizes @ ..])
                 if sizes.len() == FORK_COUNT =>
             {
@@ -311,6 +316,11 @@ pub fn log_tablespace(tablespace: Oid, save: impl FnOnce() -> Result<()>) -> Res
     save()
 }
 
+/// Logs a [`Record::DatabaseDrop`], and flushes the WAL.
+pub fn log_database_drop(database: Oid) {
+    write_record(DATABASE_DROP_RECORD, &format!("v1 {}", database.to_u32()));
+}
+
 /// Returns whether a backup runs, so that a server without the extension will ignore the record.
 fn write_record(record_type: u8, lines: &str) -> bool {
     let text = format!("{lines}\n");
@@ -407,6 +417,7 @@ extern "C-unwind" fn identify_record(info: u8) -> *const c_char {
         TABLESPACE_RECORD => c"TABLESPACE".as_ptr(),
         PUBLICATION_RECORD => c"PUBLICATION".as_ptr(),
         CHECKPOINT_RECORD => c"CHECKPOINT".as_ptr(),
+        DATABASE_DROP_RECORD => c"DATABASE_DROP".as_ptr(),
         _ => std::ptr::null(),
     }
 }

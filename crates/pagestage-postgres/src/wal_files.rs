@@ -3,8 +3,23 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use pagestage_pgdata::{PathContext, state_file};
 
 pub const DIRECTORY: &str = "pg_wal";
+
+/// Makes all segments durable, except those that a restartpoint removes meanwhile.
+pub fn sync_segments() -> pagestage_pgdata::Result<()> {
+    for name in state_file::list_directory(DIRECTORY)? {
+        let path = Path::new(DIRECTORY).join(name);
+        match File::open(&path).and_then(|file| file.sync_all()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result.with_path("fsync", &path)?,
+        }
+    }
+    state_file::sync_directory(DIRECTORY)
+}
 
 pub struct WalFiles {
     timeline: u32,

@@ -102,6 +102,31 @@ pub fn flush_overlay(number: RelationNumber, fork: Fork, blocks: Range<u32>) -> 
     Ok(())
 }
 
+/// Fails if a hot standby with this server's settings cannot replay the WAL of `control_file`.
+pub fn check_required_settings(control_file: &pg_sys::ControlFileData) -> Result<()> {
+    unsafe extern "C" {
+        /// From `access/twophase.h`.
+        static max_prepared_xacts: i32;
+    }
+    // SAFETY: the settings are fixed at server start.
+    #[rustfmt::skip]
+    let settings = unsafe { [
+        ("max_connections", pg_sys::MaxConnections, control_file.MaxConnections),
+        ("max_worker_processes", pg_sys::max_worker_processes, control_file.max_worker_processes),
+        ("max_wal_senders", pg_sys::max_wal_senders, control_file.max_wal_senders),
+        ("max_prepared_transactions", max_prepared_xacts, control_file.max_prepared_xacts),
+        ("max_locks_per_transaction", pg_sys::max_locks_per_xact, control_file.max_locks_per_xact),
+    ] };
+    match (settings.into_iter()).find(|(_, value, required)| value < required) {
+        Some((name, value, required)) => Err(Error::SettingTooLow {
+            name,
+            value,
+            required,
+        }),
+        None => Ok(()),
+    }
+}
+
 /// A failure of the startup process would stop the server. That of the service, which follows
 /// every stop of the node, resets it, and the standby then starts from a later base.
 pub fn wait_for_reset() {

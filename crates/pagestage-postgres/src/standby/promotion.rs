@@ -15,7 +15,7 @@ use super::startup::get_control;
 use crate::error::{Error, OrRaise, Result};
 use crate::node::{self, Flag};
 use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
-use crate::{base_copy, lifecycle, redo};
+use crate::{base_copy, lifecycle, redo, wal_files};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,10 +30,23 @@ thread_local! {
 /// After an error the server is still a standby, and can be promoted later.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
-    let result = fence_primary();
+    let result = check_replay_settings().and_then(|()| fence_primary());
     FINAL_WAL_END.set(result.as_ref().ok().copied());
     result.or_warn("The promotion is refused, and the server remains a standby.");
     FINAL_WAL_END.get().is_some()
+}
+
+/// Fails if a setting would stop replay before the end of the WAL, and leave no primary.
+fn check_replay_settings() -> Result<()> {
+    // SAFETY: the settings are fixed at server start.
+    let (target, is_hot_standby) = unsafe { (pg_sys::recoveryTarget, pg_sys::EnableHotStandby) };
+    if target != pg_sys::RecoveryTargetType::RECOVERY_TARGET_UNSET {
+        Err(Error::IncompleteReplay)
+    } else if is_hot_standby {
+        super::check_required_settings(&base_copy::read_control_file()?.1)
+    } else {
+        Ok(())
+    }
 }
 
 fn fence_primary() -> Result<u64> {
@@ -90,6 +103,8 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     let wal_end = (FINAL_WAL_END.get())
         .filter(|&wal_end| wal_end <= replayed_end)
         .ok_or(Error::IncompleteReplay)?;
+    // After power loss, a gap would end the recovery of a primary before WAL that the store lacks.
+    wal_files::sync_segments()?;
     let (node, directory) = (node::get_node(), Path::new(""));
     let mut state = RunState::read(directory)?;
     node.header.run_id.store(state.run_id.0, SeqCst);

@@ -1,7 +1,7 @@
 //! The service of a standby: it holds the lease, and writes the store's WAL to `pg_wal`.
 //!
 //! It runs outside the main thread, so it calls into the server only to set a latch. The WAL is not
-//! synced, because a start fetches again what is missing.
+//! synced before a promotion, because a standby's start fetches again what is missing.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;

@@ -101,6 +101,23 @@ pub fn advance_base(lsn: Lsn, redo_position: u64) -> Result<()> {
     Ok(())
 }
 
+/// A checkpoint can remove the relations of `database` before the server's record ends its sessions,
+/// and would wait forever for their buffer pins. The database is already marked as invalid.
+pub fn terminate_sessions(database: pg_sys::Oid) {
+    let (class, mode) = (
+        pg_sys::DatabaseRelationId,
+        pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE,
+    );
+    // SAFETY: the server's redo of DROP DATABASE makes the same calls, under the same condition.
+    unsafe {
+        if pg_sys::standbyState >= pg_sys::HotStandbyState::STANDBY_SNAPSHOT_PENDING {
+            pg_sys::LockSharedObjectForSession(class, database, 0, mode);
+            pg_sys::ResolveRecoveryConflictWithDatabase(database);
+            pg_sys::UnlockSharedObjectForSession(class, database, 0, mode);
+        }
+    }
+}
+
 /// Also forgets the sizes, which the startup process caches.
 fn discard_buffers(number: RelationNumber) {
     relation::discard_buffers(number);

@@ -13,6 +13,15 @@ use super::*;
 
 const UPPER_CASE_ITEMS: &str = "items WHERE name = upper(md5(id::text))";
 
+fn expect_refused_promotion(standby: &Server) -> Result<()> {
+    (standby.connect()?).run_statement("SELECT pg_promote(wait => false)")?;
+    let result = retry_until_ok(|| {
+        ensure!(standby.read_log().contains("The promotion is refused"));
+        Ok(())
+    });
+    result.with_context(|| standby.read_log_tail())
+}
+
 #[test]
 fn promotion_keeps_commits_sessions_and_other_standbys() -> Result<()> {
     let (mut testbed, mut primary) = start_with_items("")?;
@@ -208,15 +217,7 @@ fn standby_needs_only_a_reader_certificate_until_its_promotion() -> Result<()> {
     run_command(command.arg("--tls-private-key").arg(&reader.private_key))?;
     standby.start()?;
 
-    standby
-        .connect()?
-        .run_statement("SELECT pg_promote(wait => false)")?;
-    retry_until_ok(|| {
-        standby
-            .read_log()
-            .find("The promotion is refused")
-            .context("not refused")
-    })?;
+    expect_refused_promotion(&standby)?;
     primary.run_statement("INSERT INTO items VALUES (2, 'second')")?;
     assert_same_items(&standby, &mut primary)?;
     assert!(!standby.get_data_directory().join(WRITER_KEY).exists());
@@ -244,4 +245,97 @@ fn removing_the_signal_file_does_not_promote() -> Result<()> {
     standby.start()?;
     primary.run_statement("DELETE FROM items WHERE id > 5")?;
     assert_same_items(&standby, &mut primary).map(drop)
+}
+
+#[test]
+fn promotion_that_cannot_complete_leaves_the_primary_running() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("max_connections = 50")?;
+    let at_target = testbed.start_standby("at-target", "recovery_target_name = 'target'")?;
+    let undersized = testbed.start_standby("undersized", "")?;
+    primary.run_statement("SELECT pg_create_restore_point('target')")?;
+    testbed.server.stop()?;
+    testbed.server.append_settings("max_connections = 60")?;
+    testbed.server.start()?;
+    for standby in [&undersized, &at_target] {
+        let is_paused = "pg_get_wal_replay_pause_state() = 'paused'";
+        wait_until(&mut standby.connect()?, is_paused)?;
+        expect_refused_promotion(standby)?;
+        assert_eq!(standby.connect()?.count_rows("items")?, ITEM_COUNT);
+        (testbed.connect()?).run_statement("DELETE FROM items WHERE id % 2 = 0")?;
+    }
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn later_of_two_promotions_wins_and_the_other_server_stops() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    let mut earlier = testbed.start_standby("earlier", "")?;
+    let later = testbed.start_standby("later", "")?;
+    primary.run_statement("UPDATE items SET name = upper(name)")?;
+    let fault = (earlier.enable_faults()?).arm_point(
+        "postgres.promotion.control_written",
+        Rule::once(Action::Pause),
+    )?;
+    (earlier.connect()?).run_statement("SELECT pg_promote(wait => false)")?;
+    fault.wait_for_hit(TIMEOUT)?;
+    later.promote()?;
+    testbed.server = later;
+    let mut session = testbed.connect()?;
+    session.run_statement("DELETE FROM items WHERE id <= 10")?;
+    drop(fault);
+    retry_until_ok(|| earlier.has_exited().then_some(()).context("both run"))
+        .with_context(|| earlier.read_log_tail())?;
+    session.run_statement("DELETE FROM items WHERE id <= 20")?;
+    earlier.start()?;
+    let mut follower = assert_same_items(&earlier, &mut session)?;
+    assert_eq!(follower.count_rows(UPPER_CASE_ITEMS)?, ITEM_COUNT - 20);
+    assert_eq!(testbed.server.count_resets(), 0);
+    testbed.check_consistency()
+}
+
+#[test]
+fn promotion_continues_wal_that_ends_at_a_segment_or_inside_a_record() -> Result<()> {
+    for is_inside_record in [false, true] {
+        let (mut testbed, mut primary) = start_with_items("")?;
+        let promoted = testbed.start_standby("promoted", "")?;
+        let other = testbed.start_standby("other", "")?;
+        primary.run_statement("UPDATE items SET name = upper(name)")?;
+        let _fault = if is_inside_record {
+            // The store receives a few batches of a record that needs 32.
+            let rule = Rule {
+                skip_count: 4,
+                ..Rule::once(Action::Pause)
+            };
+            let fault = (testbed.server.enable_faults()?).arm_point("postgres.wal.read", rule)?;
+            let position: String = primary.query_value("SELECT pg_current_wal_lsn()::text")?;
+            primary.run_statement(
+                "SELECT pg_logical_emit_message(false, '', repeat('x', 8 << 20), flush => true)",
+            )?;
+            let condition = format!("pg_last_wal_receive_lsn() - '{position}' > 16384");
+            wait_until(&mut promoted.connect()?, &condition)?;
+            Some(fault)
+        } else {
+            let position: String = primary.query_value("SELECT pg_switch_wal()::text")?;
+            let condition = format!("pg_last_wal_replay_lsn() >= '{position}'");
+            wait_until(&mut promoted.connect()?, &condition)?;
+            None
+        };
+        promoted.promote()?;
+        testbed.server.kill()?;
+        // The restore needs the location of its tablespace.
+        testbed.server.delete_files()?;
+        testbed.server = promoted;
+        let mut session = testbed.connect()?;
+        session.run_statement("DELETE FROM items WHERE id <= 10")?;
+        assert_same_items(&other, &mut session)?;
+        assert_eq!(
+            other.read_log().contains("skipped missing contrecord"),
+            is_inside_record
+        );
+        testbed.destroy_and_restore()?;
+        let row_count = testbed.connect()?.count_rows(UPPER_CASE_ITEMS)?;
+        assert_eq!(row_count, ITEM_COUNT - 10);
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ use pagestage_proto::{BlockNumber, Fork, ReadPoint, Request, Response};
 use super::*;
 
 /// Writes more WAL than the server has local files, and takes a checkpoint.
-fn make_base_copy_due(session: &mut Session) -> Result<()> {
+pub fn make_base_copy_due(session: &mut Session) -> Result<()> {
     for _ in 0..6 {
         session
             .run_script("SELECT pg_logical_emit_message(true, '', ''); SELECT pg_switch_wal()")?;
@@ -18,7 +18,7 @@ fn make_base_copy_due(session: &mut Session) -> Result<()> {
     session.run_statement("CHECKPOINT")
 }
 
-fn wait_for_base_copy(session: &mut Session) -> Result<()> {
+pub fn wait_for_base_copy(session: &mut Session) -> Result<()> {
     wait_until(
         session,
         "(SELECT value < 16e6 FROM pagestage_statistics WHERE name = 'restore_wal_bytes')",

@@ -5,7 +5,7 @@ use std::fs;
 use pagestage_fault::{Action, Rule};
 use pagestage_postgres_harness::TIMEOUT;
 
-use super::restores::renew_base_copy;
+use super::restores::{make_base_copy_due, renew_base_copy, wait_for_base_copy};
 use super::*;
 
 pub const CHECKSUM: &str = "SELECT md5(string_agg(id || name, '' ORDER BY id, name)) FROM items";
@@ -265,4 +265,59 @@ fn standby_starts_with_an_intent_that_is_ahead_of_its_commit_log() -> Result<()>
     fs::File::options().write(true).open(path)?.set_len(8192)?;
     standby.start()?;
     assert_same_items(&standby, &mut primary).map(drop)
+}
+
+#[test]
+fn standby_starts_after_the_primary_has_lowered_max_connections() -> Result<()> {
+    let mut testbed = Testbed::start("max_connections = 60")?;
+    testbed.server.stop()?;
+    testbed.server.append_settings("max_connections = 50")?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    primary.run_statement("CREATE TABLE items AS SELECT 1 AS id, 'first'::text AS name")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    assert_eq!(session.query_value::<String>("SHOW max_connections")?, "50");
+    Ok(())
+}
+
+#[test]
+fn standby_starts_from_a_base_copy_whose_intent_is_beyond_its_commit_log() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let fault = testbed.arm_point("postgres.base_copy.started", Action::Pause)?;
+    make_base_copy_due(&mut primary)?;
+    fault.wait_for_hit(TIMEOUT)?;
+    // A page of the commit log covers 32768 transactions, and only a checkpoint writes it.
+    primary.run_statement("SET synchronous_commit = off")?;
+    primary.run_statement(
+        "DO $$ BEGIN FOR i IN 1..32768 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$",
+    )?;
+    primary.run_script("RESET synchronous_commit; CREATE UNLOGGED TABLE scratch (id int)")?;
+    drop(fault);
+    wait_for_base_copy(&mut primary)?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = assert_same_items(&standby, &mut primary)?;
+    standby.promote()?;
+    assert_eq!(session.count_rows("scratch")?, 0);
+    Ok(())
+}
+
+#[test]
+fn checkpoint_during_drop_database_does_not_wait_for_a_cursor_of_the_standby() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    primary.run_statement("CREATE DATABASE stored TABLESPACE pagestage")?;
+    (testbed.server.connect_to("stored")?)
+        .run_statement("CREATE TABLE ids AS SELECT generate_series(1, 9)")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.connect_to("stored")?;
+    session.run_script("BEGIN; DECLARE pinned CURSOR FOR TABLE ids; MOVE 1 pinned")?;
+    let fault = testbed.arm_point("postgres.drop_database.relations_dropped", Action::Pause)?;
+    let command = BackgroundScript::start(&testbed, "DROP DATABASE stored")?;
+    fault.wait_for_hit(TIMEOUT)?;
+    primary.run_statement("CHECKPOINT")?;
+    drop(fault);
+    command.join()?;
+    assert_same_items(&standby, &mut primary)?;
+    assert!(session.run_statement("MOVE 1 pinned").is_err());
+    Ok(())
 }
