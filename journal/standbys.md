@@ -52,7 +52,7 @@ publication would hold up replay for every running query. The planner instead le
 
 ## Review
 
-A review of the code found five faults. Tests reproduce the first four.
+A review of the code found six faults. Tests reproduce all but the last.
 
 | Fault | Fix |
 |---|---|
@@ -60,4 +60,5 @@ A review of the code found five faults. Tests reproduce the first four.
 | After the primary had lowered `max_connections`, a new standby got the new configuration and the old control file, and could not start. | A start with a lower value renews the base copy. |
 | A base copy can have the intent of a transaction whose page of the commit log it lacks. A standby looked the transaction up at the first checkpoint record, and stopped. | The standby does not look up an intent that its replay has not reached. |
 | `DROP DATABASE` drops the store's relations before it logs its record. A checkpoint in between made the standby discard their buffers, and it spun forever on a cursor's pin. | An earlier record ends the database's sessions. |
+| A promotion emptied each relation that was newer than the last checkpoint, and wrote it again from its buffers. Until its checkpoint, other nodes read zeros from a logged index. | Only a reused relation number is emptied. |
 | A promoted server had not synced the WAL that it had received. After power loss it would have refetched the gap, and padded the store's last page with zeros over its own later WAL. | The promotion syncs `pg_wal`. |

@@ -59,6 +59,17 @@ impl Standby {
         (self.node).write(self.get_relation(), MAIN, BlockNumber(block), &[&page])
     }
 
+    /// Fences the writer, and starts the service that a promotion needs.
+    fn start_service(&mut self) -> Service {
+        let writer_id = load_writer_id(&self.config.data_directory).unwrap();
+        let mut client = StoreClient::new(&self.config.store).unwrap();
+        client
+            .attach_writer(DatabaseId(0), writer_id, true)
+            .unwrap();
+        self.service.prepare_promotion();
+        Service::start(&self.region, &self.config).unwrap()
+    }
+
     fn read_versions(&self) -> Result<Vec<u32>> {
         let descriptor = self.node.lookup_relation(NUMBER).unwrap();
         decode_pages(0..descriptor.fork_sizes[0].unwrap(), |pages| {
@@ -163,13 +174,7 @@ fn promotion_stores_only_the_pages_that_the_store_may_lack() {
     standby.replay_write(11, 1, 4).unwrap();
     standby.replay_write(12, 4, 4).unwrap();
 
-    let writer_id = load_writer_id(&standby.config.data_directory).unwrap();
-    let mut client = StoreClient::new(&standby.config.store).unwrap();
-    client
-        .attach_writer(DatabaseId(0), writer_id, true)
-        .unwrap();
-    standby.service.prepare_promotion();
-    let _service = Service::start(&standby.region, &standby.config).unwrap();
+    let _service = standby.start_service();
     let (node, local) = (standby.node.clone(), standby.get_relation());
     assert_eq!(standby.replayer.promote(5), Ok(vec![]));
     assert_error!(
@@ -184,4 +189,30 @@ fn promotion_stores_only_the_pages_that_the_store_may_lack() {
         writer.read_published(NUMBER, MAIN),
         Some(vec![3, 5, 0, 0, 4])
     );
+}
+
+#[test]
+fn promotion_empties_a_created_relation_only_if_the_store_may_have_its_predecessor() {
+    const NEW_NUMBER: RelationNumber = RelationNumber(1);
+    let (writer, _) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    let created = (writer.manager.create(NEW_NUMBER, RelationKind::Permanent)).unwrap();
+    writer.manager.zero_extend(created, MAIN, 2).unwrap();
+    write_pages(&writer.manager, created, 0..2, 2).unwrap();
+    writer.manager.flush_log().unwrap();
+    // The store has neither this drop nor the second creation.
+    standby.replayer.set_position(10);
+    standby.replayer.drop_relation(NUMBER);
+    for (position, number) in [(11, NEW_NUMBER), (12, NUMBER)] {
+        standby.replayer.set_position(position);
+        let relation = standby.replayer.create(number).unwrap();
+        standby.replayer.zero_extend(relation, MAIN, 2).unwrap();
+    }
+
+    let _service = standby.start_service();
+    assert_eq!(standby.replayer.promote(5), Ok(vec![]));
+    standby.node.drain_overlay().unwrap();
+    // The host's buffers reach the store only with its next checkpoint.
+    assert_eq!(writer.read_published(NEW_NUMBER, MAIN), Some(vec![2, 2]));
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![0, 0]));
 }

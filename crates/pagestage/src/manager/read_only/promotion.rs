@@ -23,7 +23,7 @@ impl Replayer {
     /// is that of [`Self::advance_base`].
     pub fn promote(mut self, position: u64) -> Result<Vec<RelationNumber>> {
         let position = position.max(self.node.memory.header.base_position.load(SeqCst));
-        self.forget_truncations(position);
+        self.forget_stored_changes(position);
         let (manager, memory) = (&self.node.manager, &self.node.memory);
         let mut dropped = Vec::new();
         for (&number, replayed) in &self.relations {
@@ -31,8 +31,12 @@ impl Replayer {
                 dropped.push(number);
                 continue;
             };
-            // As in a crash recovery, the store may or may not have these truncations.
-            for truncation in &replayed.truncations {
+            // As in a crash recovery, the store may or may not have these truncations. A new
+            // relation keeps the pages that other nodes read, unless they may be its predecessor's.
+            let is_reused = self.drop_positions.contains_key(&number);
+            let truncations = replayed.truncations.iter();
+            for truncation in truncations.filter(|truncation| is_reused || !truncation.is_creation)
+            {
                 let (fork, block_count) = (truncation.fork, truncation.block_count);
                 if manager.get_block_count(stored.relation, fork)? > block_count {
                     manager.truncate(stored.relation, fork, block_count)?;

@@ -21,6 +21,7 @@ pub(super) struct Truncation {
     position: u64,
     pub fork: Fork,
     pub block_count: u32,
+    pub is_creation: bool,
 }
 
 pub(super) struct ReplayedRelation {
@@ -34,6 +35,8 @@ pub(super) struct ReplayedRelation {
 pub struct Replayer {
     pub(super) node: ReadOnlyNode,
     pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
+    /// The drops after the base position. The store may still have these relations.
+    pub(super) drop_positions: HashMap<RelationNumber, u64>,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
 }
@@ -53,6 +56,7 @@ impl Replayer {
         let mut replayer = Self {
             node,
             relations: HashMap::new(),
+            drop_positions: HashMap::new(),
             free_indexes: Vec::new(),
             last_generation: 0,
         };
@@ -79,7 +83,10 @@ impl Replayer {
     pub fn create(&mut self, number: RelationNumber) -> Result<RelationId> {
         let mut fork_sizes = [None; FORK_COUNT];
         fork_sizes[0] = Some(0);
-        let truncations = Fork::ALL.map(|fork| self.describe_truncation(fork, 0));
+        let truncations = Fork::ALL.map(|fork| Truncation {
+            is_creation: true,
+            ..self.describe_truncation(fork, 0)
+        });
         self.insert_relation(number, fork_sizes, Base::EMPTY, truncations.into())
     }
 
@@ -107,6 +114,7 @@ impl Replayer {
         if let Some(ReplayedRelation { index, .. }) = self.relations.remove(&number) {
             self.node.memory.catalog.unlink_entry(index);
             self.free_indexes.push(index);
+            self.drop_positions.insert(number, self.get_position());
             self.node.manager.inner.node.page_cache.record_drop();
         }
     }
@@ -159,7 +167,7 @@ impl Replayer {
         })?;
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
-        self.forget_truncations(position);
+        self.forget_stored_changes(position);
         let mut dropped = Vec::new();
         for (number, replayed) in &self.relations {
             let old_base = self.get_base(replayed.index);
@@ -187,7 +195,9 @@ impl Replayer {
         Ok(dropped)
     }
 
-    pub(super) fn forget_truncations(&mut self, position: u64) {
+    /// Forgets the truncations and drops that the store has.
+    pub(super) fn forget_stored_changes(&mut self, position: u64) {
+        (self.drop_positions).retain(|_, drop_position| *drop_position > position);
         for replayed in self.relations.values_mut() {
             (replayed.truncations).retain(|truncation| truncation.position > position);
         }
@@ -216,6 +226,7 @@ impl Replayer {
             position: self.get_position(),
             fork,
             block_count,
+            is_creation: false,
         }
     }
 
