@@ -129,7 +129,7 @@ impl<'a> ForegroundLoad<'a> {
         self.model.set_load_state(LoadState::OpenLoop);
     }
 
-    /// Returns the highest open-loop rate that every node sustains without a backlog.
+    /// Returns the highest open-loop rate that the nodes sustain without a backlog.
     ///
     /// The closed-loop rate is only an upper bound: it has no bursts, no skew between nodes, and
     /// no requests that accumulate during a stall.
@@ -152,11 +152,17 @@ impl<'a> ForegroundLoad<'a> {
                 bounds.start = rate;
             }
         }
+        if bounds.start == 0.0 {
+            print_message!(
+                "warning: requests were late even at {:.0} per second, so the capacity is a guess; set foreground.rate",
+                bounds.end
+            );
+        }
         Ok(f64::midpoint(bounds.start, bounds.end))
     }
 
     /// Returns the mean machine's completed requests per second after the first quarter of `duration`, and whether
-    /// more than 1% of any node's were late.
+    /// more than a tenth of the machines have a node with more than 1% of late requests.
     fn measure_step(&mut self, peers: &Peers, duration: Duration) -> Result<(f64, bool)> {
         let node_states = &self.model.node_states;
         let take_counts = || {
@@ -178,9 +184,11 @@ impl<'a> ForegroundLoad<'a> {
         self.check_processes()?;
         let has_backlog = (counts.iter()).any(|(completed, late)| late * 100 > *completed);
         let steps = peers.exchange((rate, has_backlog))?;
+        // Among many machines, the host of one or two stalls them at any rate.
+        let backlog_count = steps.iter().filter(|(_, has_backlog)| *has_backlog).count();
         Ok((
             steps.iter().map(|(rate, _)| rate).sum::<f64>() / steps.len() as f64,
-            steps.iter().any(|(_, has_backlog)| *has_backlog),
+            backlog_count > steps.len() / 10,
         ))
     }
 
