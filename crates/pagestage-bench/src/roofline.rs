@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use memmap2::{Advice, MmapMut};
 use pagestage_client::bulk::{Replication, UploadConfig};
 use pagestage_proto::extent_format::{Codec, ExtentEncoder};
 use pagestage_proto::{
@@ -25,7 +26,8 @@ use crate::workload::RooflineSpec;
 /// Copies of each extent (R2).
 const COPY_COUNT: f64 = 3.0;
 const IO_SIZE: usize = 1 << 20;
-const DIRECT_IO_ALIGNMENT: usize = 4096;
+/// A store writes from huge pages, whose direct I/O needs fewer segments than that of small ones.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A store has this many writes of [`IO_SIZE`] in flight, and some disks need them.
 const DISK_THREAD_COUNT: usize = 32;
 /// The shares of lz4 extents from which the roofline takes the best are multiples of 1 / this.
@@ -203,16 +205,23 @@ impl Probe {
     ) -> Result<f64> {
         let thread_io_count = self.io_count.div_ceil(states.len());
         let total_bytes = states.len() * thread_io_count * IO_SIZE;
-        let mut allocation = vec![0u8; IO_SIZE + DIRECT_IO_ALIGNMENT];
-        rand::fill(&mut allocation[..]);
-        let mut allocations = vec![allocation; states.len()];
+        let allocate_buffer = |_| {
+            let mut allocation = MmapMut::map_anon(2 * HUGE_PAGE_BYTES)?;
+            // Without transparent huge pages, the store has none either.
+            let _ = allocation.advise(Advice::HugePage);
+            rand::fill(&mut allocation[..]);
+            anyhow::Ok(allocation)
+        };
+        let mut allocations = (0..states.len())
+            .map(allocate_buffer)
+            .collect::<Result<Vec<_>>>()?;
         let mut best_rate: f64 = 0.0;
         for _ in 0..REPETITION_COUNT {
             let start = Instant::now();
             map_in_threads(
                 states.iter_mut().zip(&mut allocations),
                 |(state, allocation)| {
-                    let padding = allocation.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
+                    let padding = allocation.as_ptr().align_offset(HUGE_PAGE_BYTES);
                     let buffer = &mut allocation[padding..][..IO_SIZE];
                     (0..thread_io_count)
                         .try_for_each(|index| operation(state, buffer, (index * IO_SIZE) as u64))

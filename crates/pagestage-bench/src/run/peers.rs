@@ -207,6 +207,12 @@ impl Inbox {
         }
         let mut bytes = vec![0; range.block_count as usize * PAGE_SIZE];
         client.read_pages(range, ReadPoint::Latest, &mut bytes)?;
+        // A page is added before it is written, and a message has no zero byte.
+        let written_bytes = bytes
+            .iter()
+            .position(|byte| *byte == 0)
+            .unwrap_or(bytes.len());
+        bytes.truncate(written_bytes);
         let header = match self.relation {
             Some(_) => &[][..],
             None => &self.header,
@@ -216,7 +222,7 @@ impl Inbox {
         };
         self.unparsed.extend(lines);
         self.relation = Some(relation);
-        self.block_count += range.block_count;
-        Ok(true)
+        self.block_count += (written_bytes / PAGE_SIZE) as u32;
+        Ok(written_bytes > 0)
     }
 }
