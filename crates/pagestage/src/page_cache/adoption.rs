@@ -34,7 +34,7 @@ impl PageCache {
     ) -> io::Result<()> {
         check_io("manager.page_cache.adopt")?;
         let file = OpenOptions::new().write(true).open(source)?;
-        // Frees the surplus of the last grant, and what exceeds the adoption limit.
+        // Frees the surplus of the last grant.
         file.set_len(segment.count_bytes())?;
         // This replaces any file that a write since the commit has created. Its pages become misses.
         fs::rename(source, self.get_path(fork.relation, segment))?;

@@ -133,7 +133,12 @@ impl Core {
                 nodes: &node.tree_nodes,
                 root,
             };
-            let kept_count = remaining_count.min((*size.min(allocated_count)).into()) as u32;
+            let mut kept_count = *size.min(allocated_count);
+            if u64::from(kept_count) > remaining_count {
+                // The rest of a partly kept file would be freed at once, which stalls queries.
+                kept_count = remaining_count as u32;
+                kept_count -= kept_count % node.segments.blocks_per_segment;
+            }
             remaining_count -= u64::from(kept_count);
             let get_hash = |block: u32| {
                 let word = PageWord(table.get_word(block).load(SeqCst));

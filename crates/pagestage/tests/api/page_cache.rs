@@ -73,14 +73,15 @@ fn build_larger_than_the_cache_is_adopted_in_part_and_an_aborted_one_never() {
 
     let relation = commit_build(&node, 50);
     node.assert_cleaned_up(relation);
-    wait_for_cache_size(&node, 14);
+    // Three whole segments fit in the 14 pages that eviction leaves.
+    wait_for_cache_size(&node, 12);
     assert_eq!(
         read_versions(&node.manager, relation, 0..50),
         Ok(vec![1; 50])
     );
-    assert_eq!(node.manager.get_statistics().remote_page_reads, 36);
+    assert_eq!(node.manager.get_statistics().remote_page_reads, 38);
     let counts = [&node.manager, &node.attach()].map(StorageManager::get_remote_read_count);
-    assert_eq!(counts, [36, 0]);
+    assert_eq!(counts, [38, 0]);
 }
 
 #[test]
