@@ -28,8 +28,9 @@ use crate::resources::{read_device_written_bytes, read_network_sent_bytes, read_
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(2);
 /// Reclamation has ended after this time without progress, unless `run.post_commit` is shorter.
 const MAX_QUIET_TIME: Duration = Duration::from_secs(2);
-/// A build-free interval is disturbed if the store frees more than this share of a cycle's indexes.
-const MAX_FREED_FRACTION: f64 = 0.05;
+/// A build-free interval is disturbed if the store frees more than this share of a cycle's indexes,
+/// over all copies. Rewrites of cold pages free less.
+const MAX_FREED_FRACTION: f64 = 0.25;
 
 impl Run<'_> {
     pub(super) fn run_cycle(
