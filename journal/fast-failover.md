@@ -58,7 +58,7 @@ unrelated changes to pacing. No run of either new version logged a suspicion wit
 
 With 40 compute and 12 store machines, an earlier run stalled reads for 229 ms at a pause, and for 660 ms
 when a restarted node took its leaderships back. Twelve compute and four store machines, with the setup of
-[docs/scaling.md](../docs/scaling.md#method), reproduced it. The guesses were a cold page cache, a disk busy
+[earlier-scaling-runs.md](earlier-scaling-runs.md#method), reproduced it. The guesses were a cold page cache, a disk busy
 with repair, and 64 TLS handshakes per database. The node logs, merged with the latency timeline and with
 disk counters at 100 ms intervals, showed other causes.
 

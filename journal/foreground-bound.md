@@ -7,7 +7,7 @@ baseline, with a read p99 of 8 to 13 s ([baseline.md](baseline.md)).
 
 The runs below are single runs of `workloads/nightly.toml` with indexes of 640 MiB to 1 GiB, on 32
 cores and one virtual disk (one queue, ext4 with `discard`). They guided the changes and are not
-results; those are in [docs/benchmarks.md](../docs/benchmarks.md).
+results; those are in [earlier-benchmarks.md](earlier-benchmarks.md).
 
 ## The load was saturation, not half of it
 
@@ -294,7 +294,7 @@ contained reclamation of the calibration's writes. With the warm-up raised to 30
 
 ### The full runs still miss
 
-All six default runs of b94a663 failed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)). Alternating runs of
+All six default runs of b94a663 failed ([earlier-benchmarks.md](earlier-benchmarks.md#under-foreground-load)). Alternating runs of
 `finish-together`, with the same workload file:
 
 | Commit | Write ratio | Publish ratio | Post-commit ratio | Publish, MB/s |
@@ -371,7 +371,7 @@ A post-commit ratio of 0.87 means that the new controls, which begin 1 s after a
 three ratios fell by about the same factor, so a slower control could explain much of the gain.
 
 The full runs still miss. With the 20% allowance (ec4eb59), `nightly` had 1.91, 1.19 and 4.51, and `finish-together` 0.99 and 1.37. The host became
-quieter during the runs with 1.19 and 0.99. With 15%, one of six passed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)), so these
+quieter during the runs with 1.19 and 0.99. With 15%, one of six passed ([earlier-benchmarks.md](earlier-benchmarks.md#under-foreground-load)), so these
 runs show no gain from the lower allowance. Only a machine without drift can decide between the two.
 
 ### Tried and removed
@@ -464,7 +464,7 @@ While a database is written, it is now scanned once per half file of new images,
 the threads then used 0.47 to 0.83 cores in seven samples, at lower loads than before. In `nightly` at about 91,000 requests/s, the disk wrote 315 MB/s
 between builds, against 400 at 93,500. These are single runs, the two changes were not measured alone, and no gain in the p99 ratio is established.
 
-Both default workloads then passed once, while the host took no CPU time. Four other runs failed ([docs/benchmarks.md](../docs/benchmarks.md#under-foreground-load)).
+Both default workloads then passed once, while the host took no CPU time. Four other runs failed ([earlier-benchmarks.md](earlier-benchmarks.md#under-foreground-load)).
 In one of them the host took only 1%, and the second cycle's p99 tripled, which is unexplained. Just before these changes, `nightly` had 1.94 and
 `finish-together` 3.11.
 

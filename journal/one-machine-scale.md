@@ -4,7 +4,7 @@
 
 The largest verified index was 6 GiB. The machine has 125 GiB of memory and 79 GiB of free disk, and a
 full-size run takes seven minutes, so limits were first sought with small runs. The final figures are in
-[docs/scaling.md](../docs/scaling.md#on-one-machine).
+[earlier-scaling-runs.md](earlier-scaling-runs.md#on-one-machine).
 
 ## Many extents, few bytes
 

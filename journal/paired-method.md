@@ -26,3 +26,18 @@ A noisy null run makes even a bad ratio inconclusive. A figure without enough sa
 - Kernel write-back of files that the node keeps is not waited for.
 - A p99 of few samples is close to their maximum, which biases short publishes upwards.
 - Steal time is measured on the compute machines only.
+
+## What the first runs showed
+
+- Unpaced `fenced` mode failed with a ratio of 14, as it must. A first run with 4 s controls and fewer writes had the same ratio but a null ratio
+  of 1.18, so the workload now has 6 s controls and 24% durable writes.
+- On 40 machines the calibration found a capacity of 24 requests/s per machine, against a closed-loop rate of 764: some machine had late
+  requests at every rate. A tenth of the machines may now be late. That rule has not been rerun at this size.
+- A peer read a message's page between its extension and its write, and got zeros.
+- The disk probe was below the measured publish rate by up to 59%, and more threads did not help. The store writes from huge pages and the probe did
+  not. With them the roofline rose from about 1,060 to 2,040 MB/s, so earlier fractions near 100% were about twice too high.
+- A builder's node had ratios of 2 to 5 after the commit in seven of eight clusters, against 1.0 in the release. With the page cache off or large they were 1.0 to
+  1.2. A cache of 32 MiB kept the start of a 512 MiB segment and freed the rest with one truncation. Adopting only whole segments gave 1.18.
+- With the default cache, where all reads hit, one run on 2-core machines had a durable write ratio of 2.6 on the bystander during the publish, against 1.1 with the
+  cache off. The cause was not examined.
+- Rewrites of cold pages also free extents, 18 to 27 MB at a time, which made runs inconclusive until the threshold was raised.

@@ -2,7 +2,7 @@
 
 Until these runs, all nodes had shared one machine, one disk and loopback. The questions were whether
 the publish rate grows with the store, and whether the promises survive real power loss.
-[docs/scaling.md](../docs/scaling.md) has the setup and the current figures. Those of the first three sections
+[earlier-scaling-runs.md](earlier-scaling-runs.md) has the setup and later figures. Those of the first three sections
 are each from one run, not from three alternating ones.
 
 ## Making the store bind
