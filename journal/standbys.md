@@ -62,3 +62,29 @@ A review of the code found six faults. Tests reproduce all but the last.
 | `DROP DATABASE` drops the store's relations before it logs its record. A checkpoint in between made the standby discard their buffers, and it spun forever on a cursor's pin. | An earlier record ends the database's sessions. |
 | A promotion emptied each relation that was newer than the last checkpoint, and wrote it again from its buffers. Until its checkpoint, other nodes read zeros from a logged index. | Only a reused relation number is emptied. |
 | A promoted server had not synced the WAL that it had received. After power loss it would have refetched the gap, and padded the store's last page with zeros over its own later WAL. | The promotion syncs `pg_wal`. |
+
+## Measurements
+
+VMs 2 to 3 ms apart; [the manual](../docs/standbys.md#benchmark) has the last runs.
+
+**Following.** A round is three requests: wait for an LSN, look up the WAL relation, read its pages. That is the roofline of this protocol, 7 ms, plus up to 10 ms until a
+follower applies the record. The first lookup then reads five index levels and a table page, each in one or two round trips.
+
+| Version | 3 GB index: commit to first lookup, median (maximum) | Cold lookups/s of 39 standbys | Primary's rebuild, with over without standbys |
+|---|---|---|---|
+| All requests to the leader; idle sessions | 116 ms (199) | 7,300 | 1.14 (pairs: 1.05, 0.93, 1.46) |
+| Requests to a random follower; sessions that serve queries | 42 ms (125) | 12,700 | 1.07 (pairs: 0.81, 1.06, 1.13) |
+
+The first column changes two things. The larger one is probably the sessions: an idle one had closed its store connections, and a new session's first lookup took 95 to 111 ms
+against about 15 for later ones. The rebuild ratios do not differ beyond their noise. With the leader alone, that node used 80% of a core and the others 11 to 21%.
+
+The read ratio was 133%, 106% and 88% in three rounds, at the same total. The baseline of each standby alone was still warming up, so only the last one counts.
+
+**Promotion.** It first took 7.1, 7.6 and 18.6 s. The writer's service deleted the standby's page cache files before it admitted processes, and sparse files with scattered pages are slow to
+delete. The reclaimer now does that. The next run took 31 s: the session that called `pg_promote` held a snapshot, and replay of the last WAL waited for it. Conflicts now cancel at once. Then 0.46 s.
+
+**Found by the benchmark.** A planner that had listed an index failed with `could not open relation` when its concurrent drop was replayed meanwhile. Stock standbys have the same race, but here the
+planner can wait for the store in between.
+
+**Found by reading.** `nextval` logs if its page is older than the last redo position. After a promotion that position is the standby's restartpoint, but recovery skips the store's pages up to the former
+primary's later checkpoint. A crash then repeated values. The test failed before the fix, but only once its sequence was really in the store: sequences ignore `default_tablespace`.

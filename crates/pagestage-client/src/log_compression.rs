@@ -1,4 +1,4 @@
-//! Compresses the page images of log records. journal/log-compression.md has the measurements.
+//! Compresses the page images of log records. journal/postgres-misses.md has the effect on loads.
 
 use std::num::NonZero;
 use std::thread;
