@@ -1,5 +1,7 @@
 # Adaptive credits
 
+[One scheduler](one-scheduler.md) has since replaced these controllers.
+
 ## Problem
 
 A publish should take all of an idle store, and under load as much as leaves the foreground p99 in

@@ -1,5 +1,7 @@
 # Keeping the nightly workload inside the foreground bound
 
+[One scheduler](one-scheduler.md) has since replaced these controllers.
+
 ## Problem
 
 On a quiet machine the first streamed version published the nightly workload more slowly than the
