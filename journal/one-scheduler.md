@@ -127,6 +127,7 @@ Its null ratios were 0.97 to 1.13, but its verdict was `inconclusive` for a reas
 
 On a second VM, whose host took much of its CPU time, 10% load gave 101 and 160 MB/s. At 50% the old side had 45 MB/s and ratios of 1.4 to 1.7, and
 the new one did not complete in 140 s. With `latency_ratio = 1.18` it had 111 MB/s and 1.9 to 2.3, in an inconclusive run.
+The new side there included the change to periodic probes that is described below and was dropped.
 
 On five 8-core VMs, one node published 320 MiB, in eight pairs per run (ad6ec46). Their hosts were busy: the control p99 was up to three times that of
 the runs above. The load is an estimate from a calibration with half as many writes.
