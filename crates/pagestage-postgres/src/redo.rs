@@ -168,7 +168,7 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
     if !link.is_symlink() {
         // The start has checked the other records.
         if replay::is_live() {
-            mapping.check_unused(location)?;
+            tablespace::check_location(&mapping, location)?;
         }
         mapping.create_link(location, &link)?;
     }

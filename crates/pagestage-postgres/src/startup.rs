@@ -285,16 +285,9 @@ impl<'a> DataDirectory<'a> {
     /// Fails if redo would create a tablespace in a directory that another server uses.
     pub fn check_tablespaces(&self) -> Result<()> {
         let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
-        let links = Path::new(pagestage_pgdata::archive::TABLESPACE_DIRECTORY);
-        let own_locations: Vec<_> = (state_file::list_directory(links)?.iter())
-            .filter_map(|name| links.join(name).read_link().ok())
-            .collect();
         for (tablespace, location) in &self.wal.tablespaces {
-            let is_own = own_locations
-                .iter()
-                .any(|own| own == mapping.map_location(location));
-            if !is_own && !tablespace::get_directory(*tablespace).is_symlink() {
-                mapping.check_unused(location)?;
+            if !tablespace::get_directory(*tablespace).is_symlink() {
+                tablespace::check_location(&mapping, location)?;
             }
         }
         Ok(())

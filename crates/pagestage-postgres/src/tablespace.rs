@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
 use pagestage_pgdata::archive::TABLESPACE_DIRECTORY;
-use pagestage_pgdata::{layout, state_file};
+use pagestage_pgdata::{TablespaceMapping, layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
@@ -102,6 +102,18 @@ pub fn get_link_path() -> &'static Path {
 /// Returns the path of any tablespace, which is usually a link to its location.
 pub fn get_directory(tablespace: Oid) -> PathBuf {
     Path::new(TABLESPACE_DIRECTORY).join(tablespace.to_u32().to_string())
+}
+
+/// Fails if another server uses the mapped `location`. Redo keeps the link of a dropped tablespace
+/// that has orphaned files, so those are recognized as this server's.
+pub fn check_location(mapping: &TablespaceMapping, location: &Path) -> Result<()> {
+    let is_own = (state_file::list_directory(TABLESPACE_DIRECTORY)?.iter())
+        .filter_map(|name| Path::new(TABLESPACE_DIRECTORY).join(name).read_link().ok())
+        .any(|own| own == mapping.map_location(location));
+    if !is_own {
+        mapping.check_unused(location)?;
+    }
+    Ok(())
 }
 
 /// Returns the name of this server version's subdirectory of a tablespace.

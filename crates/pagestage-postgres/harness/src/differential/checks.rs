@@ -335,6 +335,14 @@ pub fn remove_orphaned_files(
                 // Redo repeats the copy of a failed CREATE DATABASE, but not its removal.
                 None => fs::remove_dir_all(root.join(directory))?,
                 Some(true) => {}
+                // A restore can lack the last record of a database's move, which removes the source.
+                Some(false)
+                    if !paths
+                        .iter()
+                        .any(|path| Path::new(path).starts_with(&directory)) =>
+                {
+                    fs::remove_dir_all(root.join(directory))?
+                }
                 Some(false) => {
                     for (path, number) in list_numbered_files(&root.join(&directory))? {
                         if !paths.contains(&format!("{directory}/{number}")) {

@@ -31,6 +31,14 @@ const SETTINGS: &str = "
     min_parallel_table_scan_size = 0
     min_wal_size = 2MB";
 
+/// An old disk waits for the writer's lease, and only a reader's lease keeps history.
+const STORE_SETTINGS: &str = "
+    database.retention = '1s'
+    replication.disk_reserve = '1 MiB'
+    replication.log_file_size = '2 MiB'
+    replication.log_purge_threshold = '8 MiB'
+    replication.writer_lease = '1s'";
+
 const EXTENSIONS: &str = "
     CREATE EXTENSION amcheck; CREATE EXTENSION bloom; CREATE EXTENSION vector;
     CREATE EXTENSION postgis; TRUNCATE spatial_ref_sys; VACUUM FULL; VACUUM (FREEZE, ANALYZE)";
@@ -80,9 +88,7 @@ impl Store {
         let options = ClusterOptions {
             store_node_count: STORE_NODE_COUNT,
             compute_node_count: 0,
-            // An old disk waits for the writer's lease, and only a reader's lease keeps history.
-            store_overrides: "replication.writer_lease = '1s'\ndatabase.retention = '1s'"
-                .parse()?,
+            store_overrides: STORE_SETTINGS.parse()?,
             ..ClusterOptions::new(get_program("pagestage"))
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;

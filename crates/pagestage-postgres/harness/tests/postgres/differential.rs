@@ -94,3 +94,17 @@ fn standby_discards_the_buffers_of_a_crashed_transaction() -> Result<()> {
           0@postgres: CHECKPOINT",
     )
 }
+
+#[test]
+fn standby_reuses_the_location_of_a_tablespace_that_left_orphaned_files() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: BEGIN
+          0@postgres: CREATE TABLE table_1 TABLESPACE local_a AS SELECT 1
+          \verify-standby 0
+          \crash
+          0@postgres: DROP TABLESPACE local_a
+          0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          \verify-standby 0",
+    )
+}
