@@ -29,8 +29,7 @@ unsafe extern "C-unwind" fn remove_newer_indexes(
         if let Some(previous_hook) = PREVIOUS_HOOK {
             pg_guard_ffi_boundary(|| previous_hook(planner, table, is_parent, relation));
         }
-        let Some(snapshot) = get_execution_snapshot().filter(|_| !(*relation).indexlist.is_null())
-        else {
+        let Some(horizon) = get_horizon().filter(|_| !(*relation).indexlist.is_null()) else {
             return;
         };
         for position in (0..(*(*relation).indexlist).length).rev() {
@@ -40,7 +39,7 @@ unsafe extern "C-unwind" fn remove_newer_indexes(
             let caches = [SysCacheIdentifier::RELOID, SysCacheIdentifier::INDEXRELID];
             if caches
                 .iter()
-                .any(|&cache| is_row_newer(cache, index, snapshot))
+                .any(|&cache| is_row_newer(cache, index, horizon))
             {
                 (*relation).indexlist =
                     pg_sys::list_delete_nth_cell((*relation).indexlist, position);
@@ -50,23 +49,35 @@ unsafe extern "C-unwind" fn remove_newer_indexes(
     }
 }
 
-/// Returns a snapshot of a standby with which the plan can run. A top-level statement of READ
-/// COMMITTED has none, because it takes a new one after planning.
-fn get_execution_snapshot() -> Option<Snapshot> {
-    // SAFETY: reads the process's own state; an active snapshot is valid.
+/// The oldest snapshot with which a plan can run, also after it has been cached.
+#[derive(Clone, Copy)]
+enum Horizon {
+    Snapshot(Snapshot),
+    /// An open cursor has a snapshot of its own, which is no older than `TransactionXmin`.
+    Cursor,
+}
+
+/// Returns `None` unless the transaction began on a standby. A top-level statement of READ
+/// COMMITTED has no horizon either, because it takes a new snapshot after planning.
+fn get_horizon() -> Option<Horizon> {
+    // SAFETY: reads the process's own state.
     unsafe {
-        let is_reused = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32
-            || !pg_sys::ActivePortal.is_null();
-        (crate::node::get_node().read_only.is_some() && is_reused && pg_sys::ActiveSnapshotSet())
-            .then(|| pg_sys::GetActiveSnapshot())
-            .filter(|&snapshot| (*snapshot).takenDuringRecovery)
+        if !pg_sys::TransactionStartedDuringRecovery() || !pg_sys::ActiveSnapshotSet() {
+            return None;
+        }
+        let has_one_snapshot = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32;
+        if !has_one_snapshot && !pg_sys::ThereAreNoReadyPortals() {
+            return Some(Horizon::Cursor);
+        }
+        (has_one_snapshot || !pg_sys::ActivePortal.is_null())
+            .then(|| Horizon::Snapshot(pg_sys::GetOldestSnapshot()))
     }
 }
 
 /// # Safety
 ///
-/// `cache` must have one OID key, and `snapshot` must be valid.
-unsafe fn is_row_newer(cache: SysCacheIdentifier::Type, index: Oid, snapshot: Snapshot) -> bool {
+/// `cache` must have one OID key, and `horizon` must be current.
+unsafe fn is_row_newer(cache: SysCacheIdentifier::Type, index: Oid, horizon: Horizon) -> bool {
     // SAFETY: the row is valid until its release.
     unsafe {
         let row = pg_sys::SearchSysCache1(cache as i32, index.into());
@@ -75,6 +86,9 @@ unsafe fn is_row_newer(cache: SysCacheIdentifier::Type, index: Oid, snapshot: Sn
         }
         let xid = pg_sys::HeapTupleHeaderGetXmin((*row).t_data);
         pg_sys::ReleaseSysCache(row);
-        pg_sys::XidInMVCCSnapshot(xid, snapshot)
+        match horizon {
+            Horizon::Snapshot(snapshot) => pg_sys::XidInMVCCSnapshot(xid, snapshot),
+            Horizon::Cursor => !pg_sys::TransactionIdPrecedes(xid, pg_sys::TransactionXmin),
+        }
     }
 }

@@ -139,14 +139,22 @@ fn wait_for_an_extension_lock_can_be_cancelled_under_a_buffer_lock() -> Result<(
     )?;
     testbed.cluster.kill_all_nodes()?;
     // A page split extends the index while it holds the page's lock. The two split different pages.
-    let mut start_splits = |series: &str, event: &str| -> Result<BackgroundScript> {
+    let start_splits = |series: &str| {
         let statement = format!("INSERT INTO local SELECT generate_series({series})");
-        let script = BackgroundScript::start(&testbed, &statement)?;
-        wait_for_event(&mut session, &format!("pid = {}", script.pid), event)?;
-        Ok(script)
+        BackgroundScript::start(&testbed, &statement)
     };
-    let holder = start_splits("1001, 200000", "DataFileExtend")?;
-    let waiter = start_splits("-1000, -1", "extend")?;
+    let holder = start_splits("1001, 200000")?;
+    // Earlier extensions, before the log is full, hold the lock only briefly.
+    let lock_count = "pg_locks WHERE locktype = 'extend' AND relation = 'local_id_idx'::regclass";
+    retry_until_ok(|| {
+        (0..10).try_for_each(|_| {
+            thread::sleep(std::time::Duration::from_millis(20));
+            ensure!(session.count_rows(lock_count)? == 1, "the lock is free");
+            Ok(())
+        })
+    })?;
+    let waiter = start_splits("-1000, -1")?;
+    wait_for_event(&mut session, &format!("pid = {}", waiter.pid), "extend")?;
     cancel_script(&mut session, waiter)?;
     testbed.cluster.up()?;
     holder.join()?;

@@ -24,7 +24,9 @@ fn start_with_table() -> Result<(Testbed, Session)> {
     Ok((testbed, session))
 }
 
-/// Runs `script`, which must read at least 300 pages from the store, and nine in ten prefetched.
+/// Runs `script`, which must read at least 300 pages from the store, and four in five prefetched. A
+/// prefetch that overtakes the write of its page is void, which happens more often on a busy machine.
+/// Without the prefetches of one pass of `VACUUM`, a third of its reads wait.
 fn check_prefetched(session: &mut Session, script: &str) -> Result<()> {
     let count_reads = |session: &mut Session| -> Result<_> {
         let page_count = session.get_statistic("remote_page_reads")?;
@@ -36,7 +38,7 @@ fn check_prefetched(session: &mut Session, script: &str) -> Result<()> {
     let after = count_reads(session)?;
     let (page_count, wait_count) = (after.0 - before.0, after.1 - before.1);
     ensure!(
-        page_count >= 300 && wait_count <= page_count / 10,
+        page_count >= 300 && wait_count <= page_count / 5,
         "{wait_count} reads of {page_count} pages were not prefetched in: {script}"
     );
     Ok(())

@@ -166,6 +166,26 @@ fn old_snapshot_keeps_its_rows_while_an_index_is_replaced() -> Result<()> {
 }
 
 #[test]
+fn cached_plan_does_not_bring_a_newer_index_to_an_open_cursor() -> Result<()> {
+    let (_testbed, mut primary, standby) =
+        start_without_conflicts("INSERT INTO items VALUES (0, 'deleted')")?;
+    primary.run_statement(
+        "CREATE FUNCTION count_deleted() RETURNS bigint STABLE LANGUAGE plpgsql
+         AS 'BEGIN RETURN count(*) FROM items WHERE name = ''deleted''; END'",
+    )?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(
+        "BEGIN; SET enable_seqscan = off; DECLARE counts CURSOR FOR SELECT count_deleted()",
+    )?;
+    primary
+        .run_script("DELETE FROM items WHERE id = 0; CREATE INDEX CONCURRENTLY ON items (name)")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_value::<i64>("SELECT count_deleted()")?, 0);
+    assert_eq!(session.query_value::<i64>("FETCH counts")?, 1);
+    Ok(())
+}
+
+#[test]
 fn planner_skips_an_index_that_is_dropped_after_it_was_listed() -> Result<()> {
     let (_testbed, mut primary, standby) = start_without_conflicts(
         "CREATE INDEX items_id ON items (id); CREATE INDEX items_name ON items (name)",
