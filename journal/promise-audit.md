@@ -250,3 +250,25 @@ counts in `damaged_extents` only once a committed manifest names the node as a h
 
 After that change the disk filled in 1 of 11 runs, but the old commit also reached 2 MiB or less in 2 of 10. So neither the second regression nor its
 fix is established. Reservations ignore the appends that arrive during a round.
+
+## After the page cache, cold pages, overlapped mode and leases
+
+The model that audited the library wrote the leases and the changes for overload and lost zones, and none of the rest. No run lost
+data or returned a wrong page. None covered PostgreSQL or the read-only node, whose code was only read.
+
+| Check | Version | Result |
+|---|---|---|
+| 120 schedules | The first with the page cache | Five failed: finding 1 |
+| 1,440 schedules; 96 of 60 faults; 800 of 16 faults on ext4 | Three later ones | Passed |
+| Five power losses of all four store machines under `fault load`, with a retention of 500 ms | The last of those | 60,588 calls and 778 rewritten extents; passed |
+| A benchmark in each publish mode with a retention of 1 s, 3,000 requests per second and each kind of store fault | The same | Every page verified |
+| A store of the last release gets zones, loses each in turn, moves to other nodes, and restarts four beside a dead one. It is under `fault load`, and an export of a replaced index stays blocked throughout. | Twice on an earlier one, and 2901178 | About 110,000 calls each, and an exact export; passed. Both databases answered within 0.7 s of each start. |
+| 1,600 schedules and the sweep | 2901178 | One failed: finding 2 |
+| 1,000 of those schedules and the sweep | With the fix of finding 2 | One failed: finding 3 |
+
+1. **A replaced writer's page cache kept pages of a build that never committed.** They were written after the flip, and the commit
+   record was then fenced. A start now empties the directory before it admits processes; the check skips a node that was not restarted.
+2. **A builder was told a wrong abort reason.** In overlapped mode, a replaced writer's early upload could be the first to learn that the epoch
+   had ended, and reported `StoreRefused`. It now asks the store for the logged reason. A test fails without that.
+3. **The checker rejected what F7 permits.** It found an extent of an overlapped build that was aborted before `finish`, and that awaited deletion.
+   It now accepts such pages only in that build's own extent files, which must still disappear. The schedules were not repeated after this change.

@@ -13,6 +13,7 @@ use crate::history::{Event, Operation, Output};
 #[derive(Default)]
 pub struct BuildHistory<'a> {
     pub is_provisional: bool,
+    pub is_overlapped: bool,
     pub finish: Option<&'a Event>,
     /// Workers that joined and never called `leave`.
     missing_worker_count: u32,
@@ -141,10 +142,10 @@ impl<'a> Builds<'a> {
                     builds.local_only_generations.insert(relation.generation);
                 }
                 (Operation::Begin(_, options), Some(Output::Created(relation))) => {
-                    histories
-                        .entry(relation.generation)
-                        .or_default()
-                        .is_provisional = options.visibility == Visibility::Provisional;
+                    let history = histories.entry(relation.generation).or_default();
+                    history.is_provisional = options.visibility == Visibility::Provisional;
+                    history.is_overlapped =
+                        options.publish_mode == Some(pagestage::PublishMode::Overlapped);
                 }
                 (Operation::Join(relation), Some(_)) => {
                     histories

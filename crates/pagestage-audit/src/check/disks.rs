@@ -68,11 +68,12 @@ pub fn inspect_directories(
 }
 
 /// An extent file's name starts with its build.
+fn parse_extent_build(path: &Path) -> Option<BuildId> {
+    path.file_prefix()?.to_str()?.parse().ok()
+}
+
 fn is_aborted_extent_file(path: &Path, databases: &Databases<'_>) -> bool {
-    let build = path
-        .file_prefix()
-        .and_then(|prefix| prefix.to_str()?.parse::<BuildId>().ok());
-    build.is_some_and(|build| {
+    parse_extent_build(path).is_some_and(|build| {
         databases
             .get(&build.database)
             .is_some_and(|builds| builds.is_aborted(build.generation))
@@ -93,7 +94,8 @@ fn inspect_cache_file(path: &Path, databases: &Databases<'_>, report: &mut Check
     }
 }
 
-/// No page of a local-only relation leaves its node, and none of a build before `finish` (P3).
+/// No page of a local-only relation leaves its node, and none of a build before `finish` (P3), except
+/// in the extents of an overlapped build (F7). Those of an aborted one must then be deleted.
 fn inspect_store_file(
     path: &Path,
     databases: &Databases<'_>,
@@ -109,10 +111,13 @@ fn inspect_store_file(
         };
         report.add_count("pages_on_store_disks", 1);
         let generation = label.relation.generation;
+        let is_own_extent_file = parse_extent_build(path).is_some_and(|build| {
+            (build.database, build.generation) == (label.database, generation)
+        });
         if builds.is_local_only(generation)
-            || builds
-                .find_build(generation)
-                .is_some_and(|build| build.finish.is_none())
+            || builds.find_build(generation).is_some_and(|build| {
+                build.finish.is_none() && !(build.is_overlapped && is_own_extent_file)
+            })
         {
             report.add_violation(
                 Property::P3,
