@@ -34,6 +34,7 @@ Each fix was reverted by itself, by a temporary change to redo.
 | A promoted standby forgot its tablespace mapping before its first checkpoint | After a crash it used the old primary's directory | The mapping lasts until the next base copy |
 | A standby kept dirty buffers of a crashed transaction's relations | Checkpoints and evictions failed after a promotion | The server skips forks that do not exist, so the standby scans all buffers |
 | A standby whose lease had expired fenced the primary, and then stopped | No primary | A promotion takes a lease first |
+| A standby took the orphaned files of a dropped tablespace for another server's | It stopped when the location was reused | It recognizes its own link |
 | An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Not fixed; documented and excluded |
 
 The first fix flushed the target's buffers instead of taking a restartpoint. The sync requests of files that an administrator had removed then
@@ -43,5 +44,6 @@ outlived their directory, and the checkpointer panicked.
 
 - An HNSW scan found none of the live rows when the coordinates formed two clusters, or when 2 rows were among 300 dead ones. The reference did the same
   without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
+- amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
 - The reference crashed once in the redo of BRIN with `full_page_writes = off`. It now always writes full pages.
 - Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.

@@ -272,3 +272,56 @@ data or returned a wrong page. None covered PostgreSQL or the read-only node, wh
    had ended, and reported `StoreRefused`. It now asks the store for the logged reason. A test fails without that.
 3. **The checker rejected what F7 permits.** It found an extent of an overlapped build that was aborted before `finish`, and that awaited deletion.
    It now accepts such pages only in that build's own extent files, which must still disappear. The schedules were not repeated after this change.
+
+## The SQL path
+
+The auditor wrote none of the WAL shipping, restore or standby code, but did write the fixes in [differential-test.md](differential-test.md).
+
+A temporary program recorded every call of these clients, with its times and outcome, beside 8 pgbench clients: four synchronous writers, one each with
+`synchronous_commit` `local` and `off`, one with two-phase commit, one that rolls back, readers and index queries on the primary and on each standby, and one that builds, rebuilds
+and drops B-tree, GiST and SP-GiST indexes. Each write changes a table in the store and a local one. The record was then checked against the final database.
+
+| Run | Calls | pgbench commits | Faults |
+|---|--:|--:|---|
+| One machine, 2 runs | 152,805 | 27,788 | 60 kills, pauses, empty store disks, cancels in an outage, restores, and restores beside a running or paused server |
+| One machine with two standbys, 2 runs | 319,921 | 47,826 | 92 of the same, and kills, pauses and promotions of standbys |
+| Separate machines | 64,218 | 36,769 | 2 power losses of the store and the server |
+| Separate machines | 167,106 | 70,373 | The server's machine destroyed 8 times: while a build was writing, flushing, uploading, preparing, fencing and committing, after its publication, and after its commit record |
+| Separate machines with two standbys, 2 runs | 178,983 | 61,538 | The primary and a standby cut off from the store for over a minute, with a promotion; 2 power losses of the store and all servers; the primary's machine destroyed, with a promotion |
+
+| Promise | Check | Result |
+|---|---|---|
+| P6, P5, W2: an acknowledged commit or `PREPARE` survives | Every acknowledged row is present; pgbench's counts and balances agree | Held. The differential test found two losses. |
+| W1: a waived wait loses only the newest commits | Both tables agree, and each session's surviving commits are a prefix | Held |
+| A failed or rolled-back transaction stays invisible; sequence values are unique | Final rows | Held |
+| Reads on the primary include every acknowledged commit, and never go back | Each read against the earlier writes | Held. A primary that is cut off may serve old reads, as documented. |
+| P1: an acknowledged index exists and is right | Each query against the known answer; file numbers after each build; amcheck | Held |
+| P2: a crashed build leaves nothing | The store's relations against the catalog | Held |
+| P3, P4: only documented errors | Every error | Held: cancels, recovery conflicts, and the errors of a fenced server |
+| W3: a restore takes under 30 s, and a rebuild follows | 8 destroyed machines; the table below | 5 to 13 s. Missed with `full_page_writes = off`. |
+| W4: a standby shows only whole, durable commits, in order | Each read of a standby | Held; finding 1 |
+| W5: a replaced primary acknowledges nothing, and cannot start | Its calls and its log | Held. Promotions on separate machines took 0.5 and 0.6 s. |
+| A full store serves reads and drops | A script | Finding 2 |
+
+The checker raised two false alarms. It took a promoted server for a standby, whose reads must be durable; that run is not counted. And one run began with the
+pgbench history of the run before, whose row count explains the excess.
+
+A restore of 9 GB of pgbench tables after random updates, into an emptied directory on a 4-core machine. The store had three 2-core machines, 2 to 3 ms away.
+
+| Version | `full_page_writes` | WAL | First answer |
+|---|---|--:|--:|
+| Before the page cache, and before redo skipped what the store has | on | 954 MiB | 33.6 s |
+| After | on | 957 to 1,023 MiB | 14.1, 18.7 and 23.8 s |
+| After | off | 171 MiB | 75 s |
+| After, with `maintenance_io_concurrency = 256` | off | 85 MiB | 47 s |
+
+Without page images, redo reads a page for most records. It was bound by the CPU of the startup process, so a deeper prefetch did not help.
+
+1. **A standby did not start after power loss.** It looked up the transaction of an intent that redo had not reached, on a page of the commit log that the
+   power loss had discarded. Fixed.
+2. The documents promised too much: `statement_timeout` does not end a commit's wait, and a drop on a full store must outweigh the waiting WAL too. They now say so.
+3. A reader's certificate can read the WAL and the base copy. Standbys need that, so it is documented. A restore now holds a lease, and can outlast the retention period.
+4. Read, not reproduced: a restore between a start's two attachments lets that start take one more epoch before it is refused. It writes nothing.
+
+The tests that changed with the WAL in the store had become weaker in four ways: none checked W1 with a waived wait, a cancelled commit that creates a relation,
+catching up across switched segments, or that recovery really waits for the store. Each now has a test.

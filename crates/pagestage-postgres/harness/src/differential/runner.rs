@@ -135,7 +135,10 @@ impl<'a> Runner<'a> {
             Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
             Step::RenewBaseCopy => {
                 self.increment_counter(step.to_string());
-                begin_base_copy(&self.get_servers()?.subject)?;
+                let servers = self.get_servers()?;
+                // It removes the files of dropped relations, which database commands inspect.
+                (servers.reference.server.connect()?).run_statement("CHECKPOINT")?;
+                begin_base_copy(&servers.subject)?;
             }
             Step::Recover(recovery) => {
                 self.increment_counter(step.to_string());
