@@ -23,6 +23,19 @@ Each fix was reverted by itself, by a temporary change to redo.
 | Redo repeats the drop of a database whose OID is reused | 5 of 38 | Missing relations, and an index without pages |
 | Redo recreates a dropped relation | 2 of 249 | The startup process crashes, with BRIN and `full_page_writes = off`. The check of the store was off; with it, 5 of 38 fail on leaked relations. |
 
+## Results
+
+These runs had restores, standbys and the page cache. Each was on a later commit than the one before.
+
+| Schedules | Failed | Causes |
+|--:|--:|---|
+| 1,000 | 0 | |
+| 800 | 2 | The test: HNSW and TOAST, below |
+| 384 | 2 | The last fixed fault below; the test: orphaned files |
+| 1,407 | 2 | The test: orphaned files. Both scripts pass since its correction. |
+
+Kill runs with a standby passed 200 and 120 kills. No single run of 2,000 schedules was completed on the last commit.
+
 ## Faults found
 
 | Fault | Effect | Fix |
@@ -46,4 +59,5 @@ outlived their directory, and the checkpointer panicked.
   without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
 - amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
 - The reference crashed once in the redo of BRIN with `full_page_writes = off`. It now always writes full pages.
+- Database commands inspect directories, whose orphaned files differed: the reference lacked a checkpoint, or a restore lacked the record that removes the source of a move.
 - Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.
