@@ -265,13 +265,14 @@ data or returned a wrong page. None covered PostgreSQL or the read-only node, wh
 | A store of the last release gets zones, loses each in turn, moves to other nodes, and restarts four beside a dead one. It is under `fault load`, and an export of a replaced index stays blocked throughout. | Twice on an earlier one, and 2901178 | About 110,000 calls each, and an exact export; passed. Both databases answered within 0.7 s of each start. |
 | 1,600 schedules and the sweep | 2901178 | One failed: finding 2 |
 | 1,000 of those schedules and the sweep | With the fix of finding 2 | One failed: finding 3 |
+| 1,000 of them, with both failed seeds, and the sweep | With the fix of finding 3 | Passed |
 
 1. **A replaced writer's page cache kept pages of a build that never committed.** They were written after the flip, and the commit
    record was then fenced. A start now empties the directory before it admits processes; the check skips a node that was not restarted.
 2. **A builder was told a wrong abort reason.** In overlapped mode, a replaced writer's early upload could be the first to learn that the epoch
    had ended, and reported `StoreRefused`. It now asks the store for the logged reason. A test fails without that.
 3. **The checker rejected what F7 permits.** It found an extent of an overlapped build that was aborted before `finish`, and that awaited deletion.
-   It now accepts such pages only in that build's own extent files, which must still disappear. The schedules were not repeated after this change.
+   It now accepts such pages only in that build's own extent files, which must still disappear.
 
 ## The SQL path
 
