@@ -284,7 +284,6 @@ impl Bench<'_> {
                 thread::sleep(10 * READ_DURATION);
                 let (overlay_bytes, start_time) =
                     (standby.get_statistic("overlay_bytes")?, Instant::now());
-                // A waiting `pg_promote` would hold a snapshot, and could be cancelled.
                 standby.run_statement("SELECT pg_promote(wait => false)")?;
                 retry_until_ok(|| {
                     standby.run_statement("SELECT pg_logical_emit_message(true, '', '')")

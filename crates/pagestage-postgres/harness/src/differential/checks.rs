@@ -220,6 +220,9 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
 fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<()> {
     let (method, number) = index_method::parse_index_name(index)
         .with_context(|| format!("expected an index named METHOD_NUMBER, found {index}"))?;
+    // A rebuild makes the leftover of a failed `REINDEX CONCURRENTLY` valid. It has this prefix and the
+    // same definition as the original, so the planner can choose either.
+    let index = &format!("{}_{number}", method.name);
     match method.scan {
         Scan::Ambiguous => {}
         Scan::Predicate(predicate) => {

@@ -169,9 +169,11 @@ impl Standby {
         self.retry_after_reset(|instance| {
             let session = instance.get_session(&SessionName::new(0, "postgres"))?;
             retry_until_ok(|| {
-                let query =
-                    "SELECT CASE WHEN pg_is_in_recovery() THEN pg_promote(true, 1) ELSE true END";
-                match session.query_value::<bool>(query) {
+                match session.query_value::<bool>("SELECT pg_promote(true, 1)") {
+                    // The promotion completed after the previous call's timeout.
+                    Err(error) if format!("{error:#}").contains("recovery is not in progress") => {
+                        Ok(Ok(()))
+                    }
                     Ok(false) => anyhow::bail!("the promotion does not complete"),
                     result => Ok(result.map(drop)),
                 }

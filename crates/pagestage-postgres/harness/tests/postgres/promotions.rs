@@ -192,6 +192,20 @@ fn promotion_cancels_the_queries_that_hold_up_replay() -> Result<()> {
 }
 
 #[test]
+fn pg_promote_is_not_cancelled_by_the_wal_that_it_replays() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    primary.run_statement("DELETE FROM items WHERE id % 2 = 0")?;
+    primary.run_statement("VACUUM items")?;
+    primary.run_statement("DELETE FROM items WHERE id > 9")?;
+    assert!(session.query_value::<bool>("SELECT pg_promote()")?);
+    assert_eq!(session.count_rows("items")?, 5);
+    Ok(())
+}
+
+#[test]
 fn standby_needs_only_a_reader_certificate_until_its_promotion() -> Result<()> {
     let mut testbed = Testbed::create_with_tls("shared_buffers = 2MB", true)?;
     let directory = testbed.cluster.get_directory().to_owned();
