@@ -96,7 +96,9 @@ fn has_no_other_snapshot() -> bool {
     // SAFETY: reads the process's own state. A catalog snapshot is taken again when it is needed.
     unsafe {
         pg_sys::InvalidateCatalogSnapshot();
+        // Earlier statements of a block or a pipeline can hold locks, for which replay would wait.
         !pg_sys::IsTransactionBlock()
+            && pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_PIPELINING as i32 == 0
             && pg_sys::XactIsoLevel < pg_sys::XACT_REPEATABLE_READ as i32
             && pg_sys::ThereAreNoPriorRegisteredSnapshots()
     }
