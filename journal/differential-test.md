@@ -33,8 +33,11 @@ These runs had restores, standbys and the page cache. Each was on a later commit
 | 800 | 2 | The test: HNSW and TOAST, below |
 | 384 | 2 | The last fixed fault below; the test: orphaned files |
 | 1,407 | 2 | The test: orphaned files. Both scripts pass since its correction. |
+| 2,000 | 14 | 12: a promotion cancelled `pg_promote`. 2: the test, with identical indexes, below. |
+| The same seeds, 1 to 2,000 | 0 | |
 
-Kill runs with a standby passed 200 and 120 kills. No single run of 2,000 schedules was completed on the last commit.
+Kill runs with a standby passed 200 and 120 kills, and then 200 on the version before the last. That version also passed 1,000 schedules of
+`fault run` and the 131 points of the sweep.
 
 ## Faults found
 
@@ -48,6 +51,7 @@ Kill runs with a standby passed 200 and 120 kills. No single run of 2,000 schedu
 | A standby kept dirty buffers of a crashed transaction's relations | Checkpoints and evictions failed after a promotion | The server skips forks that do not exist, so the standby scans all buffers |
 | A standby whose lease had expired fenced the primary, and then stopped | No primary | A promotion takes a lease first |
 | A standby took the orphaned files of a dropped tablespace for another server's | It stopped when the location was reused | It recognizes its own link |
+| A promotion cancels conflicting queries at once, and a waiting `pg_promote` holds a snapshot | The caller got an error for a promotion that succeeded | A plain call releases the lock by which replay finds it. A review excluded pipelines, whose earlier statements can hold relation locks. |
 | An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Not fixed; documented and excluded |
 
 The first fix flushed the target's buffers instead of taking a restartpoint. The sync requests of files that an administrator had removed then
@@ -60,4 +64,5 @@ outlived their directory, and the checkpointer panicked.
 - amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
 - The reference crashed once in the redo of BRIN with `full_page_writes = off`. It now always writes full pages.
 - Database commands inspect directories, whose orphaned files differed: the reference lacked a checkpoint, or a restore lacked the record that removes the source of a move.
+- A rebuild made the leftover of a failed `REINDEX CONCURRENTLY` valid, and the planner chose its original, on the reference too. The scan now accepts either, so one of such a pair has only amcheck, if it is a B-tree.
 - Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.
