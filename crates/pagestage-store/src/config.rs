@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -24,6 +24,10 @@ pub struct StoreConfig {
     pub cluster_id: ClusterId,
     pub node_id: StoreNodeId,
     pub data_directory: PathBuf,
+    /// Holds the Raft log instead of `data_directory`, so that commits do not wait behind extent
+    /// writes. Unset by default, because it needs a second device. See journal/log-device.md.
+    #[serde(default)]
+    pub log_directory: Option<PathBuf>,
     /// The set of nodes that can fail together with this one, such as an availability zone or a
     /// rack. With three or more zones, no two copies of any data are in the same one (R11).
     #[serde(default)]
@@ -116,6 +120,12 @@ fn require(condition: bool, message: impl FnOnce() -> String) -> Result<(), Stri
     if condition { Ok(()) } else { Err(message()) }
 }
 
+fn validate_path(key: &str, path: &Path) -> Result<(), String> {
+    require(path.to_str().is_some_and(|path| !path.is_empty()), || {
+        format!("{key} {path:?} must be a non-empty UTF-8 path")
+    })
+}
+
 /// Checks that `address` has the form `host:port`.
 pub(crate) fn validate_address(address: &str) -> Result<(), String> {
     let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
@@ -138,6 +148,7 @@ impl StoreConfig {
             cluster_id,
             node_id,
             data_directory,
+            log_directory: None,
             zone: None,
             listen_address: get_default_listen_address(),
             max_connections: get_default_max_connections(),
@@ -157,17 +168,13 @@ impl StoreConfig {
 
     /// Checks every value. The error message starts with the key.
     pub fn validate(&self) -> Result<(), String> {
-        require(
-            self.data_directory
-                .to_str()
-                .is_some_and(|path| !path.is_empty()),
-            || {
-                format!(
-                    "data_directory {:?} must be a non-empty UTF-8 path",
-                    self.data_directory
-                )
-            },
-        )?;
+        validate_path("data_directory", &self.data_directory)?;
+        if let Some(path) = &self.log_directory {
+            validate_path("log_directory", path)?;
+            require(!path.starts_with(&self.data_directory), || {
+                format!("log_directory {path:?} must be outside data_directory")
+            })?;
+        }
         require(
             self.tls.is_some() || self.listen_address.ip().is_loopback(),
             || {

@@ -1,119 +1,86 @@
-//! The node's data directory: identity, layout and free space.
+//! The layout of the node's directories.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode};
+use pagestage_proto::DatabaseId;
 use pagestage_scheduler::Scheduler;
-use parking_lot::RwLock;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use crate::database::SharedSpace;
-use crate::disk::sync_parent;
+use crate::disk::{IDENTITY_FILE_NAME, Volume, sync_parent};
 use crate::lifecycle::Lifecycle;
-use crate::versioned_file::{FORMAT_VERSION, read_versioned_file, write_versioned_file};
+use crate::versioned_file::write_versioned_file;
 use crate::{NodeError, StoreConfig};
 
-const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LOG_DIRECTORY_NAME: &str = "log";
+const DATABASES_DIRECTORY_NAME: &str = "databases";
+
+/// Exists in `data_directory` if the last start had a `log_directory`.
+const SEPARATE_LOG_FILE_NAME: &str = "separate-log";
 
 /// Time that an operator has to inspect corrupt data that the peers have replaced.
 const CORRUPT_COPY_LIFETIME: Duration = Duration::from_hours(24);
 
-/// Size and free space of a file system.
-#[derive(Debug, Default, Clone, Copy)]
-pub(crate) struct DiskSpace {
-    pub(crate) total_bytes: u64,
-    pub(crate) available_bytes: u64,
-}
-
-/// An exclusively locked data directory.
+/// The exclusively locked directories of a node.
 pub(crate) struct DataDirectory {
-    path: PathBuf,
-    /// Holds the lock.
-    directory: File,
-    reserve: File,
-    reserve_bytes: u64,
-    space: RwLock<DiskSpace>,
+    pub(crate) data_volume: Arc<Volume>,
+    /// The same as `data_volume` without a `log_directory`.
+    pub(crate) log_volume: Arc<Volume>,
     shared_space: Arc<SharedSpace>,
-    lifecycle: Arc<Lifecycle>,
 }
 
 impl DataDirectory {
-    /// Opens or initializes the directory. One of another node or version is refused untouched.
+    /// Opens or initializes the directories.
     pub(crate) fn open(config: &StoreConfig, lifecycle: Arc<Lifecycle>) -> Result<Self, NodeError> {
-        let path = config.data_directory.clone();
-        create_directory(&path)?;
-        let directory = File::open(&path).map_err(NodeError::for_file("open", &path))?;
-        directory.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => NodeError::DirectoryLocked(path.clone()),
-            TryLockError::Error(cause) => NodeError::for_file("lock", &path)(cause),
-        })?;
-
-        let identity_path = path.join("identity");
-        let identity = (config.cluster_id, config.node_id);
-        let stored_file = read_versioned_file(&identity_path)?;
-        if let Some((_, body)) = &stored_file
-            && let (cluster, node) = decode::<(ClusterId, StoreNodeId)>(body)?
-            && (cluster, node) != identity
-        {
-            return Err(NodeError::WrongIdentity {
-                path,
-                cluster,
-                node,
-            });
+        check_log_location(config)?;
+        let open_volume = |path| Volume::open(path, config, lifecycle.clone()).map(Arc::new);
+        let data_volume = open_volume(&config.data_directory)?;
+        let marker_path = data_volume.path.join(SEPARATE_LOG_FILE_NAME);
+        match (&config.log_directory, check_existence(&marker_path)?) {
+            (Some(_), false) => write_versioned_file(&marker_path, &())?,
+            (None, true) => fs::remove_file(&marker_path)
+                .map_err(NodeError::for_file("remove", &marker_path))?,
+            _ => {}
         }
-        // The new version precedes any other write, so that an older release refuses the directory.
-        if stored_file.is_none_or(|(version, _)| version < FORMAT_VERSION) {
-            write_versioned_file(&identity_path, &identity)?;
-        }
-
-        let reserve_path = path.join("reserve");
-        let reserve = File::options()
-            .create(true)
-            .append(true)
-            .mode(0o600)
-            .open(&reserve_path)
-            .map_err(NodeError::for_file("open", &reserve_path))?;
-        let reserve_bytes = config.replication.disk_reserve.as_u64();
-        let space =
-            RwLock::new(measure_space(&directory).map_err(NodeError::for_file("measure", &path))?);
+        let log_volume = match &config.log_directory {
+            Some(path) => open_volume(path)?,
+            None => data_volume.clone(),
+        };
+        // `check_log_location` relies on this order after a crash of the first start.
+        create_directory(&log_volume.path.join(LOG_DIRECTORY_NAME))?;
+        create_directory(&data_volume.path.join(DATABASES_DIRECTORY_NAME))?;
         // Reclamation must begin before the node refuses either extents or logged pages (R5).
         let min_free_space = (config.replication.min_free_space).max(config.bulk.min_free_space);
-        let opened = Self {
-            path,
-            directory,
-            reserve,
-            reserve_bytes,
-            space,
+        Ok(Self {
+            data_volume,
+            log_volume,
             shared_space: Arc::new(SharedSpace::new(
                 min_free_space.0.saturating_mul(2),
                 config.pacing,
             )),
-            lifecycle,
-        };
-        create_directory(&opened.get_log_path())?;
-        create_directory(&opened.path.join("databases"))?;
-        Ok(opened)
+        })
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
-        self.path.join("log")
+        self.log_volume.path.join(LOG_DIRECTORY_NAME)
     }
 
     pub(crate) fn get_metadata_path(&self) -> PathBuf {
-        self.path.join("metadata")
+        self.data_volume.path.join("metadata")
     }
 
     pub(crate) fn get_extents_path(&self) -> PathBuf {
-        self.path.join("extents")
+        self.data_volume.path.join("extents")
     }
 
     pub(crate) fn get_database_path(&self, database: DatabaseId) -> PathBuf {
-        self.path.join(format!("databases/{database}"))
+        self.data_volume
+            .path
+            .join(format!("{DATABASES_DIRECTORY_NAME}/{database}"))
     }
 
     pub(crate) fn get_scheduler(&self) -> &Arc<Scheduler> {
@@ -124,26 +91,17 @@ impl DataDirectory {
         Arc::clone(&self.shared_space)
     }
 
-    /// Returns the result of the last [`Self::refresh_space`].
-    pub(crate) fn get_space(&self) -> DiskSpace {
-        *self.space.read()
+    /// Returns the free space of the fuller volume at the last [`Self::refresh_space`].
+    pub(crate) fn get_min_available_bytes(&self) -> u64 {
+        (self.data_volume.get_space().available_bytes)
+            .min(self.log_volume.get_space().available_bytes)
     }
 
-    /// Measures the free space, and allocates the reserve if there is room for twice its size.
+    /// Calls [`Volume::refresh_space`] on both volumes.
     pub(crate) fn refresh_space(&self) -> io::Result<()> {
-        let space = measure_space(&self.directory)?;
-        *self.space.write() = space;
-        if space.available_bytes / 2 > self.reserve_bytes
-            && self.reserve.metadata()?.len() < self.reserve_bytes
-        {
-            fallocate(
-                &self.reserve,
-                FallocateFlags::empty(),
-                0,
-                self.reserve_bytes,
-            )?;
-        }
-        Ok(())
+        self.data_volume
+            .refresh_space()
+            .and(self.log_volume.refresh_space())
     }
 
     /// Deletes what [`open_or_replace`] renamed more than [`CORRUPT_COPY_LIFETIME`] ago.
@@ -152,47 +110,53 @@ impl DataDirectory {
             let milliseconds = path.extension()?.to_str()?.strip_prefix("corrupt-")?;
             milliseconds.parse().ok().map(Duration::from_millis)
         };
-        for entry in fs::read_dir(&self.path)?.chain(fs::read_dir(self.path.join("databases"))?) {
-            let path = entry?.path();
-            match parse_rename_time(&path)
-                .map(|time| time + CORRUPT_COPY_LIFETIME < get_unix_time())
-            {
-                Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
-                Some(true) => fs::remove_file(path)?,
-                _ => {}
+        let databases_path = self.data_volume.path.join(DATABASES_DIRECTORY_NAME);
+        for parent in [
+            &self.data_volume.path,
+            &self.log_volume.path,
+            &databases_path,
+        ] {
+            for entry in fs::read_dir(parent)? {
+                let path = entry?.path();
+                match parse_rename_time(&path)
+                    .map(|time| time + CORRUPT_COPY_LIFETIME < get_unix_time())
+                {
+                    Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
+                    Some(true) => fs::remove_file(path)?,
+                    _ => {}
+                }
             }
         }
         Ok(())
     }
-
-    /// Repeats `operation` while the disk is full and the node runs, after releasing the reserve
-    /// (R5). `operation` must write all its data again: a failed fsync alone is never retried (R7).
-    pub(crate) fn retry_while_full<T, E>(
-        &self,
-        is_disk_full: impl Fn(&E) -> bool,
-        mut operation: impl FnMut() -> Result<T, E>,
-    ) -> Result<T, E> {
-        let mut delay = Duration::ZERO;
-        loop {
-            match operation() {
-                Err(error) if is_disk_full(&error) && self.lifecycle.sleep(delay) => {}
-                result => return result,
-            }
-            let is_released = self.reserve.set_len(0).is_ok();
-            if delay.is_zero() {
-                tracing::warn!(path = %self.path.display(), is_released, "the disk is full; using the reserve");
-            }
-            delay = DISK_FULL_RETRY_DELAY;
-        }
-    }
 }
 
-fn measure_space(directory: &File) -> io::Result<DiskSpace> {
-    let statistics = fstatvfs(directory)?;
-    Ok(DiskSpace {
-        total_bytes: statistics.f_blocks * statistics.f_frsize,
-        available_bytes: statistics.f_bavail * statistics.f_frsize,
-    })
+fn check_existence(path: &Path) -> Result<bool, NodeError> {
+    fs::exists(path).map_err(NodeError::for_file("access", path))
+}
+
+/// Refuses a separate log without its data, or the reverse. The node would rebuild the missing part
+/// and overwrite the other, and an unmounted device or a wrong key can affect all nodes at once.
+fn check_log_location(config: &StoreConfig) -> Result<(), NodeError> {
+    let data_path = &config.data_directory;
+    let has_entry = |name| check_existence(&data_path.join(name));
+    let log_path = match &config.log_directory {
+        Some(path) => path,
+        None if has_entry(SEPARATE_LOG_FILE_NAME)? => data_path,
+        None => return Ok(()),
+    }
+    .join(LOG_DIRECTORY_NAME);
+    if config.log_directory.is_some() && has_entry(LOG_DIRECTORY_NAME)? {
+        return Err(NodeError::LogNotMoved {
+            found: data_path.join(LOG_DIRECTORY_NAME),
+            expected: log_path,
+        });
+    }
+    match check_existence(&log_path)? {
+        false if has_entry(DATABASES_DIRECTORY_NAME)? => Err(NodeError::MissingLog(log_path)),
+        true if !has_entry(IDENTITY_FILE_NAME)? => Err(NodeError::LogWithoutData(log_path)),
+        _ => Ok(()),
+    }
 }
 
 fn get_unix_time() -> Duration {

@@ -20,14 +20,28 @@ pub enum NodeError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("data directory {} is in use by another process", .0.display())]
+    #[error("directory {} is in use by another process", .0.display())]
     DirectoryLocked(PathBuf),
-    #[error("data directory {} belongs to store node {node} of cluster {cluster}", path.display())]
+    #[error("directory {} belongs to store node {node} of cluster {cluster}", path.display())]
     WrongIdentity {
         path: PathBuf,
         cluster: ClusterId,
         node: StoreNodeId,
     },
+    #[error("log_directory is set, but the Raft log is in {}; move it to {}", found.display(), expected.display())]
+    LogNotMoved { found: PathBuf, expected: PathBuf },
+    #[error(
+        "the Raft log {} does not exist; mount its device or correct log_directory. If the log is \
+         lost, create that directory, and the node rebuilds the log from its peers",
+        .0.display()
+    )]
+    MissingLog(PathBuf),
+    #[error(
+        "data_directory is empty, but the Raft log {} exists; mount the data's device. If the data \
+         is lost, delete the log, and the node rebuilds both from its peers",
+        .0.display()
+    )]
+    LogWithoutData(PathBuf),
     #[error("{} has format version {found}, and this release reads version {supported}", path.display())]
     UnsupportedVersion {
         path: PathBuf,

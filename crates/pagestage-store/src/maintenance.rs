@@ -118,7 +118,12 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
         zone: groups.config.zone.clone(),
         log_write_latency,
         is_low_on_space: groups.context.is_low_on_space(),
-        spare_bytes: (groups.context.directory.get_space().available_bytes)
+        spare_bytes: (groups
+            .context
+            .directory
+            .data_volume
+            .get_space()
+            .available_bytes)
             .saturating_sub(groups.config.replication.min_free_space.as_u64()),
         replica_bytes: groups.replica_bytes.lock().clone(),
         is_drained: service.is_drained(),

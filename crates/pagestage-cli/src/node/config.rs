@@ -77,6 +77,9 @@ pub fn parse_store_config(file: &ConfigFile) -> Result<(StoreConfig, MonitoringC
     })?;
     monitoring.validate(file, config.tls.as_ref())?;
     file.resolve_path(&mut config.data_directory);
+    if let Some(path) = &mut config.log_directory {
+        file.resolve_path(path);
+    }
     file.resolve_tls_paths(config.tls.as_mut());
     Ok((config, monitoring))
 }

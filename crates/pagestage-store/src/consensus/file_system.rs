@@ -119,12 +119,15 @@ impl LogFileSystem {
 
     fn open_file(&self, path: &Path, is_writable: bool, is_new: bool) -> io::Result<LogFile> {
         self.check_syncs()?;
-        let file = self.directory.retry_while_full(is_disk_full, || {
-            DurableFile::open(
-                path,
-                File::options().read(true).write(is_writable).create(is_new),
-            )
-        })?;
+        let file = self
+            .directory
+            .log_volume
+            .retry_while_full(is_disk_full, || {
+                DurableFile::open(
+                    path,
+                    File::options().read(true).write(is_writable).create(is_new),
+                )
+            })?;
         Ok(LogFile {
             file,
             is_writable,
@@ -227,6 +230,7 @@ impl Write for LogCursor {
         self.handle
             .system
             .directory
+            .log_volume
             .retry_while_full(is_disk_full, || {
                 check_io("store.log.write")?;
                 write_in_small_folios(&self.handle.file, data, self.offset)

@@ -127,7 +127,7 @@ impl Context {
 
     /// Returns whether the remaining space is kept for records without page images (R5).
     pub(crate) fn is_low_on_space(&self) -> bool {
-        self.directory.get_space().available_bytes < self.config.min_free_space.as_u64()
+        self.directory.get_min_available_bytes() < self.config.min_free_space.as_u64()
     }
 
     /// Returns the interval at which [`Group::tick`] must be called.

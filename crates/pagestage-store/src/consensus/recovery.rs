@@ -60,6 +60,7 @@ pub(super) fn apply_entry(
     };
     context
         .directory
+        .data_volume
         .retry_while_full(NodeError::is_disk_full, || {
             machine.apply_entry(entry.index, data)
         })

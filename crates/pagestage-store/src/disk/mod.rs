@@ -1,6 +1,7 @@
 //! File system operations that the log, the databases and the extents share.
 
 mod truncation;
+mod volume;
 
 use std::fs::File;
 use std::io;
@@ -9,6 +10,7 @@ use std::path::Path;
 use pagestage_fault::DurableFile;
 
 pub(crate) use self::truncation::free_deleted_file;
+pub(crate) use self::volume::{IDENTITY_FILE_NAME, Volume};
 
 pub(crate) fn is_disk_full(error: &io::Error) -> bool {
     matches!(

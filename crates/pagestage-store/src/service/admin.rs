@@ -95,7 +95,7 @@ impl Service {
 
     pub(crate) fn get_status(&self) -> NodeStatus {
         let groups = &self.groups;
-        let space = groups.context.directory.get_space();
+        let space = groups.context.directory.data_volume.get_space();
         let state = groups.metadata.get_state();
         let members = state.members.values().map(|member| MemberStatus {
             member: member.clone(),

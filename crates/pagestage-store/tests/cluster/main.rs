@@ -3,6 +3,7 @@
 mod compaction;
 mod corruption;
 mod harness;
+mod log_directory;
 mod membership;
 mod random_faults;
 mod reader_leases;
