@@ -102,7 +102,7 @@ pub enum Error {
     /// The commit record was appended but not acknowledged; `get_build_status` has the outcome.
     #[error("the outcome of build {build} is unknown: {detail}")]
     CommitOutcomeUnknown { build: BuildId, detail: String },
-    #[error("staged block {block} of fork {fork} of relation {relation} does not match its hash")]
+    #[error("local block {block} of fork {fork} of relation {relation} does not match its hash")]
     PageCorrupt {
         relation: RelationId,
         fork: Fork,

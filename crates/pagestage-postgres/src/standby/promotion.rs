@@ -122,7 +122,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     state.is_standby = false;
     state.write(directory)?;
 
-    let dropped = replay::take_replayer()?.promote(redo::get_stored_position())?;
+    let dropped = replay::promote_replayer(redo::get_stored_position())?;
     node.set_flag(Flag::Promoted);
     dropped
         .into_iter()

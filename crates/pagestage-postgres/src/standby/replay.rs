@@ -22,9 +22,21 @@ pub(super) fn begin_replay(replayer: Replayer, live_position: u64) {
     LIVE_POSITION.set(live_position);
 }
 
-pub(super) fn take_replayer() -> Result<Replayer> {
+/// Ends the replay, and returns the relations whose buffers must be discarded.
+pub(super) fn promote_replayer(stored_position: u64) -> Result<Vec<RelationNumber>> {
     IS_LIVE.set(false);
-    REPLAYER.take().ok_or(Error::NotStandby)
+    let mut replayer = REPLAYER.take().ok_or(Error::NotStandby)?;
+    let (node, mut numbers) = (replayer.get_node().clone(), Vec::new());
+    // A creation reaches the store before its WAL, so the primary has dropped what the store lacks.
+    for descriptor in node.list_relations() {
+        let number = descriptor.relation.number;
+        if node.get_manager().lookup_relation(number)?.is_none() {
+            replayer.drop_relation(number);
+            numbers.push(number);
+        }
+    }
+    numbers.extend(replayer.promote(stored_position)?);
+    Ok(numbers)
 }
 
 fn with_replayer<T>(operation: impl FnOnce(&mut Replayer) -> Result<T>) -> Result<T> {

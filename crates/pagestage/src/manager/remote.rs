@@ -1,12 +1,14 @@
 //! Reads from the page store.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
-    BlockNumber, BuildId, BuildStatus, DatabaseId, Fork, Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page,
-    PageRange, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError, StoreNodeId,
+    BlockNumber, BuildId, BuildOutcome, BuildStatus, DatabaseId, Fork, Generation, Lsn,
+    MAX_READ_BLOCKS, PAGE_SIZE, Page, PageRange, ReadPoint, RelationId, RelationInfo,
+    RelationNumber, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::RequestKind;
 use parking_lot::{Mutex, MutexGuard};
@@ -306,6 +308,16 @@ impl Attachment {
     pub(super) fn list_relations_at_lsn(&self, lsn: Lsn) -> Result<Vec<RelationInfo>> {
         let (database, at) = (self.node.config.database, ReadPoint::ProvisionalAt(lsn));
         self.retry_on_timeout(|remote| Ok(remote.client.list_relations(database, at)?.1))
+    }
+
+    /// Returns the generations of the most recently committed builds.
+    pub(super) fn list_build_generations(&self) -> Result<HashSet<Generation>> {
+        let database = self.node.config.database;
+        let statuses = self.retry_on_timeout(|remote| remote.client.list_builds(database))?;
+        Ok((statuses.iter())
+            .filter(|status| matches!(status.outcome, BuildOutcome::Committed { .. }))
+            .map(|status| status.build.generation)
+            .collect())
     }
 
     fn retry_on_timeout<T>(

@@ -216,3 +216,89 @@ fn promotion_empties_a_created_relation_only_if_the_store_may_have_its_predecess
     assert_eq!(writer.read_published(NEW_NUMBER, MAIN), Some(vec![2, 2]));
     assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![0, 0]));
 }
+
+#[test]
+fn promotion_repeats_a_creation_and_a_drop_that_the_store_lacks() {
+    const DROPPED_NUMBER: RelationNumber = RelationNumber(1);
+    let writer = TestNode::start(|_| {});
+    (writer.stage_build(DROPPED_NUMBER, 1).finish(|_| Ok(()))).unwrap();
+    let mut standby = Standby::start(&writer, 16);
+    standby.replayer.set_position(10);
+    standby.replayer.drop_relation(DROPPED_NUMBER);
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replay_write(11, 1, 5).unwrap();
+
+    let _service = standby.start_service();
+    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    standby.node.drain_overlay().unwrap();
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![0, 5]));
+    assert_eq!(writer.read_published(DROPPED_NUMBER, MAIN), None);
+}
+
+#[test]
+fn build_whose_commit_was_not_replayed_gets_no_page_of_its_predecessor() {
+    for (is_created, is_promoted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (writer, relation) = start_writer();
+        let mut standby = Standby::start(&writer, 16);
+        if is_created {
+            writer.manager.drop_relation(relation).unwrap();
+            (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+            standby.replayer.set_position(9);
+            standby.replayer.create(NUMBER).unwrap();
+        }
+        standby.replay_write(10, 0, 2).unwrap();
+        let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+        if is_promoted {
+            let _service = standby.start_service();
+            assert_eq!(standby.replayer.promote(0), Ok(vec![NUMBER]));
+            standby.node.drain_overlay().unwrap();
+            assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1; 3]));
+        } else {
+            let removed_numbers = standby.replayer.advance_base(report.commit_lsn, 10);
+            assert_eq!(removed_numbers, Ok(vec![NUMBER]));
+            assert_eq!(standby.read_versions(), Ok(vec![1; 3]));
+        }
+    }
+}
+
+#[test]
+fn relation_with_a_reused_number_survives_advances_that_precede_its_creation() {
+    let (writer, relation) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    write_pages(&writer.manager, relation, 0..1, 2).unwrap();
+    let write_lsn = writer.manager.flush_log().unwrap();
+    writer.manager.drop_relation(relation).unwrap();
+    let drop_lsn = writer.manager.flush_log().unwrap();
+    standby.replay_write(10, 0, 2).unwrap();
+    standby.replayer.set_position(20);
+    standby.replayer.drop_relation(NUMBER);
+    standby.replayer.set_position(30);
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replay_write(40, 1, 5).unwrap();
+    for (lsn, position) in [(write_lsn, 10), (drop_lsn, 20)] {
+        assert_eq!(standby.replayer.advance_base(lsn, position), Ok(vec![]));
+        assert_eq!(standby.read_versions(), Ok(vec![0, 5]));
+    }
+}
+
+#[test]
+fn emptied_overlay_has_its_full_capacity_for_other_blocks() {
+    const CAPACITY: u32 = 16;
+    let (writer, relation) = start_writer();
+    let mut standby = Standby::start(&writer, CAPACITY.into());
+    for cycle in 1..5 {
+        let blocks = cycle * CAPACITY..(cycle + 1) * CAPACITY;
+        for block in blocks {
+            standby
+                .replay_write(cycle.into(), block * block, 2)
+                .unwrap();
+        }
+        write_pages(&writer.manager, relation, 0..1, cycle).unwrap();
+        let lsn = writer.manager.flush_log().unwrap();
+        standby.replayer.advance_base(lsn, cycle.into()).unwrap();
+        wait_until(|| match standby.node.get_statistics().overlay_bytes {
+            0 => Ok(()),
+            overlay_bytes => Err(overlay_bytes),
+        });
+    }
+}

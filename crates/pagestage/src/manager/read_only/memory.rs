@@ -123,7 +123,7 @@ fn plan_layout(
         layout.add_slice(relation_count),
         layout.add_slice(relation_count),
     );
-    let (partitions, chains, slots) = (
+    let (locks, chains, slots) = (
         layout.add_slice(PARTITION_COUNT),
         layout.add_slice(slot_count),
         layout.add_slice(slot_count),
@@ -138,7 +138,7 @@ fn plan_layout(
         bases: region.view(bases),
         overlay: Overlay {
             counters: region.view(counters),
-            partitions: region.view(partitions),
+            locks: region.view(locks),
             chains: region.view(chains),
             slots: region.view(slots),
             path,

@@ -42,16 +42,13 @@ shared_struct! {
         next: AtomicU32,
     }
 
-    /// Its lock covers the chains whose index is congruent to its own, and their slots' pages.
-    pub(super) struct Partition {
-        lock: RobustLock,
-        free_slots: AtomicU32,
-    }
-
     pub(super) struct Counters {
         /// The length of the file, in slots.
         allocated_count: AtomicU32,
         used_count: AtomicU32,
+        /// The link of the first free slot in the low half. The high half counts the updates, so that
+        /// a compare-and-swap fails if that slot has been taken and freed meanwhile.
+        free_list: AtomicU64,
     }
 }
 
@@ -70,7 +67,8 @@ impl Slot {
 
 pub(super) struct Overlay {
     pub counters: Shared<Counters>,
-    pub partitions: Shared<[CacheAligned<Partition>]>,
+    /// Each covers the chains whose index is congruent to its own, and their slots' pages.
+    pub locks: Shared<[CacheAligned<RobustLock>]>,
     pub chains: Shared<[AtomicU32]>,
     pub slots: Shared<[Slot]>,
     pub path: PathBuf,
@@ -89,7 +87,7 @@ impl Overlay {
     }
 
     pub fn iter_locks(&self) -> impl Iterator<Item = &RobustLock> {
-        self.partitions.iter().map(|partition| &partition.lock)
+        self.locks.iter().map(|lock| &**lock)
     }
 
     /// Yields each page's key and position. It takes no lock, so a page that is inserted or removed
@@ -108,15 +106,13 @@ impl Overlay {
     ) -> Result<LockedPage<'a>> {
         let fork_id = key.relation.generation.0 << 2 | u64::from(key.fork.0);
         let index = hash_to_bucket(fork_id << 32 | u64::from(key.block.0), self.chains.len());
-        let partition = &self.partitions[index % PARTITION_COUNT];
-        let guard = acquire_lock(&partition.lock)?;
+        let guard = acquire_lock(&self.locks[index % PARTITION_COUNT])?;
         let mut link = &self.chains[index];
         while let Some(slot) = self.follow_link(link).filter(|slot| slot.get_key() != key) {
             link = &slot.next;
         }
         Ok(LockedPage {
             overlay: self,
-            partition,
             key,
             link,
             _guard: guard,
@@ -125,6 +121,17 @@ impl Overlay {
 
     fn follow_link(&self, link: &AtomicU32) -> Option<&Slot> {
         Some(&self.slots[link.load(SeqCst).checked_sub(1)? as usize])
+    }
+
+    /// Replaces the link of the first free slot by the result of `update`, and returns the old one.
+    fn update_free_list(&self, update: impl Fn(u32) -> Option<u32>) -> Option<u32> {
+        let result = self
+            .counters
+            .free_list
+            .fetch_update(SeqCst, SeqCst, |head| {
+                Some(((head >> 32) + 1) << 32 | u64::from(update(head as u32)?))
+            });
+        result.ok().map(|head| head as u32)
     }
 
     fn access_file(
@@ -144,7 +151,6 @@ impl Overlay {
 /// Exclusive access to one page, which may not be in the overlay.
 pub(super) struct LockedPage<'a> {
     overlay: &'a Overlay,
-    partition: &'a Partition,
     key: PageKey,
     /// Refers to the page's slot, or ends its chain.
     link: &'a AtomicU32,
@@ -196,10 +202,17 @@ impl LockedPage<'_> {
     }
 
     fn insert_slot(&self) -> Result<&Slot> {
-        let (overlay, free_slots) = (self.overlay, &self.partition.free_slots);
+        let overlay = self.overlay;
         let slot_count = overlay.slots.len() as u32;
-        let link = match overlay.follow_link(free_slots) {
-            Some(slot) => free_slots.swap(slot.next.load(SeqCst), SeqCst),
+        let get_next = |link: u32| {
+            Some(
+                overlay.slots[link.checked_sub(1)? as usize]
+                    .next
+                    .load(SeqCst),
+            )
+        };
+        let link = match overlay.update_free_list(get_next) {
+            Some(link) => link,
             None => {
                 let increment = |count| (count < slot_count).then(|| count + 1);
                 let allocated_count = &overlay.counters.allocated_count;
@@ -223,7 +236,10 @@ impl LockedPage<'_> {
         if let Some(slot) = self.get_slot() {
             let link = self.link.swap(slot.next.load(SeqCst), SeqCst);
             slot.generation.store(0, SeqCst);
-            (slot.next).store(self.partition.free_slots.swap(link, SeqCst), SeqCst);
+            self.overlay.update_free_list(|first_link| {
+                slot.next.store(first_link, SeqCst);
+                Some(link)
+            });
             self.overlay.counters.used_count.fetch_sub(1, SeqCst);
         }
     }

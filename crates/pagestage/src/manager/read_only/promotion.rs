@@ -10,13 +10,14 @@ use pagestage_proto::{BlockNumber, Fork, Generation, PAGE_SIZE, RelationId, Rela
 
 use super::overlay::PageKey;
 use super::{ReadOnlyNode, Replayer};
-use crate::Result;
+use crate::{RelationKind, Result};
 
 /// The overlay has at most this many pages in the node's log, ahead of a commit.
 const DRAIN_BATCH_PAGES: usize = 128;
 
 impl Replayer {
-    /// Gives the relations their replayed sizes in the store, and ends the node's read-only life.
+    /// Repeats the replayed creations, drops and size changes that the store lacks, and ends the
+    /// node's read-only life.
     ///
     /// The host has fenced the previous writer, replayed all its changes, and started the
     /// [`crate::Service`]. The store has every change that ends at or before `position`. The result
@@ -25,35 +26,57 @@ impl Replayer {
         let position = position.max(self.node.memory.header.base_position.load(SeqCst));
         self.forget_stored_changes(position);
         let (manager, memory) = (&self.node.manager, &self.node.memory);
-        let mut dropped = Vec::new();
+        let builds = self.list_possible_replacements()?;
+        for (number, replayed) in &self.drops {
+            if !self.relations.contains_key(number)
+                && let Some(stored) = manager.lookup_relation(*number)?
+                && !(replayed.generation).is_replaced_by(stored.relation.generation, &builds)
+            {
+                manager.drop_relation(stored.relation)?;
+            }
+        }
+        let mut removed_numbers = Vec::new();
         for (&number, replayed) in &self.relations {
-            let Some(stored) = manager.lookup_relation(number)? else {
-                dropped.push(number);
-                continue;
+            let relation = match manager
+                .lookup_relation(number)?
+                .map(|stored| stored.relation)
+            {
+                Some(stored)
+                    if !replayed
+                        .generation
+                        .is_replaced_by(stored.generation, &builds) =>
+                {
+                    stored
+                }
+                None if replayed.is_creation_pending() => {
+                    manager.create(number, RelationKind::Permanent)?
+                }
+                _ => {
+                    removed_numbers.push(number);
+                    continue;
+                }
             };
             // As in a crash recovery, the store may or may not have these truncations. A new
             // relation keeps the pages that other nodes read, unless they may be its predecessor's.
-            let is_reused = self.drop_positions.contains_key(&number);
+            let is_reused = self.drops.contains_key(&number);
             let truncations = replayed.truncations.iter();
             for truncation in truncations.filter(|truncation| is_reused || !truncation.is_creation)
             {
                 let (fork, block_count) = (truncation.fork, truncation.block_count);
-                if manager.get_block_count(stored.relation, fork)? > block_count {
-                    manager.truncate(stored.relation, fork, block_count)?;
+                if manager.get_block_count(relation, fork)? > block_count {
+                    manager.truncate(relation, fork, block_count)?;
                 }
             }
             let sizes = memory.catalog.get_entry(replayed.index).get_fork_sizes();
             for (fork, size) in Fork::ALL.into_iter().zip(sizes) {
-                size.map_or(Ok(()), |size| {
-                    manager.zero_extend(stored.relation, fork, size)
-                })?;
+                size.map_or(Ok(()), |size| manager.zero_extend(relation, fork, size))?;
             }
             let base = &memory.bases[replayed.index.0 as usize];
-            (base.promoted_generation).store(stored.relation.generation.0, SeqCst);
+            (base.promoted_generation).store(relation.generation.0, SeqCst);
         }
         memory.header.promotion_position.store(position, SeqCst);
         memory.header.is_promoted.store(1, SeqCst);
-        Ok(dropped)
+        Ok(removed_numbers)
     }
 }
 

@@ -1,10 +1,11 @@
 //! The changes of a read-only node's catalog, which one process of the host replays in order.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_proto::{
-    FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationNumber, Visibility,
+    FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationInfo, RelationNumber,
+    Visibility,
 };
 
 use super::ReadOnlyNode;
@@ -24,11 +25,45 @@ pub(super) struct Truncation {
     pub is_creation: bool,
 }
 
+/// What the node knows about the store's generation of a replayed relation.
+#[derive(Clone, Copy)]
+pub(super) enum StoredGeneration {
+    Exact(Generation),
+    /// The relation was created after the base, and this is its newest known predecessor, or zero.
+    After(Generation),
+}
+
+impl StoredGeneration {
+    fn get_newest_known(self) -> Generation {
+        let (Self::Exact(generation) | Self::After(generation)) = self;
+        generation
+    }
+
+    /// Returns whether the store's relation with `generation` has replaced the replayed one. A
+    /// writer can die between the commit of a build and the host's record of it.
+    pub fn is_replaced_by(self, generation: Generation, builds: &HashSet<Generation>) -> bool {
+        generation > self.get_newest_known()
+            && (matches!(self, Self::Exact(_)) || builds.contains(&generation))
+    }
+}
+
+pub(super) struct ReplayedDrop {
+    position: u64,
+    pub generation: StoredGeneration,
+}
+
 pub(super) struct ReplayedRelation {
     pub index: CatalogIndex,
-    creation_position: u64,
+    pub generation: StoredGeneration,
     /// Those after the base position. A creation counts as one of each fork.
     pub truncations: Vec<Truncation>,
+}
+
+impl ReplayedRelation {
+    /// Returns whether the store may lack the relation, or have its predecessor.
+    pub fn is_creation_pending(&self) -> bool {
+        (self.truncations.iter()).any(|truncation| truncation.is_creation)
+    }
 }
 
 /// The only writer of a read-only node's catalog. If its process dies, the host must reset the node.
@@ -36,7 +71,7 @@ pub struct Replayer {
     pub(super) node: ReadOnlyNode,
     pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
     /// The drops after the base position. The store may still have these relations.
-    pub(super) drop_positions: HashMap<RelationNumber, u64>,
+    pub(super) drops: HashMap<RelationNumber, ReplayedDrop>,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
 }
@@ -56,7 +91,7 @@ impl Replayer {
         let mut replayer = Self {
             node,
             relations: HashMap::new(),
-            drop_positions: HashMap::new(),
+            drops: HashMap::new(),
             free_indexes: Vec::new(),
             last_generation: 0,
         };
@@ -111,10 +146,20 @@ impl Replayer {
 
     /// Has no effect if no relation has `number`. The next advances free its overlay pages.
     pub fn drop_relation(&mut self, number: RelationNumber) {
-        if let Some(ReplayedRelation { index, .. }) = self.relations.remove(&number) {
+        if let Some(ReplayedRelation {
+            index, generation, ..
+        }) = self.relations.remove(&number)
+        {
             self.node.memory.catalog.unlink_entry(index);
             self.free_indexes.push(index);
-            self.drop_positions.insert(number, self.get_position());
+            let position = self.get_position();
+            self.drops.insert(
+                number,
+                ReplayedDrop {
+                    position,
+                    generation,
+                },
+            );
             self.node.manager.inner.node.page_cache.record_drop();
         }
     }
@@ -154,8 +199,8 @@ impl Replayer {
     /// Moves the base to `lsn`, at which the store has every change that ends at or before
     /// `position`, and no change that the host has yet to replay.
     ///
-    /// Returns the numbers of the relations that the writer has dropped without a change to replay.
-    /// The host discards their buffers.
+    /// Returns the numbers of the relations that the writer has dropped or replaced without a change
+    /// to replay. The host discards their buffers.
     pub fn advance_base(&mut self, lsn: Lsn, position: u64) -> Result<Vec<RelationNumber>> {
         if lsn <= self.node.get_statistics().base_lsn {
             return Ok(Vec::new());
@@ -168,36 +213,53 @@ impl Replayer {
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         self.forget_stored_changes(position);
-        let mut dropped = Vec::new();
-        for (number, replayed) in &self.relations {
-            let old_base = self.get_base(replayed.index);
-            let base = match infos.get(number) {
-                // A build that committed after `lsn`.
-                _ if old_base.lsn > lsn => continue,
-                Some(info) => describe_base(info.relation, info.fork_sizes, lsn),
-                None => {
-                    // Otherwise it was created after `lsn`.
-                    if old_base != Base::EMPTY || replayed.creation_position <= position {
-                        dropped.push(*number);
-                    }
-                    continue;
-                }
+        let builds = self.list_possible_replacements()?;
+        let mut removed_numbers = Vec::new();
+        for (&number, replayed) in &mut self.relations {
+            let shared = &self.node.memory.bases[replayed.index.0 as usize];
+            // At `lsn`, the store may have a predecessor of such a relation.
+            if replayed.is_creation_pending() || shared.load().lsn > lsn {
+                continue;
+            }
+            let is_current = |info: &&&RelationInfo| {
+                !(replayed.generation).is_replaced_by(info.relation.generation, &builds)
             };
-            self.store_base(replayed.index, limit_base(base, &replayed.truncations))?;
+            let Some(info) = infos.get(&number).filter(is_current) else {
+                removed_numbers.push(number);
+                continue;
+            };
+            replayed.generation = StoredGeneration::Exact(info.relation.generation);
+            let base = describe_base(info.relation, info.fork_sizes, lsn);
+            let _guard = self.node.acquire_lock(&shared.lock)?;
+            shared.store(limit_base(base, &replayed.truncations));
         }
-        dropped
-            .iter()
-            .for_each(|&number| self.drop_relation(number));
+        for number in &removed_numbers {
+            match infos.get(number) {
+                Some(info) => _ = self.insert_stored(info.relation, info.fork_sizes, lsn)?,
+                None => self.drop_relation(*number),
+            }
+        }
         // Last: the service then moves the lease, and removes pages from the overlay.
         let header = &self.node.memory.header;
         header.base_position.fetch_max(position, SeqCst);
         header.base_lsn.store(lsn.0, SeqCst);
-        Ok(dropped)
+        Ok(removed_numbers)
+    }
+
+    /// Returns the `builds` of [`StoredGeneration::is_replaced_by`], if any relation needs them.
+    pub(super) fn list_possible_replacements(&self) -> Result<HashSet<Generation>> {
+        let mut generations = (self.relations.values().map(|replayed| replayed.generation))
+            .chain(self.drops.values().map(|replayed| replayed.generation));
+        match generations.any(|generation| matches!(generation, StoredGeneration::After(_))) {
+            true => self.node.manager.inner.list_build_generations(),
+            false => Ok(HashSet::new()),
+        }
     }
 
     /// Forgets the truncations and drops that the store has.
     pub(super) fn forget_stored_changes(&mut self, position: u64) {
-        (self.drop_positions).retain(|_, drop_position| *drop_position > position);
+        self.drops
+            .retain(|_, replayed| replayed.position > position);
         for replayed in self.relations.values_mut() {
             (replayed.truncations).retain(|truncation| truncation.position > position);
         }
@@ -268,9 +330,15 @@ impl Replayer {
         // Before the drop, so that a lookup finds one of the two.
         catalog.link_entry(index);
         self.drop_relation(number);
+        let predecessor = (self.drops.get(&number)).map_or(Generation(0), |replayed| {
+            replayed.generation.get_newest_known()
+        });
         let replayed = ReplayedRelation {
             index,
-            creation_position: self.get_position(),
+            generation: match base {
+                Base::EMPTY => StoredGeneration::After(predecessor),
+                _ => StoredGeneration::Exact(base.generation),
+            },
             truncations,
         };
         self.relations.insert(number, replayed);
