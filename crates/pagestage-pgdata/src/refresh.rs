@@ -4,7 +4,7 @@ use std::path::Path;
 
 use pagestage_client::StoreClient;
 
-use crate::archive::CONTROL_FILE;
+use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY};
 use crate::restore::{
     complete_directory, empty_tablespaces, get_archives, remove_entries, unpack_archive,
 };
@@ -41,8 +41,9 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
     for name in REPLAYED_DIRECTORIES {
-        if name == crate::archive::TABLESPACE_DIRECTORY {
+        if name == TABLESPACE_DIRECTORY {
             empty_tablespaces(directory)?;
+            continue;
         }
         // The postmaster cannot start without the control file, and needs the WAL's subdirectories.
         let is_kept = |entry: &str| ["pg_control", "archive_status", "summaries"].contains(&entry);
@@ -51,7 +52,11 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
     }
     (REPLAYED_FILES.iter()).try_for_each(|name| state_file::remove_file(Path::new(name)))?;
     let input = snapshot.open_archive(client, base_copy.archive);
+    let (links_path, mut tablespaces) = (Path::new(TABLESPACE_DIRECTORY), Vec::new());
     unpack_archive(directory, &mapping, input, |name| {
+        if name.parent() == Some(links_path) {
+            tablespaces.push(name.to_owned());
+        }
         if name == Path::new(CONTROL_FILE) {
             return Some(PENDING_CONTROL_FILE.into());
         }
@@ -59,6 +64,9 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
         selected
             .any(|selected| name.starts_with(selected))
             .then(|| name.to_owned())
+    })?;
+    remove_entries(links_path, |name| {
+        !tablespaces.contains(&links_path.join(name))
     })?;
     pagestage_fault::hit("postgres.standby.refreshed");
     complete_directory(directory, PENDING_CONTROL_FILE, CONTROL_FILE)

@@ -167,7 +167,7 @@ pub(crate) fn unpack_archive(
     directory: &Path,
     mapping: &TablespaceMapping,
     input: impl Read,
-    select_name: impl Fn(&Path) -> Option<PathBuf>,
+    mut select_name: impl FnMut(&Path) -> Option<PathBuf>,
 ) -> Result<()> {
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
@@ -194,7 +194,12 @@ pub(crate) fn unpack_archive(
         match entry.link_name().with_path("unpack", &path)? {
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
                 // Redo keeps the link of a dropped tablespace if a later one has its location.
-                if locations.insert(location.to_path_buf()) {
+                let is_new_location = locations.insert(location.to_path_buf());
+                // A standby keeps its own link: after a promotion, the mapping lacks `location`.
+                if path.is_symlink() {
+                    continue;
+                }
+                if is_new_location {
                     mapping.check_unused(&location)?;
                 }
                 mapping.create_link(&location, &path)?;

@@ -107,7 +107,7 @@ pub extern "C-unwind" fn _PG_init() {
     admission::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();
-    standby::install_hooks();
+    standby::install_hook();
     tablespace::install_hook();
     transaction::register_callback();
     commit_wait::register_callback();

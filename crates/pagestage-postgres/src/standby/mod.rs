@@ -1,7 +1,6 @@
 //! A hot standby on the primary's pages (W4), as an adapter of [`ReadOnlyNode`].
 
 mod planner;
-mod promote_call;
 pub mod promotion;
 pub mod receiver;
 pub mod replay;
@@ -19,13 +18,9 @@ use pagestage_proto::{Fork, RelationNumber};
 use pagestage_shmem::shared_struct;
 use pgrx::prelude::*;
 
+pub use self::planner::install_hook;
 use crate::error::{Error, OrRaise, Result};
 use crate::node::{self, Flag, Node};
-
-pub fn install_hooks() {
-    planner::install_hook();
-    promote_call::install_hook();
-}
 
 shared_struct! {
     pub struct ReceiverProgress {

@@ -57,12 +57,15 @@ enum Horizon {
     Cursor,
 }
 
-/// Returns `None` unless the transaction began on a standby. A top-level statement of READ
-/// COMMITTED has no horizon either, because it takes a new snapshot after planning.
+/// Returns `None` unless the transaction or its imported snapshot began on a standby. A top-level
+/// statement of READ COMMITTED has no horizon either, because it takes a new snapshot after planning.
 fn get_horizon() -> Option<Horizon> {
     // SAFETY: reads the process's own state.
     unsafe {
-        if !pg_sys::TransactionStartedDuringRecovery() || !pg_sys::ActiveSnapshotSet() {
+        if !pg_sys::ActiveSnapshotSet()
+            || !(pg_sys::TransactionStartedDuringRecovery()
+                || (*pg_sys::GetActiveSnapshot()).takenDuringRecovery)
+        {
             return None;
         }
         let has_one_snapshot = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32;

@@ -259,3 +259,19 @@ fn parallel_scan_returns_each_row_once_from_any_start_block() -> Result<()> {
     }
     Ok(())
 }
+
+/// An error that passes through a Rust hook of the executor loses these.
+#[test]
+fn errors_keep_their_fields_and_custom_codes() -> Result<()> {
+    let (_testbed, mut session) = start_with_items("")?;
+    session.run_statement("CREATE TABLE keys (id int PRIMARY KEY)")?;
+    let error = session.expect_error("INSERT INTO keys VALUES (1), (1)")?;
+    assert_eq!(error.constraint(), Some("keys_pkey"));
+    session.run_statement(
+        "CREATE FUNCTION raise_error() RETURNS int LANGUAGE plpgsql
+         AS 'BEGIN RAISE SQLSTATE ''AB123''; END'",
+    )?;
+    let error = session.expect_error("SELECT raise_error()")?;
+    assert_eq!(error.code().code(), "AB123");
+    Ok(())
+}

@@ -8,6 +8,7 @@ use pagestage_fault::{Action, Rule};
 use pagestage_postgres_harness::{DATABASE, TIMEOUT, send_signal};
 use pagestage_transport::Role;
 
+use super::restores::renew_base_copy;
 use super::standbys::assert_same_items;
 use super::*;
 
@@ -202,6 +203,38 @@ fn pg_promote_is_not_cancelled_by_the_wal_that_it_replays() -> Result<()> {
     primary.run_statement("DELETE FROM items WHERE id > 9")?;
     assert!(session.query_value::<bool>("SELECT pg_promote()")?);
     assert_eq!(session.count_rows("items")?, 5);
+    Ok(())
+}
+
+#[test]
+fn pg_promote_with_a_table_lock_does_not_delay_its_promotion() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    primary.run_statement("INSERT INTO items VALUES (0, '')")?;
+    primary.run_statement("TRUNCATE items")?;
+    let error = session.expect_error("WITH unused AS (TABLE items) SELECT pg_promote()")?;
+    assert_eq!(error.code().code(), "40001");
+    Ok(())
+}
+
+#[test]
+fn standby_keeps_its_tablespace_locations_with_the_base_copy_of_a_promoted_server() -> Result<()> {
+    let (testbed, _primary) = start_with_items("")?;
+    let promoted = testbed.start_standby("promoted", "")?;
+    let mut other = testbed.start_standby("other", "")?;
+    let query =
+        "SELECT string_agg(pg_tablespace_location(oid), ',' ORDER BY oid) FROM pg_tablespace";
+    let locations = other.connect()?.query_text(query)?;
+    other.stop()?;
+    promoted.promote()?;
+    let mut primary = promoted.connect()?;
+    renew_base_copy(&mut primary)?;
+    other.start()?;
+    assert!(other.read_log().contains("too far behind"));
+    let mut session = assert_same_items(&other, &mut primary)?;
+    assert_eq!(session.query_text(query)?, locations);
     Ok(())
 }
 

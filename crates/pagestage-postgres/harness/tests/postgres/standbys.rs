@@ -186,6 +186,62 @@ fn cached_plan_does_not_bring_a_newer_index_to_an_open_cursor() -> Result<()> {
 }
 
 #[test]
+fn cached_plan_does_not_bring_a_newer_index_to_an_imported_snapshot() -> Result<()> {
+    let (_testbed, mut primary, standby) =
+        start_without_conflicts("INSERT INTO items VALUES (0, 'deleted')")?;
+    let mut exporter = standby.wait_for_replay(&mut primary)?;
+    exporter.run_statement("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    let snapshot: String = exporter.query_value("SELECT pg_export_snapshot()")?;
+    primary
+        .run_script("DELETE FROM items WHERE id = 0; CREATE INDEX CONCURRENTLY ON items (name)")?;
+    let mut importer = standby.wait_for_replay(&mut primary)?;
+    importer.run_statement("PREPARE query AS SELECT count(*) FROM items WHERE name = 'deleted'")?;
+    assert_eq!(importer.query_value::<i64>("EXECUTE query")?, 0);
+    importer.run_script(&format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
+    ))?;
+    assert_eq!(importer.query_value::<i64>("EXECUTE query")?, 1);
+    Ok(())
+}
+
+#[test]
+fn open_transaction_stops_using_an_index_that_the_primary_no_longer_maintains() -> Result<()> {
+    let (testbed, mut primary, standby) =
+        start_without_conflicts("CREATE INDEX items_id ON items (id)")?;
+    let script =
+        "BEGIN; PREPARE query AS SELECT count(name) FROM items WHERE id = -1; EXECUTE query";
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(script)?;
+    assert_eq!(session.query_value::<i64>("EXECUTE query")?, 0);
+    // The drop waits for the table's lockers before and after it retires the index.
+    let mut lockers = [testbed.server.connect()?, testbed.server.connect()?];
+    let lock_script = "BEGIN; LOCK items IN ACCESS SHARE MODE";
+    let mut wait_until_blocked_by = |locker: &mut Session| {
+        let pid: i32 = locker.query_value("SELECT pg_backend_pid()")?;
+        let source = format!("pg_stat_activity WHERE {pid} = ANY (pg_blocking_pids(pid))");
+        retry_until_ok(|| {
+            ensure!(primary.count_rows(&source)? == 1);
+            Ok(())
+        })
+    };
+    lockers[0].run_script(lock_script)?;
+    let drop_script = BackgroundScript::start_in(
+        testbed.server.connect()?,
+        "DROP INDEX CONCURRENTLY items_id",
+    )?;
+    wait_until_blocked_by(&mut lockers[0])?;
+    lockers[1].run_script(lock_script)?;
+    lockers[0].run_statement("COMMIT")?;
+    wait_until_blocked_by(&mut lockers[1])?;
+
+    primary.run_statement("INSERT INTO items VALUES (-1, 'unindexed')")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_value::<i64>("EXECUTE query")?, 1);
+    lockers[1].run_statement("COMMIT")?;
+    drop_script.join()
+}
+
+#[test]
 fn planner_skips_an_index_that_is_dropped_after_it_was_listed() -> Result<()> {
     let (_testbed, mut primary, standby) = start_without_conflicts(
         "CREATE INDEX items_id ON items (id); CREATE INDEX items_name ON items (name)",
