@@ -209,8 +209,10 @@ pub fn check_server_log(log: &str) -> Result<()> {
         "checkpoint request failed",
         "canceling autovacuum task",
     ];
-    let mut has_node_stopped = false;
+    let (mut has_node_stopped, mut is_standby) = (false, false);
     for line in log.lines() {
+        is_standby |= line.ends_with("entering standby mode");
+        is_standby &= !line.ends_with("ready to accept connections");
         has_node_stopped |= line.contains("the compute node has stopped");
         has_node_stopped &= !line.contains("the compute node admits processes");
         let is_error =
@@ -218,8 +220,12 @@ pub fn check_server_log(log: &str) -> Result<()> {
         // PostgreSQL logs this in a parallel worker that starts after its leader has failed.
         let is_orphaned_worker = has_node_stopped
             && line.ends_with("] ERROR:  could not map dynamic shared memory segment");
+        // The log of a promoted server begins with its time as a standby.
+        let is_recovery_conflict = is_standby
+            && line.ends_with("] ERROR:  canceling statement due to conflict with recovery");
         ensure!(
             !is_error
+                || is_recovery_conflict
                 || is_orphaned_worker
                 || expected_errors.iter().any(|text| line.contains(text)),
             "unexpected error: {line}"
