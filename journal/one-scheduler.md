@@ -72,8 +72,8 @@ connection, so the Raft loop is unchanged. Direct writes lowered the median comm
 | Spaced chunks of 1 MiB | 8.8 | 6.1 | 4.6 | 8.3 | 13.0 |
 | Whole extents | 9.2 | 5.0 | 5.2 | 5.7 | 11.6 |
 
-A log on tmpfs is the upper bound for a log on its own device. It is the one large gain, and **it is not built**: the disk reserve, the
-free-space checks and the replacement of a corrupt log all assume one file system. These are two runs per VM, at 490 to 710 MB/s.
+A log on tmpfs is the upper bound for a log on its own device. It is the one large gain, and became [`log_directory`](log-device.md).
+These are two runs per VM, at 490 to 710 MB/s.
 
 | Commit p99 in ms beside an unpaced upload (without it) | VM 1 | VM 2 | VM 3 | VM 4 | VM 5 |
 |---|---|---|---|---|---|
