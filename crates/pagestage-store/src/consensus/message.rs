@@ -13,6 +13,9 @@ use super::storage::{Configuration, LogPosition};
 use super::witness::WitnessMessage;
 use crate::database::ImageKey;
 
+/// The `sender_incarnation` of a node that has no replica of the group.
+pub(super) const NO_INCARNATION: u64 = 0;
+
 /// The first message of a peer connection.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
@@ -48,7 +51,7 @@ pub(crate) enum PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct GroupMessage {
     pub(crate) group: GroupId,
-    /// Zero if the sender has no replica.
+    /// [`NO_INCARNATION`] if the sender has no replica.
     pub(super) sender_incarnation: u64,
     /// The last one that the sender had seen when it produced the message, or zero.
     pub(super) receiver_incarnation: u64,
@@ -113,7 +116,7 @@ impl GroupMessage {
         matches!(self.body, Body::Probe { .. }).then(|| {
             PeerMessage::Group(Self {
                 group: self.group,
-                sender_incarnation: 0,
+                sender_incarnation: NO_INCARNATION,
                 receiver_incarnation: self.sender_incarnation,
                 is_sender_eligible: false,
                 body: Body::Summary(summary),

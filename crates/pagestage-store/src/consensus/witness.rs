@@ -14,7 +14,7 @@ use raft::eraftpb::{EntryType, MessageType};
 use raft::{GetEntriesContext, INVALID_ID};
 use serde::{Deserialize, Serialize};
 
-use super::message::{Body, GroupMessage, LogSummary};
+use super::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
 use super::quarantine::Quarantine;
 use super::replica::Replica;
 
@@ -167,6 +167,9 @@ impl Replica {
             peer.witness_record
                 .take_if(|record| match *peer_id == sender {
                     true if incarnation == record.predecessor => false,
+                    // A node with an empty disk answers probes before it creates its replica. It
+                    // cannot vote or acknowledge until then, so it is not the successor.
+                    true if incarnation == NO_INCARNATION => false,
                     true => *record.successor.get_or_insert(incarnation) != incarnation,
                     false => seeks_quorum,
                 });

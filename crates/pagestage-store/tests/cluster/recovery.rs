@@ -365,6 +365,24 @@ fn a_witnessed_replica_with_an_empty_disk_catches_up_from_its_witness() {
     writer.verify_replicas(0..2);
 }
 
+/// A witness without a leader sends probes, which the restarted node answers before it has a replica.
+#[test]
+fn a_witness_keeps_its_record_until_an_empty_node_has_created_its_replica() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster.stop_node(2);
+    writer.append_pages(10);
+    cluster.take_node(1).shutdown();
+    fs::remove_dir_all(&cluster.get_config_mut(1).data_directory).unwrap();
+    for group in [GroupId::Metadata, GROUP] {
+        wait_for_replica(&cluster, 0, group, |replica| replica.leader.is_none());
+    }
+    cluster.start_node(1);
+    writer.append_pages(10);
+    writer.verify_replicas(0..2);
+}
+
 #[test]
 fn a_witness_vouches_for_one_restart_only() {
     let mut cluster = TestCluster::start(3);
