@@ -19,6 +19,9 @@ use crate::{NodeError, StoreConfig, maintenance};
 /// Time between the steps of a clean shutdown. Each step repeats its message.
 const SHUTDOWN_STEP_INTERVAL: Duration = Duration::from_millis(5);
 
+/// How long a clean shutdown waits for the node's own log writes, which precede its final state.
+const SHUTDOWN_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Connections above `max_connections`, for peers, logs and operators.
 const RESERVED_CONNECTIONS: usize = 512;
 
@@ -155,8 +158,13 @@ impl StoreNode {
             .for_each(|group| group.wait_for_successor(deadline));
 
         // A peer needs up to 1.5 times `timeout` to give up a leader that has just died.
-        let deadline = Instant::now() + 2 * timeout;
+        let peer_timeout = 2 * timeout;
+        let sync_deadline = Instant::now() + SHUTDOWN_SYNC_TIMEOUT;
+        let mut deadline = Instant::now() + peer_timeout;
         while !groups.is_empty() && Instant::now() < deadline {
+            if groups.iter().any(|group| group.is_syncing_final_state()) {
+                deadline = Instant::now().min(sync_deadline) + peer_timeout;
+            }
             groups.retain(|group| group.advance_shutdown());
             std::thread::sleep(SHUTDOWN_STEP_INTERVAL);
         }

@@ -6,6 +6,7 @@
 mod harness;
 
 use std::fs;
+use std::thread;
 use std::time::Duration;
 
 use harness::*;
@@ -148,6 +149,33 @@ fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     writer.verify_replicas([2]);
 }
 
+fn check_shutdown_is_witnessed_after_a_slow_fsync(faults: &FaultController) {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster.stop_node(2);
+    writer.append_pages(1);
+    let election_timeout = cluster.get_config_mut(1).replication.election_timeout;
+    let pause = faults
+        .arm_point("store.log.fsync", Rule::always(Action::Pause))
+        .unwrap();
+    let last_index = wait_for_replica(&cluster, 1, GROUP, |_| true).last_index;
+    thread::scope(|scope| {
+        scope.spawn(|| writer.append_pages(1));
+        wait_for_replica(&cluster, 1, GROUP, |replica| {
+            replica.last_index > last_index
+        });
+        scope.spawn(move || {
+            // This exceeds the sum of the shutdown's timeouts for its peers.
+            thread::sleep(5 * election_timeout);
+            drop(pause);
+        });
+        cluster.take_node(1).shutdown();
+        cluster.start_node(1);
+    });
+    writer.verify_replicas(0..2);
+}
+
 #[test]
 fn disk_faults_lose_no_acknowledged_page() {
     let directory = tempfile::tempdir().unwrap();
@@ -157,4 +185,5 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_failed_fsync_stops_the_node(&faults);
     check_full_disks_serve_reads_and_recover(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
+    check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
 }

@@ -331,6 +331,12 @@ impl Group {
             .unwrap_or(false)
     }
 
+    /// Returns whether the replica has a witness, and its final state is not durable yet.
+    pub(crate) fn is_syncing_final_state(&self) -> bool {
+        let replica = self.replica.lock();
+        replica.quarantine == Quarantine::Stopped && !replica.pending_writes.is_empty()
+    }
+
     /// Removes checkpointed entries. `replicated_index` is the leader's last report. Returns the
     /// bytes of log that are kept for a follower that is catching up.
     pub(crate) fn compact_log(&self, replicated_index: u64) -> u64 {
