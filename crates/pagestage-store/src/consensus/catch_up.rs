@@ -14,7 +14,7 @@ use super::to_raft_id;
 /// The writer may append the replica's progress divided by this.
 const PROGRESS_DIVISOR: u64 = 2;
 
-/// The writer may also append this many bytes per second, so that a slow replica stalls no commit.
+/// The writer may always append this many bytes per second, so that a slow replica stalls no commit.
 const MIN_WRITE_RATE: f64 = (8 << 20) as f64;
 
 /// A replica without progress for this long is stopped or full, and no longer slows the writer.
@@ -24,6 +24,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 struct Bucket {
     /// Negative after an append that exceeded it.
     balance_bytes: f64,
+    /// Recent refills at [`MIN_WRITE_RATE`]. They are deducted from the replica's progress, so that
+    /// the limit is the higher of the two rates and not their sum.
+    min_rate_bytes: f64,
     admitted_bytes: u64,
     refill_time: Instant,
     /// The writer is not limited from this time on.
@@ -43,6 +46,7 @@ impl WriteThrottle {
             burst_bytes: burst_bytes as f64,
             bucket: Mutex::new(Bucket {
                 balance_bytes: burst_bytes as f64,
+                min_rate_bytes: 0.0,
                 admitted_bytes: 0,
                 refill_time: now,
                 end_time: now,
@@ -53,12 +57,17 @@ impl WriteThrottle {
 
     fn refill_bucket(&self, bucket: &mut Bucket, byte_count: u64, now: Instant) {
         let elapsed = now.saturating_duration_since(bucket.refill_time);
-        let added_bytes = match now < bucket.end_time {
-            true => byte_count as f64 + elapsed.as_secs_f64() * MIN_WRITE_RATE,
-            false => f64::INFINITY,
-        };
-        bucket.balance_bytes = self.burst_bytes.min(bucket.balance_bytes + added_bytes);
         bucket.refill_time = now;
+        if now >= bucket.end_time {
+            (bucket.balance_bytes, bucket.min_rate_bytes) = (self.burst_bytes, 0.0);
+            return;
+        }
+        let free_bytes = self.burst_bytes - bucket.balance_bytes;
+        let elapsed_bytes = free_bytes.min(elapsed.as_secs_f64() * MIN_WRITE_RATE);
+        let surplus_bytes = byte_count as f64 - bucket.min_rate_bytes - elapsed_bytes;
+        bucket.balance_bytes += free_bytes.min(elapsed_bytes + surplus_bytes.max(0.0));
+        bucket.min_rate_bytes =
+            (-surplus_bytes).clamp(0.0, PROGRESS_TIMEOUT.as_secs_f64() * MIN_WRITE_RATE);
     }
 
     /// Records that a replica that is catching up has received `byte_count` more bytes.
@@ -166,5 +175,21 @@ mod tests {
         let after_half_second = |bucket: &Bucket| bucket.refill_time + Duration::from_millis(500);
         assert_eq!(count_at(after_half_second), 4);
         assert_eq!(count_at(|bucket| bucket.end_time), 100);
+    }
+
+    #[test]
+    fn limit_is_the_higher_of_the_minimum_rate_and_the_progress() {
+        for (refill_mib, expected_count) in [(0, 4), (3, 4), (10, 10)] {
+            let throttle = WriteThrottle::new(32 * MIB as u64);
+            throttle.record_progress(1);
+            count_admitted_appends(&throttle, |bucket| bucket.refill_time);
+            let mut bucket = throttle.bucket.lock();
+            let now = bucket.refill_time + Duration::from_millis(500);
+            throttle.refill_bucket(&mut bucket, 0, now);
+            throttle.refill_bucket(&mut bucket, refill_mib * MIB as u64, now);
+            drop(bucket);
+            let append_count = count_admitted_appends(&throttle, |bucket| bucket.refill_time);
+            assert_eq!(append_count, expected_count);
+        }
     }
 }
