@@ -17,7 +17,6 @@ use pagestage_transport::{Connection, TransportError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
-use super::catch_up::WriteThrottle;
 use super::message::{GroupMessage, PeerRequest};
 use super::recovery::INITIAL_POSITION;
 use super::replica::Replica;
@@ -162,7 +161,7 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
         let link = Link::new(context, &mut connection);
         let sender = PacedSender {
             link: &link,
-            throttle: &group.throttle,
+            group,
             progress_bytes: group.throttle.get_required_progress(),
         };
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, sender);
@@ -276,8 +275,8 @@ const MAX_CREDIT_WAIT: Duration = Duration::from_secs(1);
 /// Sends at the rate of the scheduler, or faster if that is too slow to outrun the writer.
 struct PacedSender<'a, 'b> {
     link: &'a Link<'b>,
-    throttle: &'a WriteThrottle,
-    /// Compared with [`WriteThrottle::get_required_progress`].
+    group: &'a Group,
+    /// Compared with [`super::catch_up::WriteThrottle::get_required_progress`].
     progress_bytes: u64,
 }
 
@@ -288,7 +287,7 @@ impl Write for PacedSender<'_, '_> {
             context.directory.get_scheduler(),
             data.len().min(CHUNK_BYTES),
         );
-        while self.progress_bytes >= self.throttle.get_required_progress()
+        while self.progress_bytes >= self.group.throttle.get_required_progress()
             && Instant::now() < deadline
             && (scheduler.acquire(Work::Repair, chunk_bytes as u64, TICK_INTERVAL)).is_none()
         {
@@ -296,10 +295,18 @@ impl Write for PacedSender<'_, '_> {
         if context.lifecycle.is_stopping() {
             return Err(io::Error::other("the node is stopping"));
         }
+        // A former leader sees no appends, so it would neither outrun nor slow the writer. The receiver
+        // accepts one transfer at a time, and the current leader's resumes where this one ends.
+        let leader = self.group.replica.lock().get_leader();
+        if let Some(leader) = leader.filter(|leader| *leader != context.node_id) {
+            return Err(io::Error::other(format!(
+                "store node {leader} has become the leader"
+            )));
+        }
         pagestage_fault::check_io("store.snapshot.send")?;
         let byte_count = self.link.write(data)?;
         self.progress_bytes += byte_count as u64;
-        self.throttle.record_progress(byte_count as u64);
+        self.group.throttle.record_progress(byte_count as u64);
         Ok(byte_count)
     }
 

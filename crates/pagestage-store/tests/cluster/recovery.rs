@@ -321,6 +321,35 @@ fn a_replica_catches_up_with_a_writer_that_exceeds_the_background_rate() {
 }
 
 #[test]
+fn a_snapshot_from_a_former_leader_does_not_block_the_current_leader() {
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        use_small_log(config);
+        config.database.checkpoint_size = ByteSize::mib(1);
+        config.replication.max_unapplied_log = ByteSize::mib(8);
+        config.pacing.max_rate = (config.node_id.0 == 1).then_some(ByteSize::mib(1));
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster.stop_node(2);
+    // At the `max_rate` of node 1, a snapshot of these 80 MiB takes longer than the timeout below.
+    let last_lsn = writer.append_pages(10_240);
+    // Node 1 then leads until the preferred leader, node 0, has kept up for a few election timeouts.
+    wait_until(|| {
+        cluster.take_node(0).shutdown();
+        cluster.start_node(0);
+        cluster.wait_until_ready();
+        let status = wait_for_replica(&cluster, 1, GROUP, |replica| replica.first_index > 100);
+        (status.role == ReplicaRole::Leader)
+            .then_some(())
+            .ok_or(status.leader)
+    });
+    cluster.start_node(2);
+    wait_for_replica(&cluster, 2, GROUP, |replica| {
+        replica.applied_index >= last_lsn.0
+    });
+}
+
+#[test]
 fn one_dead_node_and_clean_restarts_of_the_others_need_no_operator() {
     for (node_count, dead_node) in [(3, 0), (3, 2), (6, 0)] {
         let mut cluster = TestCluster::start(node_count);
