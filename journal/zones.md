@@ -60,3 +60,17 @@ In the second run the zone went between two large publishes. The remaining slow 
 The [quarantine](restart-quarantine.md) needed both peers. A marker of a clean shutdown on the node's own disk would prove nothing, because
 a backup of a stopped node has it too. The final term and position are therefore left with one peer, in memory. The model finds a lost
 entry if that record is used twice, kept under another leader, or given to two peers, and none otherwise with 2 terms and 2 restarts, or 3 and 1.
+
+### Failures under load
+
+The cluster tests ran as concurrent copies on 4 to 6 cores, beside busy loops and `dd conv=fsync`.
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| A node with an empty disk answers probes with incarnation 0 until it has a replica. A witness without a leader probes, took that answer for the next incarnation, and discarded its record at the real one. | Incarnation 0 is no successor. | 9 of 871 runs stalled, all with this cause. | 0 of 1,271 |
+| An fsync outlasted the shutdown's 1.2 s timeout, so the final state was never sent. This was the first suspect, and caused none of the 9. | The timeout starts after the node's own writes, which get 10 s. | Stalled with an injected 3 s fsync. | No stall |
+| A former leader continued a snapshot at the background rate, and its receiver refused the current leader's. | The transfer ends when another node leads. | 1 of 17 catch-up runs timed out with this symptom, as did a test that forces the cause. | That test takes 3 s. |
+| During a [catch-up](catch-up.md) the writer got half of the replica's rate plus 8 MiB/s, so a replica at 10 MiB/s barely gained. | The writer gets the higher of the two. | 42 to 47 s in 6 runs | 21 to 24 s in 5 runs, not alternated; the sixth is in the previous row. |
+
+With only the first fix, the whole test executable failed 2 of 12 runs, both in the catch-up test. With all four it failed 0 of 24.
+The model missed the first cause because each of its nodes always has a replica.
