@@ -172,7 +172,7 @@ pub(crate) fn unpack_archive(
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
     archive.set_preserve_mtime(false);
-    let mut locations = BTreeSet::new();
+    let mut own_locations = BTreeSet::new();
     for entry in archive.entries().with_path("unpack into", directory)? {
         let mut entry = entry.with_path("unpack into", directory)?;
         let name = entry
@@ -193,13 +193,13 @@ pub(crate) fn unpack_archive(
         };
         match entry.link_name().with_path("unpack", &path)? {
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
-                // Redo keeps the link of a dropped tablespace if a later one has its location.
-                let is_new_location = locations.insert(location.to_path_buf());
                 // A standby keeps its own link: after a promotion, the mapping lacks `location`.
-                if path.is_symlink() {
+                if let Ok(own_location) = path.read_link() {
+                    own_locations.insert(own_location);
                     continue;
                 }
-                if is_new_location {
+                // Redo keeps the link of a dropped tablespace if a later one has its location.
+                if own_locations.insert(mapping.map_location(&location).to_owned()) {
                     mapping.check_unused(&location)?;
                 }
                 mapping.create_link(&location, &path)?;
@@ -341,5 +341,36 @@ mod tests {
         .unwrap();
         let expected = "# a.b = 2\na.bc = 3\na.b = 'it''s\\\\\\n'\n";
         assert_eq!(fs::read_to_string(&file).unwrap(), expected);
+    }
+
+    #[test]
+    fn kept_link_does_not_admit_the_directory_of_another_server() {
+        let root = tempfile::tempdir().unwrap();
+        let [own, other, links] =
+            ["own", "other", TABLESPACE_DIRECTORY].map(|name| root.path().join(name));
+        for path in [&own.join("PG_17"), &other.join("PG_17"), &links] {
+            fs::create_dir_all(path).unwrap();
+        }
+        std::os::unix::fs::symlink(&own, links.join("1")).unwrap();
+        let mut builder = tar::Builder::new(Vec::new());
+        for name in ["pg_tblspc/1", "pg_tblspc/2"] {
+            let mut header = tar::Header::new_gnu();
+            header.set_entry_type(tar::EntryType::Symlink);
+            header.set_size(0);
+            builder.append_link(&mut header, name, &other).unwrap();
+        }
+        let archive = zstd::encode_all(&builder.into_inner().unwrap()[..], 1).unwrap();
+        let unpack_with_mapping = |arguments: &[String]| {
+            let mapping = TablespaceMapping::parse(arguments).unwrap();
+            unpack_archive(root.path(), &mapping, &archive[..], |name| {
+                Some(name.into())
+            })
+        };
+        assert!(matches!(
+            unpack_with_mapping(&[]),
+            Err(Error::TablespaceInUse(_))
+        ));
+        unpack_with_mapping(&[format!("{}={}", other.display(), own.display())]).unwrap();
+        assert_eq!(links.join("2").read_link().unwrap(), own);
     }
 }

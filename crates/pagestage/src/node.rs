@@ -309,7 +309,9 @@ impl Node {
             return Ok(());
         }
         Err(Error::SharedMemory {
-            detail: "a service has already used it; initialize fresh memory".into(),
+            detail:
+                "a service has already used it, or its node has stopped; initialize fresh memory"
+                    .into(),
         })
     }
 

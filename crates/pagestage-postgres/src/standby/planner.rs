@@ -69,7 +69,9 @@ fn get_horizon() -> Option<Horizon> {
             return None;
         }
         let has_one_snapshot = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32;
-        if !has_one_snapshot && !pg_sys::ThereAreNoReadyPortals() {
+        // A cursor that a function fetches is not ready, and is older than the outer statement.
+        let is_in_cursor = (pg_sys::ActivePortal.as_ref()).is_some_and(|portal| *portal.name != 0);
+        if !has_one_snapshot && (is_in_cursor || !pg_sys::ThereAreNoReadyPortals()) {
             return Some(Horizon::Cursor);
         }
         (has_one_snapshot || !pg_sys::ActivePortal.is_null())

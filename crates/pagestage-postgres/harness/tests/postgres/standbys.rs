@@ -173,15 +173,26 @@ fn cached_plan_does_not_bring_a_newer_index_to_an_open_cursor() -> Result<()> {
         "CREATE FUNCTION count_deleted() RETURNS bigint STABLE LANGUAGE plpgsql
          AS 'BEGIN RETURN count(*) FROM items WHERE name = ''deleted''; END'",
     )?;
-    let mut session = standby.wait_for_replay(&mut primary)?;
-    session.run_script(
-        "BEGIN; SET enable_seqscan = off; DECLARE counts CURSOR FOR SELECT count_deleted()",
+    primary.run_statement(
+        "CREATE FUNCTION fetch_count(counts refcursor, OUT result bigint) LANGUAGE plpgsql
+         AS 'BEGIN FETCH counts INTO result; END'",
     )?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    let mut other_session = standby.connect()?;
+    for session in [&mut session, &mut other_session] {
+        session.run_script(
+            "BEGIN; SET enable_seqscan = off; DECLARE counts CURSOR FOR SELECT count_deleted()",
+        )?;
+    }
     primary
         .run_script("DELETE FROM items WHERE id = 0; CREATE INDEX CONCURRENTLY ON items (name)")?;
     standby.wait_for_replay(&mut primary)?;
     assert_eq!(session.query_value::<i64>("SELECT count_deleted()")?, 0);
     assert_eq!(session.query_value::<i64>("FETCH counts")?, 1);
+    assert_eq!(
+        other_session.query_value::<i64>("SELECT fetch_count('counts')")?,
+        1
+    );
     Ok(())
 }
 
@@ -239,6 +250,22 @@ fn open_transaction_stops_using_an_index_that_the_primary_no_longer_maintains() 
     assert_eq!(session.query_value::<i64>("EXECUTE query")?, 1);
     lockers[1].run_statement("COMMIT")?;
     drop_script.join()
+}
+
+#[test]
+fn cached_plan_does_not_rely_on_a_unique_index_that_was_dropped_before_the_snapshot() -> Result<()>
+{
+    let (_testbed, mut primary, standby) =
+        start_without_conflicts("CREATE UNIQUE INDEX items_id ON items (id)")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(
+        "PREPARE query AS SELECT count(*) FROM (VALUES (1), (2)) keys (id) LEFT JOIN items USING (id);
+         EXECUTE query; BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK items IN ACCESS SHARE MODE",
+    )?;
+    primary.run_script("DROP INDEX CONCURRENTLY items_id; INSERT INTO items VALUES (1, '')")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_value::<i64>("EXECUTE query")?, 3);
+    Ok(())
 }
 
 #[test]
