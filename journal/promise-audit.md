@@ -326,3 +326,35 @@ Without page images, redo reads a page for most records. It was bound by the CPU
 
 The tests that changed with the WAL in the store had become weaker in four ways: none checked W1 with a waived wait, a cancelled commit that creates a relation,
 catching up across switched segments, or that recovery really waits for the store. Each now has a test.
+
+## Read-only nodes and standbys
+
+Three models that wrote none of the code audited on one machine. All earlier runs of the differential test had missed these faults:
+it has no prepared statements on standbys, compares no error fields, and reaches the library only through PostgreSQL.
+
+| Path | Version | Calls | Faults | Result |
+|---|---|---|---|---|
+| Library, with a host of its own | bd15750, and five of 15 seeds after the fixes | 11 million reads, 1.1 million writes, 420 promotions | 5,317 | Findings 1 to 4 |
+| SQL | bd15750 | 843,579 | 297 of the store, 1,048 of the page cache, 74 promotions | Findings 5 to 9 |
+| SQL | 3381405 | 536,128 | 251, 928 and 68 | The random runs passed. Directed cases gave 10 and 11. |
+
+| # | Finding | Fix |
+|---|---|---|
+| 1 | A promotion wrote a replaced relation's pages into a build whose commit the host had not logged. | The replayer tracks the store's generation. For a relation that it created itself, the list of committed builds identifies a replacement. |
+| 2 | A promotion ignored replayed creations and drops that the store lacked. | It repeats them. PostgreSQL's creations precede their WAL, so its adapter still takes a missing relation for dropped. |
+| 3 | Two advances behind the replay dropped a relation with a reused number. | An advance skips a relation whose creation is ahead of it. |
+| 4 | The overlay was full at 31%, because each of 256 partitions had its own free list. | One list. |
+| 5 | The executor hook for `pg_promote` turned each error into a Rust panic and back. Constraint names and custom SQLSTATEs were lost on every server. | The exemption is a server patch. No Rust frame may enclose the executor. |
+| 6 | An exempt `pg_promote` with a table lock blocked its own promotion. | The patch looks at the locks. |
+| 7 | A prepared statement in an open transaction missed rows after `REINDEX CONCURRENTLY`, as on a stock standby. | Planning accepts invalidations, and a scan checks its index against its snapshot. A logged lock on the index was rejected: new queries would queue behind it for as long as one old query runs. |
+| 8 | An imported snapshot ran a cached plan with a newer index. | An import resets the plans. |
+| 9 | A standby could not start from the base copy of a promoted server with other tablespace locations. | It keeps its links. One for a tablespace that it has never seen still needs a mapping. |
+| 10 | The first fix of 9 marked the wrong directory as checked. A standby on the same machine then overwrote the primary's local tablespace. | It records the target of its own link. |
+| 11 | A cursor that a function fetched used a newer index, and a cached plan relied on a dropped unique index. | Both are planned again. |
+
+The library's auditor relaxed its checker six times, mostly for further errors of a replaced writer. One concerns behaviour, now documented: that writer's own
+lookups can show a commit that its successor then aborts. None of these audits covered power loss, partitions or full disks.
+
+Not closed: on a standby, a plan can rely on a unique index whose concurrent drop, and a duplicate row, are both replayed between its validation and its snapshot.
+
+The kill run also failed once, on a recovery conflict that a promoted server had logged as a standby. The check now accepts that message until the promotion; one of the auditors reviewed it.
