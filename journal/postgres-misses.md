@@ -123,6 +123,29 @@ rate to a slow leader. Both change the consensus path, and were not built.
 slowest store node, with zstd ratios of other indexes of each type: 2.3, 2.0, 1.9, 1.1 and 1.3. An idle publish of the IVFFlat index took 1.2 to 1.4 s against that 1.0.
 Heap pages were 3.1 times smaller on the network, so one process's scan in 1.25 s used 131 of 157 to 169 MB/s.
 
+The first complete set, on those VMs, is below. A second on 4-core stores without LTO had rebuild ratios of 1.38, 1.04, 1.79 and 1.18 for B-tree, GiST, IVFFlat and HNSW, and
+first queries of 1.23 to 1.47. Which cases meet a target changes with the machines, so none of these differences is a gain of the code.
+
+| Index | Rebuild, s: stock | staged | of which publish | First queries, ms: stock | staged |
+|---|---|---|---|---|---|
+| B-tree, 295 MB | 5.4 (5.4) | 7.2 (8.2) | 1.4 | 119 (124) | 145 (176) |
+| B-tree, 1,181 MB | 23.2 (26.5) | 28.3 (36.7) | 7.8 | 123 (161) | 132 (144) |
+| GiST, 207 MB | 19.3 (19.5) | 19.8 (20.0) | 1.9 | 119 (193) | 117 (155) |
+| SP-GiST, 232 MB | 57.5 (57.9) | 57.0 (58.6) | 2.9 | 118 (144) | 108 (144) |
+| IVFFlat, 165 MB | 1.6 (1.7) | 3.3 (4.0) | 2.0 | 307 (349) | 265 (305) |
+| HNSW, 208 MB | 18.2 (19.4) | 23.4 (27.5) | 3.2 | 368 (433) | 466 (484) |
+| B-tree, 354 MB; cache of 200 MB, a quarter of the table | 5.0 (5.1) | 13.9 (16.0) | 2.1 | 84 (91) | 1,478 (1,635) |
+
+| p99 during the rebuild, ms | Read: stock | staged | Commit: stock | standbys | staged |
+|---|---|---|---|---|---|
+| B-tree, 295 MB | 1.8 (1.9) | 2.1 (2.3) | 8.9 (10) | 3,676 (3,873) | 16 (16) |
+| B-tree, 1,181 MB | 2.6 (2.8) | 2.2 (3.6) | 13 (18) | | 36 (60) |
+| GiST | 2.2 (3.4) | 2.5 (3.0) | 5.6 (11) | 24 (24) | 18 (31) |
+| SP-GiST | 2.4 (2.8) | 1.9 (2.9) | 11 (12) | 2,512 (2,708) | 29 (43) |
+| IVFFlat | 0.8 (0.8) | 0.7 (0.7) | 8.5 (13) | 1,964 (1,986) | 17 (27) |
+| HNSW | 0.7 (1.1) | 2.2 (3.0) | 13 (15) | 2,172 (2,235) | 841 (948) |
+| B-tree with the small cache | 0.7 (0.8) | 25 (26) | 5.5 (7.1) | | 53 (103) |
+
 The vector indexes ran three times, each time with three alternating rounds. The cells are medians, staged against stock.
 
 | Run | IVFFlat: rebuild | First queries | HNSW: rebuild | First queries | Read p99 | Commit p99, ms |
