@@ -169,3 +169,82 @@ compress by 2. The first verify reads the store's disk, and the second its page 
 | 64 MiB | 120, 115, 146 | 73, 91, 40 | 31, 34, 31 | 84, 73, 69 | 6, 6, 6 |
 | 1 GiB | 1244, 1173, 1289 | 402, 364, 349 | 246, 231, 206 | 851, 652, 641 | 6, 5, 5 |
 | 4 GiB, one run | 4114 | 1257 | 519 | 7963 | 5 |
+
+## Commit 07369d2, by the paired method
+
+Figures of commit 07369d2 against the previous release, b8b6a62, built with the same benchmark driver. Those marked † are of its
+ancestor 0d7ffb6. Nodes have default settings except where stated. Every completed run verified every page and had no violation.
+[workloads.md](../docs/workloads.md#method) defines the publish time, the roofline and [the foreground bound](../docs/workloads.md#the-foreground-bound).
+
+### One machine
+
+A VM with 32 AMD EPYC cores and one ext4 disk for three store nodes, without TLS. Three alternating runs.
+
+| Measure | Target | Now | b8b6a62 | Result |
+|---|---|---|---|---|
+| Idle publish of 4 GiB, spatial pages, MB/s | 90% of the roofline | 1752, 1440, 958 | 1884, 1610, 1529 | **Missed**; see below |
+| The same, vector pages | | 1069, 1173, 860 | 1350, 1312, 1075 | |
+| Publish time of an appending 4 GiB build in [overlapped mode](../docs/design.md#overlapped-mode), two runs | Under 1 s | 0.10, 0.10 s | | Met |
+| Slowest request while a store node is killed; paused, at 30,000 requests/s, ms | Under 200 | 63, 84, 169; 69, 61, 125 | Not run | Met |
+| Fence hold of 100 builds under 64 evictors: p99; maximum, ms † | 1; 5 | 0.30, 0.26, 0.33; 0.47 | 0.29, 0.23, 0.23; 0.30 | Met |
+| Staged write; read, over bare calls † | 1.25 | 1.08, 1.04, 1.11; 1.04, 1.03, 1.05 | 1.09, 1.11, 1.07; 1.07, 1.05, 1.06 | Met |
+| Persistence cache hit, ns † | 50 | 34, 38, 38 | 31, 34, 34 | Met |
+| Disk bytes per incompressible byte † | 4.2 | 4.01 | 4.01 | Met |
+| Service and builder memory at 1 GiB; 8 GiB, MiB † | 256 + 16 B per page | 93; 120 | Not completed | Met at these sizes |
+| Seconds per GB at 1 GiB; 8 GiB † | Flat | 2.0 to 2.4; 1.3 to 1.6 | Not completed | 150 GB was not run |
+
+The host stole CPU time in the first and third run of the new commit, and in none of the release's. The disk probe of those runs was
+too low, so they have no valid roofline. With the corrected probe, two runs on an 8-core VM reached 43 and 50% of the roofline with spatial
+pages (875 and 1016 MB/s), and 61 and 44% with vector pages (738 and 728 MB/s). The release reached 914 to 1033 and 780 to 797 MB/s there.
+
+### Separate machines
+
+VMs with TLS, about 2 ms apart, whose network uses their own cores. Their speeds differ by up to a factor of 2, and their hosts stole up to
+43% of the CPU time. The network's share of the roofline is plain TCP in the pattern of relayed copies. These builds had no link-time optimization.
+
+Eight clusters each had three store machines, a builder's machine and a bystander, all with 4 cores. Cells give the median and range over the clusters.
+
+| Idle cluster | Target | Now | b8b6a62 | Result |
+|---|---|---|---|---|
+| Publish of 2 GiB, spatial pages: MB/s; share of the roofline | 90% | 199 (96-366); 55% | 192 (146-299); 53% | **Missed** |
+| The same, vector pages | 90% | 139 (106-204); 68% | 141 (104-183); 62% | **Missed** |
+| Overlapped publish time, appending 4 GiB | Under 1 s | 0.76 s (0.39-3.6) | | **Met in five of eight** |
+
+Overlapped mode sent 1.00 bytes per byte there. Random inserts send up to 1.22, and [a final rewrite of every page 2.0](overlapped-upload.md).
+
+`workloads/foreground-bound.toml` ran with one builder of 512 MiB, 8 MiB of buffers and a page cache of 32 MiB. The load is a share of the
+capacity of b8b6a62 on that cluster. Each value is one cluster. A ratio is the highest median p99 ratio of store reads and durable writes, and the limit is 1.5.
+
+| Load | MB/s | Of the roofline (target) | b8b6a62, MB/s | Bystander's ratio | Builder's node, publish | Builder's node, after the commit | Verdicts |
+|---|---|---|---|---|---|---|---|
+| 10% | 99, 101 | 41, 24% (70%) | 104, 46 | 1.65, 1.76 | 1.50, 1.19 | 3.0, 4.8 | fail, fail |
+| 30% | 72, 129, 104 | 18, 37, 26% (50%) | 50, 85, 63 | 1.03, 1.20, 1.30 | 1.78, 1.38, 1.66 | 3.1, 3.7, 4.6 | fail, inconclusive, inconclusive |
+| 50% | 66, 86, 68 | 26, 25, 16% (twice b8b6a62) | 56, 45, 54 | 1.22, 1.28, 1.60 | 2.31, 1.50, 1.61 | 2.2, 2.2, 1.1 | fail, fail, inconclusive |
+
+**The rate and the bound are both missed.** The ratios after the commit came from a truncation that 4faadea removed.
+One run with that fix, on 2-core machines at 500 requests/s, had 1.18 after the commit. It still failed, with 2.11 on the builder's node during the publish.
+The write phase took 2.4 to 3.0 s, against 7.1 and 7.7 s in the release's two complete runs, whose highest ratios were 1.34 and 1.23.
+Its other rates are from the six to eight cycles that it completed before the run was ended. Unpaced `fenced` mode fails, with a ratio of 14.
+
+### Forty compute machines
+
+All machines have 2 cores. `workloads/forty-machines.toml` ran once per row on 12 store machines, with 30 builders, 10 bystanders and 115 requests/s
+per machine: 15% of the closed-loop rate of b8b6a62.
+
+| Store | Index sizes | MB/s; of the roofline | Ratio during the publish: bystanders; builders' nodes | Slowest request | Verdict |
+|---|---|---|---|---|---|
+| Healthy | 16 to 192 MiB | 157; 19% | | | None: the run timed out after seven cycles |
+| One disk capped at 10 MiB/s, and another node killed for 6 s during a publish | 16 to 48 MiB | 80; 10% | 3.3 (90% interval 2.2-7.3; worst node 13); 2.8 | 803 ms | Inconclusive: a null ratio was 0.84 |
+
+**The rate and the bound are missed here too.** In the second run all 240 builds committed at their first attempt. The release was not run.
+
+With `workloads/scale-out.toml`, all 40 published together into an idle store whose disks were capped at 40 MiB/s. One run each.
+
+| Store nodes | Index size | MB/s | b8b6a62 | Of the disks' limit | Jain index |
+|---|---|---|---|---|---|
+| 3 | 24 MiB | 65 | 67 | 79% | 0.999 |
+| 24 | 192 MiB | 629 | 628 | 95% | 1.000 |
+
+That meets the targets of 95% of linear growth and a Jain index of 0.9.
+On one 4-core machine at e202130, `small-beside-large.toml` published 64 MiB in 0.51 to 0.88 s beside 2 GiB, and in 0.74 to 0.78 s alone
+(three runs). The target is twice the time alone.
