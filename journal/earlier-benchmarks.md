@@ -248,3 +248,6 @@ With `workloads/scale-out.toml`, all 40 published together into an idle store wh
 That meets the targets of 95% of linear growth and a Jain index of 0.9.
 On one 4-core machine at e202130, `small-beside-large.toml` published 64 MiB in 0.51 to 0.88 s beside 2 GiB, and in 0.74 to 0.78 s alone
 (three runs). The target is twice the time alone.
+
+That last comparison was wrong. A publish directly after the benchmark's setup takes 0.6 s longer, and only the run without the large build began so early. The guess, not
+verified, is the scheduler's first probe, after the setup's commits. With a delay of 5 s the ratio is 1.9 to 2.8.
