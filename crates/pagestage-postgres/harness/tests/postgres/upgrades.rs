@@ -10,7 +10,10 @@ use pagestage_postgres_harness::{RunDirectory, get_build_directory};
 use super::*;
 
 /// They are embedded because the tests' user may be unable to read the source tree.
-const FIXTURES: [&[u8]; 1] = [include_bytes!("../fixtures/b8b6a62.tar.zst")];
+const FIXTURES: [&[u8]; 2] = [
+    include_bytes!("../fixtures/b8b6a62.tar.zst"),
+    include_bytes!("../fixtures/d935cb3.tar.zst"),
+];
 const CLUSTER_ID: i64 = 1;
 
 /// Each index of `items`, and a predicate that it serves.
