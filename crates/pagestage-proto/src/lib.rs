@@ -31,4 +31,4 @@ pub use request::*;
 pub use zone::*;
 
 /// Version of the wire protocol, exchanged when a connection opens.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;

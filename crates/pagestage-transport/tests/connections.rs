@@ -223,7 +223,7 @@ fn other_cluster_and_unknown_version_are_refused() {
         }))
     ));
 
-    for version in [1, 99] {
+    for version in [1, 2, 99] {
         let reply: Result<(), Refusal> =
             decode(&exchange_bytes(&server, &encode_hello(version))[8..]).unwrap();
         let error = TransportError::Refused(reply.unwrap_err());
