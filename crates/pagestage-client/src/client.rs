@@ -6,7 +6,7 @@ use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
     BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch,
     Generation, Lsn, Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response,
-    StoreNodeId, WriterId,
+    StoreNodeId,
 };
 use pagestage_transport::{Connector, NameResolver};
 
@@ -40,7 +40,7 @@ pub struct StoreClient {
     pub(crate) pool: ConnectionPool,
     pub(crate) extent_cache: ExtentCache,
     pub(crate) timeout: Option<Duration>,
-    interrupt_check: Option<Box<InterruptCheck>>,
+    pub(crate) interrupt_check: Option<Box<InterruptCheck>>,
 }
 
 impl StoreClient {
@@ -170,23 +170,6 @@ impl StoreClient {
     /// Sends requests for `database` first to `leader`, which another client found.
     pub fn set_leader_hint(&mut self, database: DatabaseId, leader: StoreNodeId) {
         self.pool.routing.leaders.insert(database, leader);
-    }
-
-    /// Becomes the writer of `database`, creating it if needed. Returns the new epoch and the last
-    /// LSN of the log. `force` fences another writer whose lease is still live.
-    pub fn attach_writer(
-        &mut self,
-        database: DatabaseId,
-        writer: WriterId,
-        force: bool,
-    ) -> Result<(Epoch, Lsn), ClientError> {
-        let request = Request::Attach {
-            database,
-            writer,
-            token: generate_token()?,
-            force,
-        };
-        call_expecting!(self, Route::Leader(database), request, Response::Attached { epoch, last_lsn } => (epoch, last_lsn))
     }
 
     /// Renews the writer's lease, reports `builds`, and returns pending operator controls.

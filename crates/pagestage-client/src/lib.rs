@@ -4,6 +4,7 @@
 //! [`LogAppender`] pipelines a writer's log records.
 
 mod appender;
+mod attach;
 pub mod bulk;
 mod call;
 mod client;
@@ -18,6 +19,7 @@ mod routing;
 mod verification;
 
 pub use appender::LogAppender;
+pub use attach::AttachRequest;
 pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;

@@ -90,13 +90,24 @@ fn reset_database(config: &StoreConfig, token: u64, encoder: &mut ExtentEncoder)
     let append_records =
         |request: &AppendRequest| execute_request::<Lsn>(config, Channel::Log, request);
 
-    let request = Request::Attach {
-        database,
-        writer: WriterId(7),
-        token,
-        force: true,
-    };
-    let Response::Attached { epoch, last_lsn } = send_request(request) else {
+    // An abandoned request can start an epoch at any time.
+    let response = wait_until(|| {
+        let mut session = Session::open(config, Channel::Foreground, HANG_TIMEOUT);
+        let mut send_once =
+            |request| (session.send_request::<ResponseResult>(&request, &[])).unwrap();
+        let expected_epoch = match send_once(Request::GetEpoch { database }) {
+            Ok(Response::Epoch(epoch)) => epoch,
+            _ => Epoch(0),
+        };
+        send_once(Request::Attach {
+            database,
+            writer: WriterId(7),
+            token,
+            force: true,
+            expected_epoch,
+        })
+    });
+    let Response::Attached { epoch, last_lsn } = response else {
         panic!("expected Response::Attached");
     };
     let at = ReadPoint::Writer {

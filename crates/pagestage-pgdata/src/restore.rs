@@ -122,7 +122,8 @@ fn restore_files(
         (snapshot, state)
     } else {
         let writer_id = pagestage::generate_writer_id();
-        attachment = Attachment::attach(client, options.database, writer_id, true)?;
+        let request = client.prepare_attach(options.database, writer_id, true)?;
+        attachment = Attachment::attach(client, &request)?;
         let (control, base_copy, _) = get_archives(&attachment.snapshot)?;
         let run_id = RunId::generate();
         let checkpoint_lsn = attachment

@@ -5,10 +5,10 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::time::Duration;
 
-use pagestage_client::{ClientError, LogAppender, StoreClient};
+use pagestage_client::{AttachRequest, ClientError, LogAppender, StoreClient};
 use pagestage_proto::{
     BlockNumber, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange,
-    ReadPoint, Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility, WriterId,
+    ReadPoint, Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility,
 };
 
 use crate::layout::{self, CONTROL_RELATION, WAL_RELATION_BYTES};
@@ -165,14 +165,19 @@ pub struct Attachment {
 }
 
 impl Attachment {
-    /// Fences the previous writer. Without `force`, fails if that is another one with a live lease.
-    pub fn attach(
+    /// Fences the previous writer. After a timeout, it can be called again with the same `request`.
+    pub fn attach(client: &mut StoreClient, request: &AttachRequest) -> Result<Self> {
+        let (epoch, last_lsn) = client.send_attach(request)?;
+        Self::read(client, request.get_database(), epoch, last_lsn)
+    }
+
+    /// `epoch` and `last_lsn` are the result of an attach.
+    pub fn read(
         client: &mut StoreClient,
         database: DatabaseId,
-        writer: WriterId,
-        force: bool,
+        epoch: Epoch,
+        last_lsn: Lsn,
     ) -> Result<Self> {
-        let (epoch, last_lsn) = client.attach_writer(database, writer, force)?;
         let snapshot = Snapshot::read(client, database, last_lsn)?;
         Ok(Self { epoch, snapshot })
     }

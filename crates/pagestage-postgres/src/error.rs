@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagestage::ErrorKind;
+use pagestage_client::ClientError;
 pub use pagestage_pgdata::PathContext;
 use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
 use pgrx::PgSqlErrorCode::*;
@@ -85,6 +86,12 @@ pub enum Error {
          pg_checksums --disable"
     )]
     MissingChecksums,
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        Self::DataDirectory(error.into())
+    }
 }
 
 fn format_wal_position(position: u64) -> String {

@@ -5,7 +5,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use pagestage::{ErrorKind, Service};
+use pagestage_client::StoreClient;
 use pagestage_pgdata::archive::ServerPaths;
+use pagestage_pgdata::{Snapshot, StoredControl};
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
 
@@ -149,7 +151,9 @@ fn start_service(
         }
         thread::sleep(START_CHECK_INTERVAL);
     }
-    let service = retry_start(|| Service::start(&node.region, node.config))?;
+    let service = retry_start(|| {
+        Service::start_after_check(&node.region, node.config, |client| check_run(node, client))
+    })?;
     let copier = BaseCopier::open(node, paths)?;
     thread::spawn(move || copier.run());
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
@@ -158,16 +162,29 @@ fn start_service(
     Ok((service, threads))
 }
 
-/// Repeats `start` through a store outage.
-pub fn retry_start<T>(start: impl Fn() -> pagestage::Result<T>) -> Result<T> {
-    loop {
-        match start() {
-            Err(error) if error.kind() == ErrorKind::Retryable => {
-                tracing::warn!(%error, "waiting for the page store");
-                thread::sleep(START_RETRY_DELAY);
-            }
-            result => return Ok(result?),
+/// Fails if a start, a restore or a promotion has replaced this run, whose epoch must then continue.
+fn check_run(node: &Node, client: &mut StoreClient) -> Result<()> {
+    match Snapshot::read_latest(client, node.config.database)?.control {
+        StoredControl::Current(control) if control.run_id.0 == node.header.run_id.load(SeqCst) => {
+            Ok(())
         }
+        _ => Err(Error::RunMismatch(node.config.database)),
+    }
+}
+
+/// Repeats `start` through a store outage.
+pub fn retry_start<T, E: Into<Error>>(start: impl Fn() -> Result<T, E>) -> Result<T> {
+    loop {
+        let error = match start().map_err(Into::into) {
+            Err(Error::Manager(error)) => error,
+            Err(Error::DataDirectory(pagestage_pgdata::Error::Client(error))) => error.into(),
+            result => return result,
+        };
+        if error.kind() != ErrorKind::Retryable {
+            return Err(error.into());
+        }
+        tracing::warn!(%error, "waiting for the page store");
+        thread::sleep(START_RETRY_DELAY);
     }
 }
 

@@ -4,13 +4,13 @@
 
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::{self, CONTROL_RELATION};
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Attachment, Control, RunId, Snapshot, StoredControl, TablespaceMapping};
-use pagestage_proto::{RelationNumber, StoreError};
+use pagestage_proto::RelationNumber;
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
@@ -19,10 +19,6 @@ use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
 use crate::{ffi, redo, standby, tablespace, unlogged, upgrade};
-
-/// How long a data directory that is behind waits for the lease of its previous run to expire.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(25);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
@@ -113,16 +109,12 @@ impl<'a> DataDirectory<'a> {
 
     fn begin_run(mut self) -> Result<()> {
         let config = node::get_node().config;
-        // A refusal here has taken no epoch, and has changed nothing.
-        let store_wal_end = retry_on_timeout(|| {
-            let snapshot = Snapshot::read_latest(&mut self.client, config.database)?;
-            self.check_snapshot(&snapshot)
-        })?;
-        let attachment = self.attach_writer(store_wal_end > self.wal.end)?;
+        let mut client = create_client()?;
+        let attachment = self.attach_writer(&mut client)?;
         pagestage_fault::hit("postgres.startup.attached");
         // Only now is the store's state final.
         let snapshot = &attachment.snapshot;
-        let store_wal_end = retry_on_timeout(|| self.check_snapshot(snapshot))?;
+        let store_wal_end = retry_on_timeout(|| self.check_snapshot(&mut client, snapshot))?;
         if store_wal_end > self.wal.end {
             self.fetch_wal(snapshot, store_wal_end)?;
         }
@@ -159,7 +151,7 @@ impl<'a> DataDirectory<'a> {
     }
 
     /// Fails unless the directory can continue from `snapshot`. Returns the end of the store's WAL.
-    fn check_snapshot(&mut self, snapshot: &Snapshot) -> Result<u64> {
+    fn check_snapshot(&self, client: &mut StoreClient, snapshot: &Snapshot) -> Result<u64> {
         let (database, state) = (snapshot.database, &self.state);
         let (system_id, is_same_run) = match snapshot.control {
             StoredControl::Missing => {
@@ -188,7 +180,7 @@ impl<'a> DataDirectory<'a> {
         if !is_same_run || snapshot.lsn < state.checkpoint_lsn {
             return Err(Error::RunMismatch(database));
         }
-        let store_wal_end = snapshot.find_wal_end(&mut self.client)?;
+        let store_wal_end = snapshot.find_wal_end(client)?;
         let (required_end, can_fetch) = match snapshot.control {
             StoredControl::Current(control) => (
                 store_wal_end,
@@ -212,44 +204,30 @@ impl<'a> DataDirectory<'a> {
         }
     }
 
-    /// A directory that is behind may be a copy of a server that still runs. It attaches as another
-    /// writer, which the store refuses until that server's lease has expired.
-    fn attach_writer(&mut self, is_behind: bool) -> Result<Attachment> {
+    /// A refusal here has taken no epoch, and has changed nothing.
+    fn attach_writer(&self, client: &mut StoreClient) -> Result<Attachment> {
         let config = node::get_node().config;
-        let is_new_writer = is_behind && !self.state.is_restored;
+        let check_latest = |client: &mut StoreClient| {
+            let snapshot = Snapshot::read_latest(client, config.database)?;
+            self.check_snapshot(client, &snapshot)
+        };
+        // A directory that is behind may be of a machine that was cloned with its memory, and still
+        // runs. The store refuses another writer until that server's lease has expired.
+        let is_new_writer =
+            retry_on_timeout(|| check_latest(client))? > self.wal.end && !self.state.is_restored;
         let writer_id = if is_new_writer {
             pagestage::generate_writer_id()
         } else {
             pagestage::load_writer_id(&config.data_directory)?
         };
-        let mut deadline = None;
-        let attachment = loop {
-            match retry_on_timeout(|| {
-                Ok(Attachment::attach(
-                    &mut self.client,
-                    config.database,
-                    writer_id,
-                    false,
-                )?)
-            }) {
-                Err(Error::DataDirectory(pagestage_pgdata::Error::Client(ClientError::Store(
-                    StoreError::WriterActive { .. },
-                )))) if Instant::now()
-                    < *deadline.get_or_insert_with(|| Instant::now() + LEASE_TIMEOUT) => {}
-                result => break result?,
-            }
-            handle_interrupts();
-            std::thread::sleep(RETRY_DELAY);
-            // A restore may have replaced this server meanwhile, and must not lose its epoch.
-            retry_on_timeout(|| {
-                let snapshot = Snapshot::read_latest(&mut self.client, config.database)?;
-                self.check_snapshot(&snapshot)
-            })?;
-        };
+        let (epoch, last_lsn) = retry_on_timeout(|| {
+            let check = |client: &mut StoreClient| check_latest(client).map(drop);
+            client.attach_after_check(config.database, writer_id, |_| true, check)
+        })?;
         if is_new_writer {
             pagestage::save_writer_id(&config.data_directory, writer_id)?;
         }
-        Ok(attachment)
+        retry_on_timeout(|| Ok(Attachment::read(client, config.database, epoch, last_lsn)?))
     }
 
     fn get_segment_start(&self, position: u64) -> u64 {

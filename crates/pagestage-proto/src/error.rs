@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockNumber, BuildId, DatabaseId, Epoch, ExtentId, Fork, Lsn, ReaderLeaseId, RelationId,
-    StoreNodeId,
+    StoreNodeId, WriterId,
 };
 
 /// A store node's refusal or failure. Match on the variant; `detail` fields are for people.
@@ -46,7 +46,13 @@ pub enum StoreError {
     #[error("the store node has no copy of extent {} of build {}", .0.sequence, .0.build)]
     ExtentNotFound(ExtentId),
     #[error("database {database} already has a writer with a live lease, in epoch {epoch}")]
-    WriterActive { database: DatabaseId, epoch: Epoch },
+    WriterActive {
+        database: DatabaseId,
+        epoch: Epoch,
+        writer: WriterId,
+        /// The store's `replication.writer_lease`.
+        lease_ms: u64,
+    },
     #[error("writer epoch {epoch} of database {database} has ended")]
     EpochEnded { database: DatabaseId, epoch: Epoch },
     /// The records before `lsn` were accepted, and the epoch has ended.
@@ -66,6 +72,15 @@ pub enum StoreError {
     ReaderLeaseExpired {
         database: DatabaseId,
         id: ReaderLeaseId,
+    },
+    /// The attach has changed nothing.
+    #[error(
+        "another writer attached to database {database} during this attach: its epoch is {epoch}, not {expected_epoch}"
+    )]
+    EpochChanged {
+        database: DatabaseId,
+        expected_epoch: Epoch,
+        epoch: Epoch,
     },
 }
 

@@ -158,11 +158,13 @@ pub enum Request {
     /// A node that knows no placement for `database` has the metadata group create one, and
     /// answers with a retryable error meanwhile. A repeat of the current epoch's `token` returns
     /// that epoch. Another `writer` is refused while the lease is live, unless `force` is set.
+    /// If the last epoch is not `expected_epoch`, the answer is [`StoreError::EpochChanged`].
     Attach {
         database: DatabaseId,
         writer: WriterId,
         token: u64,
         force: bool,
+        expected_epoch: Epoch,
     },
     /// Renews the lease and reports running builds; answers [`Response::Controls`].
     Heartbeat {
@@ -239,6 +241,8 @@ pub enum Request {
         database: DatabaseId,
         histories: Vec<(Generation, BuildHistory)>,
     },
+    /// Linearizable; answers [`Response::Epoch`] with the last epoch, or `Epoch(0)` before the first.
+    GetEpoch { database: DatabaseId },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -271,6 +275,7 @@ pub enum Response {
     Admin(AdminResponse),
     Extents(Vec<ExtentDescriptor>),
     Lsn(Lsn),
+    Epoch(Epoch),
 }
 
 /// What a server sends for each [`Request`].

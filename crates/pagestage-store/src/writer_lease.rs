@@ -52,12 +52,19 @@ impl DatabaseReplica {
             .map(|writer| writer.epoch)
     }
 
-    /// Starts a new epoch, unless another writer's lease is live and `force` is false.
+    pub(crate) fn get_epoch(&self, deadline: Instant) -> Result<Epoch, StoreError> {
+        self.group.wait_for_read_barrier(deadline)?;
+        Ok((self.database.get_writer()).map_or(Epoch(0), |writer| writer.epoch))
+    }
+
+    /// Starts the epoch after `expected_epoch`, unless another writer's lease is live and `force`
+    /// is false.
     pub(crate) fn attach_writer(
         &self,
         writer: WriterId,
         token: u64,
         force: bool,
+        expected_epoch: Epoch,
         deadline: Instant,
     ) -> Result<Response, StoreError> {
         self.group.wait_for_read_barrier(deadline)?;
@@ -69,10 +76,10 @@ impl DatabaseReplica {
             return Err(StoreError::WriterActive {
                 database: self.id,
                 epoch: current.epoch,
+                writer: current.writer,
+                lease_ms: (self.lease_duration.as_millis().try_into()).unwrap_or(u64::MAX),
             });
         }
-        // Of two writers that both passed the check, the second fails on this epoch.
-        let expected_epoch = current.map(|current| current.epoch).unwrap_or_default();
         match self.group.execute_command(
             &Command::Attach {
                 writer,

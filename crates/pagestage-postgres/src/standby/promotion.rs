@@ -54,6 +54,10 @@ fn fence_primary() -> Result<u64> {
     // SAFETY: reads shared memory that never changes.
     let system_id = unsafe { pg_sys::GetSystemIdentifier() };
     let mut client = create_client()?;
+    let (writer_id, run_id) = (pagestage::generate_writer_id(), RunId::generate());
+    // One request for all attempts, so that none fences a server that has attached since.
+    let request =
+        retry_on_timeout(|| Ok(client.prepare_attach(config.database, writer_id, true)?))?;
     // A standby that is about to be reset must leave the primary running.
     let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(&mut client, config.database)?))?;
     let (database, position) = (config.database, super::get_received_wal());
@@ -67,10 +71,8 @@ fn fence_primary() -> Result<u64> {
             client.acquire_reader_lease(database, Some(base_lsn), "promotion", LEASE_TIMEOUT);
         Ok(lease.map_err(pagestage_pgdata::Error::from)?)
     })?));
-    let (writer_id, run_id) = (pagestage::generate_writer_id(), RunId::generate());
     pagestage::save_writer_id(&config.data_directory, writer_id)?;
-    let attachment =
-        retry_on_timeout(|| Ok(Attachment::attach(&mut client, database, writer_id, true)?))?;
+    let attachment = retry_on_timeout(|| Ok(Attachment::attach(&mut client, &request)?))?;
     pagestage_fault::hit("postgres.promotion.attached");
     let control = get_control(&attachment.snapshot, system_id)?;
     let mut write = attachment.submit_control(&client, [], &Control { run_id, ..control });

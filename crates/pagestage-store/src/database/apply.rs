@@ -110,8 +110,11 @@ impl State {
             })
         {
             if epoch != expected_epoch {
-                let detail = format!("epoch {epoch} started during the attach request");
-                return Err(StoreError::Unavailable { detail });
+                return Err(StoreError::EpochChanged {
+                    database: self.database,
+                    expected_epoch,
+                    epoch,
+                });
             }
             epoch =
                 epoch

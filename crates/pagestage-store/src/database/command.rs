@@ -18,8 +18,8 @@ pub enum Command {
     /// Only advances the applied index: an empty entry or a configuration change.
     Noop,
     /// Starts a new epoch and aborts every open build (R1), unless `writer` and `token` are those
-    /// of the open epoch. `expected_epoch` is the epoch whose lease the leader checked, or
-    /// `Epoch(0)` before the first; if another has started since, the command fails as retryable.
+    /// of the open epoch. `expected_epoch` is the last epoch that the writer has read, or
+    /// `Epoch(0)` before the first; if another has started since, the command fails.
     Attach {
         writer: WriterId,
         token: u64,

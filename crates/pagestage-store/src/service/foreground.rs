@@ -114,10 +114,23 @@ impl Service {
                 writer,
                 token,
                 force,
+                expected_epoch,
             } => {
                 check_write_permission(role, database)?;
                 self.groups.place_database(database, deadline)?;
-                find_replica(database)?.attach_writer(writer, token, force, deadline)
+                find_replica(database)?.attach_writer(
+                    writer,
+                    token,
+                    force,
+                    expected_epoch,
+                    deadline,
+                )
+            }
+            Request::GetEpoch { database } => {
+                check_write_permission(role, database)?;
+                find_replica(database)?
+                    .get_epoch(deadline)
+                    .map(Response::Epoch)
             }
             Request::Heartbeat {
                 database,

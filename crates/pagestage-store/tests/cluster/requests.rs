@@ -94,7 +94,7 @@ fn unknown_databases_future_lsns_and_malformed_requests_are_refused() {
 
 #[test]
 fn a_second_writer_needs_force_and_fences_the_first() {
-    let cluster = TestCluster::start_with_config(3, |config| {
+    let mut cluster = TestCluster::start_with_config(3, |config| {
         config.replication.writer_lease = config.replication.writer_timeout
     });
     let mut writer = Writer::attach(&cluster, DATABASE);
@@ -102,7 +102,16 @@ fn a_second_writer_needs_force_and_fences_the_first() {
     let mut client = create_client(&cluster);
     assert_eq!(
         get_refusal(client.attach_writer(database, WriterId(2), false)),
-        StoreError::WriterActive { database, epoch }
+        StoreError::WriterActive {
+            database,
+            epoch,
+            writer: WriterId(1),
+            lease_ms: cluster
+                .get_config_mut(0)
+                .replication
+                .writer_lease
+                .as_millis() as u64,
+        }
     );
     assert_eq!(
         client.attach_writer(database, WriterId(2), true).unwrap(),
@@ -123,6 +132,46 @@ fn a_second_writer_needs_force_and_fences_the_first() {
         client.attach_writer(database, WriterId(2), false).unwrap(),
         (Epoch(3), Lsn(1))
     );
+}
+
+#[test]
+fn a_late_attach_changes_nothing_and_a_repeated_one_returns_its_epoch() {
+    let cluster = TestCluster::start(1);
+    let mut client = create_client(&cluster);
+    for force in [false, true] {
+        let expected_epoch = client.get_epoch(DATABASE).unwrap();
+        let request = client.prepare_attach(DATABASE, WriterId(1), force).unwrap();
+        let attached = client.send_attach(&request).unwrap();
+        assert_eq!(client.send_attach(&request).unwrap(), attached);
+        let (epoch, _) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+        assert_eq!(
+            get_refusal(client.send_attach(&request)),
+            StoreError::EpochChanged {
+                database: DATABASE,
+                expected_epoch,
+                epoch
+            }
+        );
+        client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+    }
+}
+
+#[test]
+fn an_attach_repeats_its_check_if_an_epoch_starts_after_it() {
+    let cluster = TestCluster::start(1);
+    let mut client = create_client(&cluster);
+    let mut other_epoch = None;
+    let check = |client: &mut pagestage_client::StoreClient| match other_epoch {
+        None => (client.attach_writer(DATABASE, WriterId(1), false))
+            .map(|(epoch, _)| other_epoch = Some(epoch)),
+        Some(_) => Err(pagestage_client::ClientError::Interrupted),
+    };
+    let result = client.attach_after_check(DATABASE, WriterId(1), |_| true, check);
+    assert!(matches!(
+        result,
+        Err(pagestage_client::ClientError::Interrupted)
+    ));
+    (client.send_heartbeat(DATABASE, other_epoch.unwrap(), Vec::new())).unwrap();
 }
 
 #[test]

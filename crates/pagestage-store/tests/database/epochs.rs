@@ -88,12 +88,14 @@ fn repeated_or_stale_epoch_commands_keep_the_open_epoch() {
     let mut replica = Replica::new();
     replica.attach_writer();
     let (stale_attach, current_attach) = (replica.log[0].clone(), replica.log[1].clone());
-    assert!(
-        replica
-            .apply_command(stale_attach)
-            .unwrap_err()
-            .is_retryable()
-    );
+    assert!(matches!(
+        replica.apply_command(stale_attach),
+        Err(StoreError::EpochChanged {
+            expected_epoch: Epoch(0),
+            epoch: Epoch(2),
+            ..
+        })
+    ));
     replica
         .apply_command(Command::EndEpoch { epoch: Epoch(1) })
         .unwrap();

@@ -31,9 +31,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::{LogAppender, StoreClient};
+use pagestage_client::{ClientError, LogAppender, StoreClient};
 use pagestage_fault::hit;
-use pagestage_proto::{AbortReason, BuildControl, Epoch, ReadPoint};
+use pagestage_proto::{AbortReason, BuildControl, Epoch, Lsn, ReadPoint, WriterId};
 use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex};
@@ -49,7 +49,7 @@ use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
 use crate::log::{LogClass, LogWriter, Reservation};
 use crate::node::Node;
-use crate::{Error, NodeConfig, Result};
+use crate::{Error, NodeConfig, Result, writer_id};
 
 /// How long [`Service::shutdown`] waits for the store to acknowledge the log.
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,6 +81,9 @@ pub(crate) struct Core {
 impl Service {
     /// Attaches to the store with a new epoch, rebuilds the catalog, empties the staging
     /// directories and admits processes. After an error, the same process may call it again.
+    ///
+    /// After a reboot, or in a copy of the data directory, it first waits for the previous
+    /// service's lease to expire, and fails if that service still runs.
     pub fn start(region: &Region, config: &NodeConfig) -> Result<Self> {
         Self::start_interruptible(region, config, || false)
     }
@@ -93,7 +96,33 @@ impl Service {
     ) -> Result<Self> {
         let mut client = StoreClient::new(&config.store)?;
         client.set_interrupt_check(is_interrupted);
-        let (core, epoch) = Core::recover(Node::attach(region, config)?, client)?;
+        Self::start_with_attach(region, config, client, |client, writer| {
+            let should_wait_for = |holder| writer_id::have_same_origin(holder, writer);
+            client.attach_after_check(config.database, writer, should_wait_for, |_| Ok(()))
+        })
+    }
+
+    /// Like [`Self::start`], for a host that decides from the store's contents whether it may
+    /// write. It takes an epoch only if none has started since `check` succeeded, and waits for
+    /// the lease of any other writer.
+    pub fn start_after_check<E: From<Error> + From<ClientError>>(
+        region: &Region,
+        config: &NodeConfig,
+        check: impl FnMut(&mut StoreClient) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let client = StoreClient::new(&config.store)?;
+        Self::start_with_attach(region, config, client, |client, writer| {
+            client.attach_after_check(config.database, writer, |_| true, check)
+        })
+    }
+
+    fn start_with_attach<E: From<Error>>(
+        region: &Region,
+        config: &NodeConfig,
+        client: StoreClient,
+        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(Epoch, Lsn), E>,
+    ) -> Result<Self, E> {
+        let (core, epoch) = Core::recover(Node::attach(region, config)?, client, attach)?;
         let exit_watch = ExitWatch::start(core.node.service_exit.clone()).map_err(|error| {
             Error::NodeStopped {
                 detail: format!("cannot register the service's exit flag: {error}"),
@@ -205,27 +234,33 @@ impl Core {
         self.client.lock().clone()
     }
 
-    fn recover(node: Node, mut client: StoreClient) -> Result<(Self, Epoch)> {
+    fn recover<E: From<Error>>(
+        node: Node,
+        mut client: StoreClient,
+        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(Epoch, Lsn), E>,
+    ) -> Result<(Self, Epoch), E> {
         let identity = ProcessIdentity::get_current();
         node.claim_service_role(
             identity
                 .map_err(|error| Error::from_io("read", Path::new("/proc/self/stat"), &error))?,
         )?;
-        let process = node.processes.register()?;
+        let process = node.processes.register().map_err(Error::from)?;
         let directories = NodeDirectories::open(&node.config)?;
 
         // The new epoch comes first. It aborts the earlier builds and fences their late commits,
         // so the catalog is final and no staged file is needed any more.
         let database = node.config.database;
-        let (epoch, last_lsn) = client.attach_writer(database, directories.writer_id, false)?;
+        let (epoch, last_lsn) = attach(&mut client, directories.writer_id)?;
         hit("manager.start.attached");
-        let (_, relations) = client.list_relations(
-            database,
-            ReadPoint::Writer {
-                epoch,
-                min_lsn: last_lsn,
-            },
-        )?;
+        let (_, relations) = client
+            .list_relations(
+                database,
+                ReadPoint::Writer {
+                    epoch,
+                    min_lsn: last_lsn,
+                },
+            )
+            .map_err(Error::from)?;
         let registry = Registry::rebuild(&node, &relations, last_lsn)?;
         hit("manager.start.catalog_rebuilt");
         directories.remove_segments()?;

@@ -69,6 +69,27 @@ fn second_service_is_refused_and_harms_no_build() {
 }
 
 #[test]
+fn copy_of_the_data_directory_starts_only_after_the_original_has_stopped() {
+    let mut node = TestNode::start(|_| {});
+    let build = node.stage_build(NUMBER, 5);
+    let copy = NodeConfig {
+        data_directory: node.config.data_directory.join("copy"),
+        ..node.config.clone()
+    };
+    std::fs::create_dir(&copy.data_directory).unwrap();
+    let [source, destination] =
+        [&node.config, &copy].map(|config| config.data_directory.join("writer-id"));
+    std::fs::copy(source, destination).unwrap();
+    assert_error!(
+        start_service(&copy),
+        Error::Store(StoreError::WriterActive { .. })
+    );
+    build.finish(|_| Ok(())).unwrap();
+    node.service.take().unwrap().shutdown().unwrap();
+    start_service(&copy).unwrap();
+}
+
+#[test]
 fn unknown_writer_id_version_is_refused_untouched() {
     let mut node = TestNode::start(|_| {});
     node.service.take().unwrap().shutdown().unwrap();
