@@ -29,7 +29,7 @@ impl ClusterDirectory {
 
     /// Attaches to the compute node that writes `database`, which must run on this machine.
     pub fn attach_compute_node(&self, database: DatabaseId) -> Result<Attachment> {
-        load_client_config(&self.path)?;
+        let cluster_id = load_client_config(&self.path)?.cluster_id;
         let config_path = self
             .path
             .join(Node::Compute(database.0 as usize).get_config_file_name());
@@ -40,6 +40,13 @@ impl ClusterDirectory {
         );
         let (config, _) = parse_compute_config(&ConfigFile::read(&config_path)?)?;
         let node = pagestage_compute::attach(&config.node_directory)?;
+        ensure!(
+            node.config().store.cluster_id == cluster_id,
+            "the compute node in {} belongs to cluster {}, but {} names cluster {cluster_id}",
+            config.node_directory.display(),
+            node.config().store.cluster_id,
+            self.path.display()
+        );
         ensure!(
             node.database() == database,
             "the compute node in {} writes database {}, not {database}",

@@ -269,3 +269,24 @@ fn export_outlasts_the_retention_period_of_a_replaced_relation() {
         .contains("was reclaimed")
     });
 }
+
+#[test]
+fn drop_and_import_refuse_the_compute_node_of_another_cluster() {
+    let (cluster, other_cluster) = (TestCluster::start(), TestCluster::create_with(|_| {}));
+    let pages = generate_pages(1, 3);
+    cluster.import_pages(7, &pages);
+    // Both clusters now name the same node directory.
+    let config_name = Node::Compute(0).get_config_file_name();
+    let mut config: toml::Table = toml::from_slice(&other_cluster.read_file(&config_name)).unwrap();
+    let node_directory = cluster.get_node_directory(Node::Compute(0));
+    config["node_directory"] = node_directory.to_str().unwrap().into();
+    other_cluster.write_file(&config_name, config.to_string());
+    other_cluster.write_file("input", generate_pages(2, 1));
+    for command in [
+        "relation drop --database 0 --relation 7",
+        "build import --database 0 --relation 7 --replace input",
+    ] {
+        (other_cluster.run_command(command)).assert_error(1, "belongs to cluster");
+    }
+    cluster.assert_contents(7, &pages);
+}
