@@ -1,6 +1,6 @@
 //! Writing back and discarding pages.
 
-use pagestage::{BlockNumber, Lsn, PAGE_SIZE, Page, Persistence, RelationId, Result};
+use pagestage::{BlockNumber, Error, Lsn, PAGE_SIZE, Page, Persistence, RelationId, Result};
 
 use crate::frame::{FrameRef, LockedFrame};
 use crate::pool::MAX_BATCH_PAGES;
@@ -192,8 +192,21 @@ impl<S: PageStorage> BufferPool<S> {
             frame.read_image(image);
         }
         pagestage_fault::hit("buffer.write_back.before_write");
-        self.storage
-            .write_pages(first, &Vec::from_iter(&images[..frames.len()]))?;
+        match (self.storage).write_pages(first, &Vec::from_iter(&images[..frames.len()])) {
+            // A truncation has removed the last pages. No later write of them could succeed.
+            Err(Error::BlockOutOfRange { block_count, .. })
+                if (block_count as usize) < first.block.0 as usize + frames.len() =>
+            {
+                let (kept_frames, removed_frames) =
+                    frames.split_at(block_count.saturating_sub(first.block.0) as usize);
+                removed_frames.iter().for_each(LockedFrame::clear);
+                return match kept_frames {
+                    [] => Ok(()),
+                    _ => self.write_back(kept_frames, images),
+                };
+            }
+            result => result?,
+        }
         pagestage_fault::hit("buffer.write_back.after_write");
         // S6: only now, so that the write is redone if it fails or this process is killed.
         frames.iter().for_each(LockedFrame::mark_clean);

@@ -416,7 +416,8 @@ impl LockedFrame<'_> {
         self.clear();
     }
 
-    fn clear(&self) {
+    /// Like [`Self::discard`], and keeps the lock.
+    pub(crate) fn clear(&self) {
         let frame = self.frame.header();
         let FrameState {
             version,

@@ -181,6 +181,29 @@ fn failed_eviction_keeps_the_page_dirty() {
 }
 
 #[test]
+fn dirty_page_of_a_removed_block_fails_no_checkpoint_or_eviction() {
+    for is_checkpoint in [true, false] {
+        let pool = create_pool(4);
+        for block in 98..102 {
+            pool.write_page(get_page_id(block), &encode_page(1))
+                .unwrap();
+        }
+        pool.storage().block_count.store(100, SeqCst);
+        if is_checkpoint {
+            pool.run_checkpoint().unwrap();
+        } else {
+            for block in 0..32 {
+                (pool.write_page(get_building_page_id(block), &encode_page(2))).unwrap();
+            }
+        }
+        pool.storage().block_count.store(BLOCK_COUNT, SeqCst);
+        let values = [98, 99, 100, 101].map(|block| read_value(&pool, get_page_id(block)));
+        assert_eq!(values, [1, 1, 0, 0]);
+        assert_eq!(pool.storage().read_value(get_page_id(99)), 1);
+    }
+}
+
+#[test]
 fn block_past_the_end_is_refused_and_not_cached() {
     let pool = create_pool(2);
     for block in [BLOCK_COUNT, BLOCK_COUNT, u32::MAX] {

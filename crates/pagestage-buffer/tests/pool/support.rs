@@ -47,6 +47,8 @@ pub struct MemoryStorage {
     pub is_refusing: AtomicBool,
     pub has_queries: AtomicBool,
     pub is_overlapped: AtomicBool,
+    /// The size of both relations for this process.
+    pub block_count: AtomicU32,
     pages: SharedBytes,
 }
 
@@ -58,12 +60,13 @@ impl MemoryStorage {
             fork,
             block,
         } = first;
-        if block.0 as usize + page_count > BLOCK_COUNT as usize {
+        let block_count = self.block_count.load(SeqCst);
+        if block.0 as usize + page_count > block_count as usize {
             return Err(Error::BlockOutOfRange {
                 relation,
                 fork,
                 block,
-                block_count: BLOCK_COUNT,
+                block_count,
             });
         }
         Ok(
@@ -111,7 +114,7 @@ impl PageStorage for MemoryStorage {
     }
 
     fn get_block_count(&self, _: RelationId, _: Fork) -> Result<u32> {
-        Ok(BLOCK_COUNT)
+        Ok(self.block_count.load(SeqCst))
     }
 
     fn get_persistence(&self, relation: RelationId) -> Result<Persistence> {
@@ -195,6 +198,7 @@ impl TestLayout {
             is_refusing: false.into(),
             has_queries: false.into(),
             is_overlapped: false.into(),
+            block_count: BLOCK_COUNT.into(),
             pages: region.view(self.pages),
         };
         BufferPool::attach(
