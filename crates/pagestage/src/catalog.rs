@@ -17,7 +17,7 @@ use crate::{Persistence, RelationDescriptor};
 pub const MAX_BLOCK_COUNT: u32 = u32::MAX - 1;
 
 /// Position of an entry in the catalog, and of its fence in the fence table.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct CatalogIndex(pub u32);
 
 shared_struct! {

@@ -43,6 +43,7 @@ pub const SERVICE_FAULT_POINTS: &[&str] = &[
     "manager.start.catalog_rebuilt",
     "manager.start.segment_unlinked",
     "manager.start.staging_emptied",
+    "manager.request.admitted",
     "manager.staging.disk_full",
     "manager.begin.registered",
     "manager.build.uploaded_early",

@@ -87,6 +87,8 @@ shared_struct! {
         /// The `ProcessId` of a caller whose request is unanswered, or zero.
         caller: AtomicU32,
         is_cancelled: AtomicU32,
+        /// Whether the handler is between its check that the caller lives and the end of a change.
+        is_applying: AtomicU32,
         /// Whether a service thread waits on `changed`.
         has_handler: AtomicU32,
         message_size: AtomicU32,
@@ -94,7 +96,7 @@ shared_struct! {
     }
 }
 
-const _: () = assert!(size_of::<MailboxHeader>() == 20);
+const _: () = assert!(size_of::<MailboxHeader>() == 24);
 
 /// One mailbox per process slot.
 pub(crate) struct Mailboxes {
@@ -102,6 +104,8 @@ pub(crate) struct Mailboxes {
     pub messages: SharedBytes,
     /// Notified when a mailbox may have a request and no handler.
     pub handler_needed: Shared<Event>,
+    /// The number of mailboxes with `is_applying`, which spares other calls a search.
+    pub applying_count: Shared<CacheAligned<AtomicU32>>,
 }
 
 impl Mailboxes {
@@ -116,6 +120,17 @@ impl Mailboxes {
         self.headers
             .iter()
             .for_each(|header| header.changed.notify_all());
+    }
+
+    /// Returns whether the service is applying a request whose caller satisfies `is_selected`.
+    #[inline]
+    pub fn is_applying_for(&self, is_selected: impl Fn(ProcessId) -> bool) -> bool {
+        self.applying_count.load(SeqCst) != 0
+            && (0..self.headers.len()).any(|index| {
+                let mailbox = self.get_mailbox(index);
+                mailbox.header.is_applying.load(SeqCst) != 0
+                    && mailbox.get_caller().is_some_and(&is_selected)
+            })
     }
 
     pub fn get_mailbox(&self, slot_index: usize) -> Mailbox<'_> {
@@ -137,7 +152,23 @@ pub(crate) struct Mailbox<'a> {
     capacity: usize,
 }
 
-impl Mailbox<'_> {
+/// Announces to [`Mailboxes::is_applying_for`] that a request is being applied, until it is dropped.
+pub(crate) struct ChangeGuard<'a>(Mailbox<'a>);
+
+impl Drop for ChangeGuard<'_> {
+    fn drop(&mut self) {
+        self.0.header.is_applying.store(0, SeqCst);
+        self.0.table.applying_count.fetch_sub(1, SeqCst);
+    }
+}
+
+impl<'a> Mailbox<'a> {
+    pub fn announce_change(self) -> ChangeGuard<'a> {
+        self.table.applying_count.fetch_add(1, SeqCst);
+        self.header.is_applying.store(1, SeqCst);
+        ChangeGuard(self)
+    }
+
     pub fn send_request(self, caller: ProcessId, request: &Request) {
         self.write_message(&pagestage_proto::encode(request));
         self.header.is_cancelled.store(0, SeqCst);

@@ -27,7 +27,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 10,
+    version: 11,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -170,6 +170,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let (pins, pin_limit) = (layout.add_slice(pin_count), layout.add());
     let page_lsns = layout.add_slice(limits.page_lsn_buckets as usize);
     let (mailbox_headers, handler_needed) = (layout.add_slice(slot_count), layout.add());
+    let applying_count = layout.add();
     let messages = layout.add_bytes(slot_count * Mailboxes::compute_message_capacity(pin_count));
     let (rows, fence_holds) = (
         layout.add_slice(slot_count + 1),
@@ -206,6 +207,7 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
             headers: region.view(mailbox_headers),
             messages: region.view(messages),
             handler_needed: region.view(handler_needed),
+            applying_count: region.view(applying_count),
         },
         statistics: view_statistics(region),
         page_cache: view_page_cache(region, view_statistics(region)),

@@ -3,6 +3,7 @@
 //! A publish has one [`PublishControl`]. Its [`Uploader`] sends pages as extents, and its
 //! [`CreditPacer`] paces the pages that go through the log.
 
+mod budget;
 mod chunks;
 mod codec_choice;
 mod config;
@@ -15,6 +16,7 @@ mod pool;
 mod transfer;
 mod uploader;
 
+pub use budget::get_descriptor_limit;
 pub use chunks::{receive_chunks, send_chunks};
 pub use config::{Replication, UploadConfig};
 pub use control::PublishControl;

@@ -9,6 +9,7 @@ use pagestage_proto::{StoreMember, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 use parking_lot::Mutex;
 
+use super::budget::IdlePermit;
 use super::{BulkError, CANCELLATION_CHECK_INTERVAL, receive_chunks};
 
 /// Age at which [`BulkPool::close_idle_connections`] closes a connection.
@@ -19,10 +20,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub struct BulkPool {
     connector: Connector,
-    /// With the time of their last use.
-    idle_connections: Mutex<HashMap<StoreNodeId, Vec<(Connection, Instant)>>>,
+    idle_connections: Mutex<HashMap<StoreNodeId, Vec<IdleConnection>>>,
     is_closed: AtomicBool,
 }
+
+/// A connection with the time of its last use.
+type IdleConnection = (Connection, Instant, IdlePermit);
 
 /// A request of [`BulkPool::call_all`].
 enum Call {
@@ -48,7 +51,7 @@ impl BulkPool {
     /// Releases the descriptors that a past peak of concurrent requests left open.
     pub fn close_idle_connections(&self) {
         for connections in self.idle_connections.lock().values_mut() {
-            connections.retain(|(_, last_use)| last_use.elapsed() < IDLE_TIMEOUT);
+            connections.retain(|(_, last_use, _)| last_use.elapsed() < IDLE_TIMEOUT);
         }
     }
 
@@ -133,19 +136,18 @@ impl BulkPool {
         Ok(connection)
     }
 
-    /// Keeps `connection`, which has no request in flight, for reuse.
+    /// Keeps `connection`, which has no request in flight, for reuse if the process's budget allows.
     pub(super) fn release_connection(&self, node: StoreNodeId, connection: Connection) {
-        let mut idle_connections = self.idle_connections.lock();
-        idle_connections
-            .entry(node)
-            .or_default()
-            .push((connection, Instant::now()));
+        if let Some(permit) = IdlePermit::try_acquire() {
+            let mut idle_connections = self.idle_connections.lock();
+            (idle_connections.entry(node).or_default()).push((connection, Instant::now(), permit));
+        }
     }
 
     /// Skips the connections that the node has closed, so that its restart fails no later request.
     fn take_idle_connection(&self, node: StoreNodeId) -> Option<Connection> {
         loop {
-            let (mut connection, _) = self.idle_connections.lock().get_mut(&node)?.pop()?;
+            let (mut connection, ..) = self.idle_connections.lock().get_mut(&node)?.pop()?;
             if let Ok(None) = connection.try_receive::<BulkResult>() {
                 return Some(connection);
             }

@@ -13,6 +13,7 @@ use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
 use pagestage_transport::{Connection, TransportError, wait_readable};
 
+use super::budget::TransferPermit;
 use super::control::REPORTED_CREDIT_WAIT;
 use super::placement::{Exclusions, NodeLease, NodeSelector};
 use super::{
@@ -99,7 +100,13 @@ impl<'a> Transfer<'a> {
         refresh_membership: impl Fn(),
     ) -> Result<&[StoreNodeId], UploadError> {
         self.exclusions.failed_nodes.clear();
-        let mut guard = self.control.begin_transfer();
+        let control = self.control;
+        // A paused publish holds no permit.
+        let begin_transfer = || {
+            let guard = control.begin_transfer();
+            TransferPermit::acquire(control).map(|permit| (guard, permit))
+        };
+        let mut guard = begin_transfer()?;
         loop {
             self.control.check_not_cancelled()?;
             let must_pause =
@@ -112,7 +119,7 @@ impl<'a> Transfer<'a> {
                     return Ok(&self.holders);
                 }
                 drop(guard);
-                guard = self.control.begin_transfer();
+                guard = begin_transfer()?;
                 continue;
             }
             if (self.pending_copies.iter()).any(|copy| copy.wait_time >= RESPONSE_TIMEOUT) {

@@ -16,6 +16,7 @@ use pagestage_proto::{
 use pagestage_scheduler::{Work, lower_thread_priority, yield_cpu_if_due};
 use parking_lot::Mutex;
 
+use super::budget::TransferPermit;
 use super::codec_choice::CodecSelector;
 use super::control::StoreBackoff;
 use super::placement::NodeSelector;
@@ -173,9 +174,11 @@ impl Uploader {
             encoder.set_codec(self.codec_selector.choose_codec(has_backlog));
             let mut writer =
                 encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
+            let permit = TransferPermit::acquire(&self.control)?;
             let compression_time =
                 encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
                     .map_err(UploadError::Source)?;
+            drop(permit);
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 

@@ -190,9 +190,7 @@ impl Attachment {
             let created = handles.get_file(access, &run, OpenMode::Create);
             let file = created.map_err(|error| access.report_io_error("create", &run, &error))?;
             // A process that outlived its service may have created the file after restart cleanup.
-            if run.file_offset == 0
-                && let Err(error) = self.node.check_service()
-            {
+            if let Err(error) = self.node.check_service() {
                 let _ = std::fs::remove_file(segments.get_path(access.relation, &run));
                 return Err(error);
             }

@@ -22,12 +22,14 @@ pub use self::read_only::{
     OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService, ReadOnlyStatistics, Replayer,
 };
 use self::remote::RemoteReader;
+use crate::backoff::Backoff;
 use crate::cache::CachedRelation;
 use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::mailbox::{Request, Response};
 use crate::node::{Node, WAIT_SLICE};
 use crate::page_cache::CacheHandle;
+use crate::staging::file_cache::is_descriptor_limit;
 use crate::staging::handles::HandleCache;
 use crate::state::State;
 use crate::statistics::Statistic;
@@ -61,9 +63,9 @@ struct Attachment {
     node: Node,
     process: ProcessHandle,
     /// Locked during a shared fence hold, of which a process slot can announce only one.
-    handles: Arc<Mutex<HandleCache>>,
+    handles: Mutex<HandleCache>,
     /// Its writes are made while `handles` is locked, so there is one at a time.
-    page_cache: Arc<CacheHandle>,
+    page_cache: CacheHandle,
     remote: Mutex<RemoteReader>,
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
@@ -96,21 +98,16 @@ impl StorageManager {
     pub fn attach(region: &Region, config: &NodeConfig) -> Result<Self> {
         let node = Node::attach(region, config)?;
         let interrupt = InterruptCheck::default();
-        let handles = Arc::new(Mutex::new(HandleCache::new(&node)));
+        let handles = Mutex::new(HandleCache::new(&node));
         let process = node.processes.register()?;
-        let page_cache = Arc::new(CacheHandle::new(
+        let page_cache = CacheHandle::new(
             &node.page_cache,
             process.id().slot_index(),
             config.limits.max_open_segments as usize,
-        ));
+        );
         let attachment = Attachment {
             process,
-            remote: Mutex::new(RemoteReader::new(
-                &node,
-                interrupt.clone(),
-                Arc::clone(&handles),
-                Arc::clone(&page_cache),
-            )?),
+            remote: Mutex::new(RemoteReader::new(&node, interrupt.clone())?),
             page_cache,
             handles,
             mailbox_lock: Mutex::default(),
@@ -237,6 +234,12 @@ impl Attachment {
         while !self.node.is_running() && !self.node.wait_for_admission(WAIT_SLICE) {
             self.check_wait()?;
         }
+        // F6: every call after a process's death sees the same outcome of its last request.
+        let mut backoff = Backoff::default();
+        while (self.node.mailboxes).is_applying_for(|caller| self.node.processes.is_dead(caller)) {
+            self.check_wait()?;
+            backoff.wait();
+        }
         Ok(())
     }
 
@@ -325,6 +328,7 @@ impl Attachment {
         mut operation: impl FnMut(&SharedFence<'_>, &mut HandleCache) -> Result<Attempt<T>>,
     ) -> Result<T> {
         check_fork(fork)?;
+        let mut backoff = Backoff::default();
         loop {
             let cached = self.resolve_relation(relation)?;
             after_lookup();
@@ -337,11 +341,17 @@ impl Attachment {
                         self.check_wait()
                     })?;
                 self.node.check_live(relation, fence.state)?;
-                operation(&fence, &mut handles)?
+                operation(&fence, &mut handles)
             };
             match attempt {
-                Attempt::Done(value) => return Ok(value),
-                Attempt::LogFull { page_count } => self.wait_for_log_capacity(page_count)?,
+                Ok(Attempt::Done(value)) => return Ok(value),
+                Ok(Attempt::LogFull { page_count }) => self.wait_for_log_capacity(page_count)?,
+                // S2: other threads of the process hold every descriptor.
+                Err(Error::Io { errno, .. }) if is_descriptor_limit(errno) => {
+                    self.check_wait()?;
+                    backoff.wait();
+                }
+                Err(error) => return Err(error),
             }
         }
     }

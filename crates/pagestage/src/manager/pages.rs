@@ -13,6 +13,7 @@ use crate::fence::SharedFence;
 use crate::log::LogClass;
 use crate::page_cache::ForkId;
 use crate::staging::file::OpenMode;
+use crate::staging::file_cache::is_descriptor_limit;
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{PageStatus, read_run, write_run};
 use crate::staging::page_table::PageWord;
@@ -47,7 +48,7 @@ impl StorageManager {
                 State::LocalFailed { .. } => {
                     inner.add_statistic(Statistic::DiscardedPageWrites, pages.len())
                 }
-                _ => inner.write_staged(fence, handles, fork, blocks, pages),
+                _ => inner.write_staged(fence, handles, fork, blocks, pages)?,
             }
             Ok(Attempt::Done(()))
         });
@@ -190,6 +191,7 @@ impl Attachment {
         Ok(Attempt::Done(()))
     }
 
+    /// Fails only at the descriptor limit.
     #[inline]
     fn write_staged(
         &self,
@@ -198,7 +200,7 @@ impl Attachment {
         fork: Fork,
         blocks: Range<u32>,
         pages: &[&Page],
-    ) {
+    ) -> Result<()> {
         let table = self.node.get_page_table(fence.entry, fork);
         for run in self
             .node
@@ -210,16 +212,20 @@ impl Attachment {
                 .get_file(&fence.access, &run, OpenMode::Existing)
                 .and_then(|file| {
                     hit("manager.write.handle_opened");
-                    write_run(table, file, &run, &pages[indexes.clone()], &self.process)
+                    write_run(table, &file, &run, &pages[indexes.clone()], &self.process)
                 });
             if let Err(error) = result {
+                if is_descriptor_limit(error.raw_os_error()) {
+                    return Err(fence.access.report_io_error("open", &run, &error));
+                }
                 // P3: the builder gets the error. The evictor's page may be discarded from here on.
                 fence.access.report_write_error(&run, &error);
-                return self
-                    .add_statistic(Statistic::DiscardedPageWrites, pages.len() - indexes.start);
+                self.add_statistic(Statistic::DiscardedPageWrites, pages.len() - indexes.start);
+                break;
             }
             self.add_statistic(Statistic::StagedPageWrites, indexes.len());
         }
+        Ok(())
     }
 
     /// Passes each run of a staged relation to `visit_run`. For a permanent relation it returns
@@ -280,7 +286,7 @@ impl Attachment {
                 }
             };
             let read_images = |pages: &mut [&mut Page]| file.read_pages(pages, run.file_offset);
-            read_run(table, file, &run, pages, read_images, record_failure)
+            read_run(table, &file, &run, pages, read_images, record_failure)
                 .map_err(report_error)?;
             let Some((index, status)) = first_failure else {
                 return Ok(());

@@ -1,7 +1,6 @@
 //! Reads from the page store.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
@@ -11,14 +10,13 @@ use pagestage_proto::{
     RelationNumber, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::RequestKind;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
 use crate::Result;
 use crate::node::Node;
-use crate::page_cache::CacheHandle;
-use crate::staging::handles::HandleCache;
+use crate::staging::file_cache::DescriptorBudget;
 use crate::statistics::Statistic;
 
 /// Bounds the buffer of a scattered read.
@@ -39,22 +37,12 @@ pub(super) struct RemoteReader {
 }
 
 impl RemoteReader {
-    pub fn new(
-        node: &Node,
-        interrupt: InterruptCheck,
-        handles: Arc<Mutex<HandleCache>>,
-        page_cache: Arc<CacheHandle>,
-    ) -> Result<Self> {
+    pub fn new(node: &Node, interrupt: InterruptCheck) -> Result<Self> {
         let mut client = StoreClient::new(&node.config.store)?;
         client.set_name_resolver(node.store_addresses.clone());
         client.set_interrupt_check(move || interrupt.is_interrupted());
         // Cached handles may have taken every descriptor, and a read would then never connect.
-        client.set_descriptor_reclaimer(move || {
-            page_cache.close_oldest_file()
-                || handles
-                    .try_lock()
-                    .is_some_and(|mut handles| handles.close_oldest_handle())
-        });
+        client.set_descriptor_reclaimer(|| DescriptorBudget::get_current().release_descriptor());
         Ok(Self {
             client,
             map_stamp: 0,

@@ -2,18 +2,18 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::num::NonZeroUsize;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use lru::LruCache;
 use pagestage_fault::check_io;
 use pagestage_proto::{Generation, RelationId, RelationNumber};
 use rustix::fs::OFlags;
 
 use super::{ForkId, PageCache};
 use crate::staging::file::OpenMode;
+use crate::staging::file_cache::FileCache;
 use crate::staging::segment::{Run, SegmentNumber};
 
 /// Extension of a cache file. Cleanup deletes no other file.
@@ -66,14 +66,14 @@ impl PageCache {
 }
 
 pub(super) struct OpenFiles {
-    files: LruCache<(ForkId, SegmentNumber), File>,
+    files: FileCache<(ForkId, SegmentNumber), File>,
     observed_unlink_count: u32,
 }
 
 impl OpenFiles {
     pub fn new(capacity: usize) -> Self {
         Self {
-            files: LruCache::new(NonZeroUsize::new(capacity).unwrap_or(NonZeroUsize::MIN)),
+            files: FileCache::new(capacity),
             observed_unlink_count: 0,
         }
     }
@@ -85,9 +85,9 @@ impl OpenFiles {
         fork: ForkId,
         run: &Run,
         mode: OpenMode,
-    ) -> io::Result<&File> {
+    ) -> io::Result<Arc<File>> {
         self.close_unlinked_files(cache);
-        self.files.try_get_or_insert((fork, run.segment), || {
+        self.files.get_file((fork, run.segment), || {
             check_io("manager.page_cache.open")?;
             OpenOptions::new()
                 .custom_flags(OFlags::NOATIME.bits() as i32)
@@ -99,27 +99,14 @@ impl OpenFiles {
         })
     }
 
-    /// Returns whether a file was open.
-    pub fn close_oldest_file(&mut self) -> bool {
-        self.files.pop_lru().is_some()
-    }
-
     /// Other processes could not read what this one writes to a deleted or replaced file.
     #[inline]
     pub fn close_unlinked_files(&mut self, cache: &PageCache) {
         let unlink_count = cache.file_state.unlink_count.load(SeqCst);
         if unlink_count != self.observed_unlink_count {
             self.observed_unlink_count = unlink_count;
-            self.retain_linked_files();
-        }
-    }
-
-    #[cold]
-    fn retain_linked_files(&mut self) {
-        let is_linked = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
-        let unlinked = self.files.iter().filter(|(_, file)| !is_linked(file));
-        for key in Vec::from_iter(unlinked.map(|(key, _)| *key)) {
-            self.files.pop(&key);
+            (self.files)
+                .retain_files(|_, file| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0));
         }
     }
 }

@@ -12,7 +12,6 @@ use pagestage_fault::{Mutation, check_io, hit, is_mutated};
 use pagestage_proto::{Page, PageHash, hash_page};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::Errno;
 
 use super::admission::{Admission, Origin};
 use super::files::OpenFiles;
@@ -127,7 +126,7 @@ impl CacheHandle {
             for run in self.split_blocks(fork, blocks) {
                 if let Ok(file) = files.get_file(&self.cache, fork, &run, OpenMode::Existing) {
                     let length = NonZeroU64::new(run.count_bytes());
-                    let _ = fadvise(file, run.file_offset, length, Advice::WillNeed);
+                    let _ = fadvise(&file, run.file_offset, length, Advice::WillNeed);
                 }
             }
         }
@@ -155,11 +154,6 @@ impl CacheHandle {
             hit("manager.page_cache.write_invalidated");
         }
         PendingWrite { handle: self, fill }
-    }
-
-    /// Frees a descriptor for another use, and returns whether it could.
-    pub fn close_oldest_file(&self) -> bool {
-        (self.files.try_lock()).is_some_and(|mut files| files.close_oldest_file())
     }
 
     pub(super) fn close_unlinked_files(&self) {
@@ -329,16 +323,8 @@ impl CacheHandle {
         mode: OpenMode,
         access: impl FnOnce(&std::fs::File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut files = self.files.lock();
-        loop {
-            let error = match files.get_file(&self.cache, fork, run, mode) {
-                Ok(file) => return access(file),
-                Err(error) => error,
-            };
-            if Errno::from_io_error(&error) != Some(Errno::MFILE) || !files.close_oldest_file() {
-                return Err(error);
-            }
-        }
+        let file = self.files.lock().get_file(&self.cache, fork, run, mode)?;
+        access(&file)
     }
 
     #[inline]

@@ -263,7 +263,7 @@ impl<'a> Reclaimer<'a> {
         for run in runs {
             hit("manager.page_cache.page_evicted");
             if let Ok(file) = self.files.get_file(cache, fork, &run, OpenMode::Existing) {
-                punch_hole(file, run.file_offset, run.count_bytes());
+                punch_hole(&file, run.file_offset, run.count_bytes());
             }
         }
     }

@@ -216,7 +216,6 @@ fn blocks_of_an_unfinished_write_are_not_cached_until_its_process_is_released() 
 #[test]
 fn outdated_deleted_or_truncated_file_is_a_miss_and_is_filled_again() {
     let test = TestCache::new(1024);
-    let reader = CacheHandle::new(&test.cache, 1, 4);
     let open_file = |path: &Path| OpenOptions::new().write(true).open(path).unwrap();
     let damages: [&dyn Fn(&Path); 3] = [
         &|path| (open_file(path).write_all_at(&create_page(TABLE, 0, 1), 0)).unwrap(),
@@ -226,7 +225,7 @@ fn outdated_deleted_or_truncated_file_is_a_miss_and_is_filled_again() {
     for (index, damage) in damages.into_iter().enumerate() {
         write_page(&test.handle, TABLE, 0, 2);
         damage(&test.list_files()[0]);
-        while reader.close_oldest_file() {}
+        let reader = CacheHandle::new(&test.cache, 1, 4);
         assert_eq!(read_version(&reader, TABLE, 0), None);
         assert_eq!(test.get_statistics().page_cache_errors, index as u64 + 1);
         write_page(&test.handle, TABLE, 0, 3);

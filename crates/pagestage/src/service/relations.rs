@@ -39,6 +39,7 @@ impl Core {
         let reservation = self.reserve_record(caller, persistence)?;
         let mut registry = self.registry.lock();
         self.check_number_available(number, false)?;
+        let _change = caller.begin_change()?;
         let (index, descriptor) =
             registry.allocate_relation(&self.node, number, persistence, visibility)?;
         let relation = descriptor.relation;
@@ -82,11 +83,12 @@ impl Core {
         let registry = self.registry.lock();
         // Found again under the lock: another request may have dropped or replaced it meanwhile.
         let (index, persistence) = self.find_built(relation)?;
+        let change = caller.begin_change()?;
         if let Some(mut reservation) = reservation {
             reservation.append(&Record::DropRelation { relation });
         }
         self.node.catalog.get_entry(index).state.mark_dropped();
-        drop(registry);
+        drop((change, registry));
         hit("manager.drop.marked");
         if persistence == Persistence::LocalOnly {
             self.run_or_defer([CleanupStep::DeleteFiles { relation, index }]);
@@ -103,6 +105,7 @@ impl Core {
         let _registry = self.registry.lock();
         let entry = self.node.catalog.get_entry(self.find_built(relation)?.0);
         if entry.get_visibility() == Visibility::Provisional {
+            let _change = caller.begin_change()?;
             reservation.append(&Record::ExposeRelation { relation });
             entry.set_visibility(Visibility::Public);
         }
@@ -134,6 +137,7 @@ impl Core {
                 Err(blocked) => caller.check_wait().map(|()| attempts.back_off(blocked))?,
             }
         };
+        let change = caller.begin_change()?;
         // No extension is pending: recovery resolves one before it releases the extender's hold.
         let entry = self.node.catalog.get_entry(index);
         let (state, removed_blocks) = (
@@ -170,7 +174,7 @@ impl Core {
             }
         }
         entry.set_size(fork, Some(block_count));
-        drop((fence, truncated_size));
+        drop((change, fence, truncated_size));
         if let Some(shrink) = shrink {
             shrink.free_disk_space();
         }

@@ -1,7 +1,6 @@
 //! The publisher's view of a staged relation: verified reads, dirty marks, and the digest (R3).
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrayvec::ArrayVec;
@@ -11,10 +10,12 @@ use parking_lot::Mutex;
 
 use super::BuildContext;
 use crate::Result;
+use crate::backoff::Backoff;
 use crate::fence::SegmentAccess;
 use crate::node::Node;
 use crate::staging::direct::try_read_evicted;
 use crate::staging::file::OpenMode;
+use crate::staging::file_cache::is_descriptor_limit;
 use crate::staging::handles::HandleCache;
 use crate::staging::io::{PageStatus, read_run};
 use crate::staging::page_table::PageTable;
@@ -133,12 +134,17 @@ impl<'a> RelationSource<'a> {
         pages: &mut [Page],
     ) -> Result<ArrayVec<PageStatus, MAX_RUN_BLOCKS>> {
         let report_error = |error| self.access.report_io_error("read", run, &error);
-        let file = self
-            .handles
-            .lock()
-            .get_file(&self.access, run, OpenMode::Existing)
-            .map(Arc::clone);
-        let file = file.map_err(report_error)?;
+        let mut backoff = Backoff::default();
+        let file = loop {
+            let result = (self.handles.lock()).get_file(&self.access, run, OpenMode::Existing);
+            match result {
+                Err(error) if is_descriptor_limit(error.raw_os_error()) => {
+                    self.build.check_running(self.access.node)?;
+                    backoff.wait();
+                }
+                result => break result.map_err(report_error)?,
+            }
+        };
         let table = self.get_page_table(run.fork);
         // Cleared before the read: a write that the read misses marks the page afterwards.
         run.blocks

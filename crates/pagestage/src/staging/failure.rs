@@ -4,6 +4,7 @@ use std::io;
 
 use pagestage_proto::{AbortReason, BlockNumber, Fork};
 
+use super::file_cache::is_descriptor_limit;
 use super::segment::Run;
 use crate::Error;
 use crate::fence::SegmentAccess;
@@ -21,7 +22,8 @@ impl SegmentAccess<'_> {
         self.report_io_error("write", run, error);
     }
 
-    /// Aborts a build. A local-only relation has lost nothing, and stays usable.
+    /// Aborts a build, except at the descriptor limit, where the caller retries (S2). A local-only
+    /// relation has lost nothing, and stays usable.
     #[cold]
     pub fn report_io_error(&self, operation: &str, run: &Run, error: &io::Error) -> Error {
         let reason = match error.kind() {
@@ -33,6 +35,9 @@ impl SegmentAccess<'_> {
             &self.node.segments.get_path(self.relation, run),
             error,
         );
+        if is_descriptor_limit(error.raw_os_error()) {
+            return cause;
+        }
         self.abort_build(reason, error.raw_os_error(), cause)
     }
 

@@ -3,6 +3,7 @@
 pub(crate) mod direct;
 mod failure;
 pub(crate) mod file;
+pub(crate) mod file_cache;
 pub(crate) mod handles;
 pub(crate) mod io;
 pub(crate) mod page_table;

@@ -1,5 +1,6 @@
 //! Pauses, kills and outages that must cost neither the epoch nor the build.
 
+use bytesize::ByteSize;
 use pagestage_proto::{StoreError, WaitReason};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -183,4 +184,80 @@ fn pause_during_a_fenced_pass_admits_evictions_and_loses_none() {
     set_paused(false);
     finisher.thread.join().unwrap().unwrap();
     assert_eq!(node.read_published(NUMBER, MAIN).unwrap(), [2; 100]);
+}
+
+/// Returns a node whose children truncate its relation from 4 blocks to 2.
+fn start_with_truncating_children() -> (ProcessTest, Faults, TestNode, RelationId, String) {
+    let processes = ProcessTest::start(1 << 30, |region, argument| {
+        let (config, relation) = serde_json::from_str(argument).unwrap();
+        let manager = StorageManager::attach(region, &config).unwrap();
+        manager.truncate(relation, MAIN, 2).unwrap();
+    });
+    let faults = Faults::acquire();
+    let mut node = TestNode::start(|_| {});
+    node.restart_in_region(&processes.region);
+    let report = node.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+    let argument = serde_json::to_string(&(&node.config, report.relation)).unwrap();
+    (processes, faults, node, report.relation, argument)
+}
+
+#[test]
+fn waiting_truncation_of_a_killed_process_is_refused() {
+    let (processes, faults, node, relation, argument) = start_with_truncating_children();
+    let evictor = node.attach();
+    let writer = faults.run_until("manager.write.state_rechecked", move || {
+        write_pages(&evictor, relation, 0..1, 1)
+    });
+    let truncation = faults.arm_once("manager.fence.timed_out", Action::Pause);
+    let child = processes.spawn_child(&argument);
+    truncation.wait_for_hit(TIMEOUT).unwrap();
+    child.kill();
+    writer.run_to_end().unwrap();
+    write_pages(&node.manager, relation, 3..4, 2).unwrap();
+    drop(truncation);
+    wait_until(|| {
+        (node.manager.get_statistics().recovered_processes == 1)
+            .then_some(())
+            .ok_or("the request has not ended")
+    });
+    node.manager.flush_log().unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1, 1, 1, 2]));
+}
+
+#[test]
+fn calls_wait_for_the_admitted_truncation_of_a_killed_process() {
+    let (processes, faults, node, relation, argument) = start_with_truncating_children();
+    let truncation = faults.arm_once("manager.request.admitted", Action::Pause);
+    let child = processes.spawn_child(&argument);
+    truncation.wait_for_hit(TIMEOUT).unwrap();
+    let interrupted = node.attach();
+    interrupted.set_interrupt_callback(|| true);
+    assert_eq!(interrupted.get_block_count(relation, MAIN), Ok(4));
+    child.kill();
+    assert_error!(
+        interrupted.get_block_count(relation, MAIN),
+        Error::Interrupted
+    );
+    assert_error!(interrupted.lookup_relation(NUMBER), Error::Interrupted);
+    drop(truncation);
+    assert_eq!(node.manager.get_block_count(relation, MAIN), Ok(2));
+}
+
+#[test]
+fn worker_that_outlives_its_service_leaves_no_segment() {
+    let faults = Faults::acquire();
+    let mut node = TestNode::start(|config| config.staging.segment_size = ByteSize::gib(1));
+    let relation = node
+        .manager
+        .create(NUMBER, RelationKind::LocalOnly)
+        .unwrap();
+    node.manager.zero_extend(relation, MAIN, 1).unwrap();
+    // Its first open is for blocks in the middle of the segment.
+    let worker = node.attach();
+    let extension = faults.run_until("manager.segment.open", move || {
+        worker.zero_extend(relation, MAIN, 10_000)
+    });
+    node.restart();
+    assert_error!(extension.run_to_end(), Error::NodeStopped { .. });
+    assert_eq!(node.list_staged_files(), Vec::<std::path::PathBuf>::new());
 }
