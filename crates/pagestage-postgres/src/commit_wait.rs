@@ -1,7 +1,4 @@
-//! Makes a commit wait until the store has its WAL (W2).
-//!
-//! REINDEX and concurrent index statements commit several times. The client learns only of the end
-//! of the statement, so only its last commit waits.
+//! Keeps a commit invisible, and WAL inside the server, until the store has that WAL (W2).
 
 use std::cell::Cell;
 use std::ffi::c_void;
@@ -14,18 +11,22 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
+use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{node, transaction};
+use crate::{service, transaction};
 
-/// After a cancel request, a commit still waits this long, and then ends the connection.
+/// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a commit that drops relations checks whether the store is full.
 const STORE_FULL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The delay after an error of a commit's wait, such as a failed attach.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+const WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_SYNC_REP;
+
 thread_local! {
-    /// The end of the current statement's last commit that has not waited.
-    static DEFERRED_END: Cell<Option<u64>> = const { Cell::new(None) };
     /// Whether [`flush_log`] has put off a flush in the current statement.
     static IS_FLUSH_DEFERRED: Cell<bool> = const { Cell::new(false) };
 }
@@ -35,8 +36,8 @@ pub fn register_callback() {
     unsafe { pg_sys::RegisterXactCallback(Some(complete_statement), std::ptr::null_mut()) };
 }
 
-/// Returns whether the current commit is inside a statement, which will commit again before the
-/// client gets its result.
+/// Returns whether the current commit is inside an index statement, which will commit again before
+/// the client gets its result.
 fn is_intermediate_commit() -> bool {
     // SAFETY: a portal exists while it is the active one.
     let portal = unsafe { pg_sys::ActivePortal.as_ref() };
@@ -59,29 +60,41 @@ pub fn flush_log(manager: &StorageManager) -> Result<()> {
     Ok(())
 }
 
-/// Runs the deferred waits. A statement's last transaction may write no commit record.
+/// Runs the deferred flush.
 #[pg_guard]
 unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument: *mut c_void) {
     match event {
-        XactEvent::XACT_EVENT_COMMIT if !is_intermediate_commit() => {
-            if let Some(end) = DEFERRED_END.take() {
-                wait_or_disconnect(end, &[]);
-            }
-            if IS_FLUSH_DEFERRED.take() {
-                transaction::finish_exposure(
-                    node::get_manager().and_then(|manager| flush_log(&manager)),
-                );
-            }
+        XactEvent::XACT_EVENT_COMMIT if !is_intermediate_commit() && IS_FLUSH_DEFERRED.take() => {
+            transaction::finish_exposure(
+                node::get_manager().and_then(|manager| flush_log(&manager)),
+            );
         }
-        XactEvent::XACT_EVENT_ABORT => {
-            DEFERRED_END.take();
-            IS_FLUSH_DEFERRED.take();
-        }
+        XactEvent::XACT_EVENT_ABORT => IS_FLUSH_DEFERRED.set(false),
         _ => {}
     }
 }
 
-/// Runs after the commit record has been flushed, so it cannot raise an error.
+/// Precedes every exit of WAL from the server, and of a result that depends on it. Returns `end`,
+/// or less if the service has stopped for a shutdown.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
+    let node = node::get_node();
+    loop {
+        match wait_until_stored(end) {
+            Ok(()) => return end,
+            Err(_) if node.has_flag(Flag::ShutdownCheckpointComplete) => {
+                return end.min(node.header.wal.get_stored_end());
+            }
+            Err(Error::Manager(pagestage::Error::Interrupted)) => {
+                pg_sys::check_for_interrupts!();
+            }
+            Err(error) => error.raise(),
+        }
+    }
+}
+
+/// Runs after the commit record has been flushed, so it cannot raise an error. Its return makes the
+/// transaction visible, so a cancel request or a timeout ends only the connection.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal(end: u64, is_commit: bool) {
     // SAFETY: reads a process-local flag.
@@ -93,31 +106,68 @@ pub unsafe extern "C-unwind" fn wait_for_wal(end: u64, is_commit: bool) {
     } else {
         Vec::new()
     };
-    let is_deferred = is_intermediate_commit()
-        && node::get_manager().is_ok_and(|manager| !manager.is_store_full());
-    DEFERRED_END.set(is_deferred.then_some(end));
-    if !is_deferred {
-        wait_or_disconnect(end, &dropped);
+    let wait = |timeout| interrupt::run_with_timeout(timeout, || retry_wait(end, &dropped));
+    if wait(interrupt::get_remaining_statement_time()).is_ok() {
+        return;
+    }
+    interrupt::run_without_cancel(|| {
+        if let Err(error) = wait(Some(CANCEL_TIMEOUT)) {
+            close_connection(error);
+            while wait(None).is_err() {}
+        }
+    });
+    interrupt::discard_pending_cancel();
+}
+
+/// Ends the client's connection now, and the process after its transaction.
+fn close_connection(error: Error) {
+    Err::<(), _>(error).or_warn(
+        "The transaction has committed locally, and becomes visible once the store has it. The \
+         connection ends without an acknowledgement.",
+    );
+    // SAFETY: writes process-local variables, as the server's wait for a standby does. The socket
+    // stays open until the process exits.
+    unsafe {
+        pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
+        (&raw mut pg_sys::ProcDiePending).write_volatile(1);
+        (&raw mut pg_sys::InterruptPending).write_volatile(1);
+        if let Some(port) = pg_sys::MyProcPort
+            .cast::<pg_sys::libpq::be::Port>()
+            .as_ref()
+        {
+            libc::shutdown(port.sock, libc::SHUT_RDWR);
+        }
     }
 }
 
-fn wait_or_disconnect(end: u64, dropped: &[RelationNumber]) {
-    let _event = WaitEvent::report(pg_sys::WaitEventIPC::WAIT_EVENT_SYNC_REP);
-    let mut result = wait_and_drop(end, dropped);
-    if matches!(result, Err(Error::Manager(pagestage::Error::Interrupted))) {
-        interrupt::discard_pending_cancel();
-        result = wait_with_timeout(end, Some(CANCEL_TIMEOUT));
-    }
-    if result.is_err() {
-        result.or_warn(
-            "The transaction has committed locally, but the store might not have it. The \
-             connection ends without an acknowledgement.",
-        );
-        // SAFETY: writes process-local variables, as the server's wait for a standby does.
-        unsafe {
-            pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
-            (&raw mut pg_sys::ProcDiePending).write_volatile(1);
-            (&raw mut pg_sys::InterruptPending).write_volatile(1);
+/// Fails only if it is interrupted. If the node has stopped, it resets the server, whose recovery
+/// decides whether the transaction has committed.
+fn retry_wait(end: u64, dropped: &[RelationNumber]) -> Result<()> {
+    let mut has_warned = false;
+    loop {
+        match wait_and_drop(end, dropped) {
+            result @ (Ok(()) | Err(Error::Manager(pagestage::Error::Interrupted))) => {
+                return result;
+            }
+            Err(error @ Error::Manager(pagestage::Error::NodeStopped { .. })) => {
+                log!("pagestage: the store might not have a commit: {error}");
+                service::reset_server_on_failure(1, 0.into());
+            }
+            result if !std::mem::replace(&mut has_warned, true) => {
+                result.or_warn("The commit repeats its wait for the store.");
+            }
+            Err(_) => {}
+        }
+        let events = pg_sys::WL_TIMEOUT | pg_sys::WL_POSTMASTER_DEATH;
+        let delay_ms = RETRY_DELAY.as_millis() as i64;
+        // SAFETY: a wait without `WL_LATCH_SET` needs no latch.
+        let event =
+            unsafe { pg_sys::WaitLatch(std::ptr::null_mut(), events as i32, delay_ms, WAIT_EVENT) };
+        if event as u32 & pg_sys::WL_POSTMASTER_DEATH != 0 {
+            service::reset_server_on_failure(1, 0.into());
+        }
+        if interrupt::is_interrupted() {
+            return Err(pagestage::Error::Interrupted.into());
         }
     }
 }
@@ -127,24 +177,28 @@ fn wait_or_disconnect(end: u64, dropped: &[RelationNumber]) {
 fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
     if !dropped.is_empty() {
         while !node::get_manager()?.is_store_full() {
-            match wait_with_timeout(end, Some(STORE_FULL_CHECK_INTERVAL)) {
-                Err(Error::StoreTimeout(_)) => {}
+            let timeout = Some(STORE_FULL_CHECK_INTERVAL);
+            match interrupt::run_with_timeout(timeout, || wait_until_stored(end)) {
+                Err(Error::StoreTimeout(_)) if !interrupt::is_interrupted() => {}
+                Err(Error::StoreTimeout(_)) => return Err(pagestage::Error::Interrupted.into()),
                 result => return result,
             }
         }
+        let _event = WaitEvent::report(WAIT_EVENT);
         for &number in dropped {
             resolve::drop_relation(number, Phase::Running)?;
         }
     }
-    wait_with_timeout(end, None)
+    wait_until_stored(end)
 }
 
-fn wait_with_timeout(end: u64, timeout: Option<Duration>) -> Result<()> {
-    let manager = node::get_manager()?;
-    interrupt::run_with_timeout(timeout, || {
-        node::get_node()
-            .header
-            .wal
-            .wait_until_durable(&manager, end)
-    })
+/// Needs no storage manager for WAL that is known to be stored, so it works after the service's exit.
+fn wait_until_stored(end: u64) -> Result<()> {
+    let progress = &node::get_node().header.wal;
+    if progress.get_stored_end() < end {
+        let manager = node::get_manager()?;
+        let _event = WaitEvent::report(WAIT_EVENT);
+        progress.wait_until_durable(&manager, end)?;
+    }
+    Ok(())
 }

@@ -1,15 +1,26 @@
 //! Reporting and cancellation of waits on the store.
 
 use std::cell::Cell;
+use std::ffi::c_int;
 use std::time::{Duration, Instant};
 
-use pgrx::pg_sys::WaitEventIO;
+use pgrx::pg_sys::{CommandTag, WaitEventIO};
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+    static IS_CANCEL_IGNORED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Values of `TimeoutId`, from `utils/timeout.h`.
+const STATEMENT_TIMEOUT: c_int = 3;
+const TRANSACTION_TIMEOUT: c_int = 8;
+
+unsafe extern "C" {
+    /// From `utils/timeout.h`. It raises no error.
+    fn get_timeout_finish_time(id: c_int) -> pg_sys::TimestampTz;
 }
 
 /// Shows an event in `pg_stat_activity.wait_event` until it is dropped.
@@ -53,33 +64,74 @@ pub fn is_interrupted() -> bool {
         ];
         pg_sys::CritSectionCount == 0 && flags.iter().any(|flag| flag.read_volatile() != 0)
     };
-    is_cancelled
+    (is_cancelled && !IS_CANCEL_IGNORED.get())
         || DEADLINE
             .get()
             .is_some_and(|deadline| Instant::now() >= deadline)
 }
 
-/// Runs `operation`, and interrupts its waits on the store after `timeout`.
-pub fn run_with_timeout<T>(
+/// Runs `operation`, whose waits on the store ignore cancel and termination requests. Those stay
+/// pending. It must not raise a server error.
+pub fn run_without_cancel(operation: impl FnOnce()) {
+    IS_CANCEL_IGNORED.set(true);
+    operation();
+    IS_CANCEL_IGNORED.set(false);
+}
+
+/// Runs `operation`, and interrupts its waits on the store after `timeout`. Calls can be nested.
+pub fn run_with_timeout<T, E: Into<Error>>(
     timeout: Option<Duration>,
-    operation: impl FnOnce() -> pagestage::Result<T>,
+    operation: impl FnOnce() -> Result<T, E>,
 ) -> Result<T> {
     let Some(timeout) = timeout else {
-        return Ok(operation()?);
+        return operation().map_err(Into::into);
     };
-    let deadline = Instant::now() + timeout;
-    DEADLINE.set(Some(deadline));
+    let (deadline, outer_deadline) = (Instant::now() + timeout, DEADLINE.get());
+    DEADLINE.set(Some(deadline.min(outer_deadline.unwrap_or(deadline))));
     let result = operation();
-    DEADLINE.set(None);
-    result.map_err(|error| match error {
-        pagestage::Error::Interrupted if Instant::now() >= deadline => Error::StoreTimeout(timeout),
-        error => error.into(),
+    DEADLINE.set(outer_deadline);
+    result.map_err(|error| match error.into() {
+        Error::Manager(pagestage::Error::Interrupted) if Instant::now() >= deadline => {
+            Error::StoreTimeout(timeout)
+        }
+        error => error,
     })
 }
 
-/// Discards a cancel request after a commit, as synchronous replication does. Otherwise the client
-/// would receive an error for a transaction that has committed.
+/// Returns the time until `statement_timeout` or `transaction_timeout` would expire. The server
+/// disables both before a commit, but keeps their finish times.
+pub fn get_remaining_statement_time() -> Option<Duration> {
+    // SAFETY: reads process-local variables and the clock.
+    unsafe {
+        let finish_time = [
+            (pg_sys::StatementTimeout, STATEMENT_TIMEOUT),
+            (pg_sys::TransactionTimeout, TRANSACTION_TIMEOUT),
+        ]
+        .into_iter()
+        .filter(|&(setting, _)| setting > 0)
+        .map(|(_, id)| get_timeout_finish_time(id))
+        // Otherwise it was not enabled for this statement, as in a background worker.
+        .filter(|&time| time > pg_sys::GetCurrentStatementStartTimestamp())
+        .min()?;
+        let remaining_us = (finish_time - pg_sys::GetCurrentTimestamp()).max(0);
+        Some(Duration::from_micros(remaining_us as u64))
+    }
+}
+
+/// Discards a cancel request after a statement's last commit, as synchronous replication does.
+/// Otherwise the client would receive an error for a statement that has committed. After a commit
+/// inside a statement, the request stays pending, and ends the rest of the statement.
 pub fn discard_pending_cancel() {
-    // SAFETY: writes a process-local flag.
-    unsafe { (&raw mut pg_sys::QueryCancelPending).write_volatile(0) };
+    // SAFETY: uses process-local variables. A portal exists while it is the active one.
+    unsafe {
+        let is_last_commit = pg_sys::ActivePortal.as_ref().is_none_or(|portal| {
+            matches!(
+                portal.commandTag,
+                CommandTag::CMDTAG_COMMIT_PREPARED | CommandTag::CMDTAG_ROLLBACK_PREPARED
+            )
+        });
+        if is_last_commit {
+            (&raw mut pg_sys::QueryCancelPending).write_volatile(0);
+        }
+    }
 }

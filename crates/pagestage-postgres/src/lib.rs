@@ -88,6 +88,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     intercept_redo: Some(redo::intercept_redo),
     wal_written: Some(wal_shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
+    wait_for_wal_copy: Some(commit_wait::wait_for_wal_copy),
     file_copy_logged: Some(base_copy::record_file_copy),
     get_received_wal: Some(standby::get_received_wal),
     begin_promotion: Some(standby::promotion::begin_promotion),

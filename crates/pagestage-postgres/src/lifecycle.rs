@@ -9,7 +9,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{admission, intent, standby, tablespace, unlogged, wal};
+use crate::{intent, standby, tablespace, unlogged, wal};
 
 /// Refuses archive recovery, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
@@ -123,7 +123,9 @@ fn record_checkpoint() -> Result<()> {
             node::get_node().header.wal.get_written_end()
         }
     };
-    admission::wait_for_wal(&manager)?;
+    // After a shutdown checkpoint, WAL senders and the archiver rely on the end of this wait.
+    let progress = &node::get_node().header.wal;
+    progress.wait_until_durable(&manager, progress.get_written_end())?;
     let state = RunState {
         checkpoint_lsn: manager.flush_log()?,
         checkpoint_wal_end: wal_end,

@@ -40,6 +40,8 @@ shared_struct! {
         required_end: AtomicU64,
         /// The end of the WAL in the node's log or the store.
         shipped_end: AtomicU64,
+        /// The end of the WAL that a wait has found in the store.
+        stored_end: AtomicU64,
         has_work: Event,
         has_shipped: Event,
         recent_batches: [Batch; RECENT_BATCH_COUNT],
@@ -61,6 +63,10 @@ impl WalProgress {
         self.shipped_end.load(SeqCst)
     }
 
+    pub fn get_stored_end(&self) -> u64 {
+        self.stored_end.load(SeqCst)
+    }
+
     /// Waits until all written WAL is in the node's log, so that the caller's next record follows it.
     pub fn wait_until_shipped(&self, manager: &StorageManager) -> pagestage::Result<()> {
         self.wait_for_position(manager, self.get_written_end())
@@ -73,7 +79,9 @@ impl WalProgress {
         let batches = (self.recent_batches.iter()).filter(|batch| batch.end.load(SeqCst) >= end);
         let lsn = batches.map(|batch| batch.lsn.load(SeqCst)).min();
         // Without a batch, the store had this WAL when the server started.
-        manager.flush_log_to(Lsn(lsn.unwrap_or(0)))
+        manager.flush_log_to(Lsn(lsn.unwrap_or(0)))?;
+        self.stored_end.fetch_max(end, SeqCst);
+        Ok(())
     }
 
     fn wait_for_position(&self, manager: &StorageManager, end: u64) -> pagestage::Result<()> {

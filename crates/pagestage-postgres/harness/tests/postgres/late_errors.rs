@@ -66,14 +66,17 @@ fn commit_prepared_completes_in_a_session_that_cannot_attach() -> Result<()> {
     session.run_script("SET synchronous_commit = local; COMMIT PREPARED 'drop'")?;
     let log = testbed.server.read_log();
     assert!(log.contains("The next checkpoint drops"), "{log}");
-    // A session that cannot wait for the store ends without an acknowledgement (W2).
-    let result = session.run_script("RESET synchronous_commit; COMMIT PREPARED 'synchronous'");
-    assert_fails_with(result, "connection closed");
+    // A session that cannot wait for the store neither acknowledges nor shows its commit (W2).
+    let script = "RESET synchronous_commit; COMMIT PREPARED 'synchronous'";
+    let commit = BackgroundScript::start_in(session, script)?;
     let mut session = testbed.connect()?;
-    assert_eq!(session.count_rows("pg_locks WHERE pid IS NULL")?, 0);
-    assert_eq!(testbed.server.count_resets(), 0);
+    wait_for_event(&mut session, &format!("pid = {pid}"), "SyncRep")?;
+    assert_eq!(session.count_rows("pg_class WHERE relname = 'other'")?, 1);
 
     drop(failure);
+    commit.join()?;
+    assert_eq!(session.count_rows("pg_locks WHERE pid IS NULL")?, 0);
+    assert_eq!(testbed.server.count_resets(), 0);
     session.run_statement("CHECKPOINT")?;
     testbed.check_consistency()
 }

@@ -26,6 +26,7 @@ mod stale_records;
 mod standbys;
 mod transactions;
 mod unlogged;
+mod unstored_wal;
 mod upgrades;
 mod wal_order;
 

@@ -91,42 +91,40 @@ fn cancelled_commit_that_created_a_relation_is_not_acknowledged_but_completes() 
     assert!(!session.query_value::<bool>(&format!("SELECT {is_visible}"))?);
     session.run_statement(&format!("SELECT pg_cancel_backend({})", creation.pid))?;
     assert!(creation.join().is_err());
-    wait_until(&mut session, is_visible)?;
+    assert!(!session.query_value::<bool>(&format!("SELECT {is_visible}"))?);
     testbed.cluster.up()?;
+    wait_until(&mut session, is_visible)?;
     session.run_statement("CHECKPOINT")?;
     testbed.check_consistency()
 }
 
 #[test]
-fn statement_that_commits_several_times_waits_for_the_store_at_its_end() -> Result<()> {
+fn statement_that_commits_several_times_waits_for_the_store_at_each_commit() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_script(
-        "SET default_tablespace = pg_default; CREATE TABLE local AS SELECT 1 AS id;
-         CREATE INDEX rebuilt ON local (id); CREATE INDEX dropped ON local (id)",
+        "SET default_tablespace = pg_default; CREATE TABLE first (id int); CREATE TABLE second (id int);
+         CREATE INDEX concurrent ON first (id); CREATE SCHEMA other;
+         CREATE INDEX plain ON second (id); ALTER TABLE second SET SCHEMA other",
     )?;
-    let old_oid: u32 = session.query_value("SELECT 'rebuilt'::regclass::oid")?;
+    let list_indexes = "SELECT oid, relname, relfilenode FROM pg_class WHERE relname ~ '^(concurrent|plain)' ORDER BY 1";
+    let indexes = session.query_text(list_indexes)?;
     testbed.cluster.kill_all_nodes()?;
     let mut scripts = Vec::new();
-    for (statement, condition) in [
-        (
-            "REINDEX INDEX CONCURRENTLY rebuilt",
-            format!("NOT EXISTS (SELECT FROM pg_class WHERE oid = {old_oid})"),
-        ),
-        (
-            "REINDEX SCHEMA public",
-            "NOT EXISTS (SELECT FROM pg_class WHERE relname = 'dropped' AND relfilenode = oid)"
-                .into(),
-        ),
+    for statement in [
+        "REINDEX INDEX CONCURRENTLY concurrent",
+        "REINDEX SCHEMA other",
     ] {
         let script = BackgroundScript::start(&testbed, statement)?;
         wait_for_event(&mut session, &format!("pid = {}", script.pid), "SyncRep")?;
-        assert!(session.query_value::<bool>(&format!("SELECT {condition}"))?);
+        assert_eq!(session.query_text(list_indexes)?, indexes);
         scripts.push(script);
     }
     assert!(scripts.iter().all(|script| !script.thread.is_finished()));
     testbed.cluster.up()?;
-    scripts.into_iter().try_for_each(BackgroundScript::join)
+    scripts.into_iter().try_for_each(BackgroundScript::join)?;
+    assert_ne!(session.query_text(list_indexes)?, indexes);
+    Ok(())
 }
 
 #[test]
@@ -195,6 +193,7 @@ fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
     }
     testbed.cluster.up()?;
     waiting.into_iter().try_for_each(|script| script?.join())?;
+    wait_until(&mut session, "EXISTS (SELECT FROM local WHERE id = 1)")?;
     assert_eq!(
         session.query_column::<i32>("SELECT id FROM local ORDER BY id")?,
         [0, 1, 2, 4, 4]
