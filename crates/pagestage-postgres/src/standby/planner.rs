@@ -1,7 +1,8 @@
 //! Keeps a snapshot of a standby from using an index that was built after it.
 //!
-//! A build omits the rows that no snapshot of the primary can see, and causes no recovery conflict.
-//! An older snapshot of a standby would miss them.
+//! The build of a new index omits the rows that no snapshot of the primary can see, and logs no
+//! recovery conflict. The server therefore cancels a scan of it with an older snapshot, which this
+//! module avoids by planning without the index.
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{IndexOptInfo, Oid, PlannerInfo, RelOptInfo, Snapshot, SysCacheIdentifier};
@@ -35,12 +36,7 @@ unsafe extern "C-unwind" fn remove_newer_indexes(
         for position in (0..(*(*relation).indexlist).length).rev() {
             let cell = (*(*relation).indexlist).elements.add(position as usize);
             let index = (*(*cell).ptr_value.cast::<IndexOptInfo>()).indexoid;
-            // REINDEX changes the first row, and a concurrent build the second.
-            let caches = [SysCacheIdentifier::RELOID, SysCacheIdentifier::INDEXRELID];
-            if caches
-                .iter()
-                .any(|&cache| is_row_newer(cache, index, horizon))
-            {
+            if is_index_newer(index, horizon) {
                 (*relation).indexlist =
                     pg_sys::list_delete_nth_cell((*relation).indexlist, position);
                 (*(*planner).glob).transientPlan = true;
@@ -74,18 +70,21 @@ fn get_horizon() -> Option<Horizon> {
         if !has_one_snapshot && (is_in_cursor || !pg_sys::ThereAreNoReadyPortals()) {
             return Some(Horizon::Cursor);
         }
-        (has_one_snapshot || !pg_sys::ActivePortal.is_null())
-            .then(|| Horizon::Snapshot(pg_sys::GetOldestSnapshot()))
+        // Parallel workers and fast-path calls have no portal either, but keep their snapshot.
+        let is_top_level = pg_sys::ActivePortal.is_null()
+            && pg_sys::ParallelWorkerNumber < 0
+            && !pg_sys::debug_query_string.is_null();
+        (has_one_snapshot || !is_top_level).then(|| Horizon::Snapshot(pg_sys::GetOldestSnapshot()))
     }
 }
 
 /// # Safety
 ///
-/// `cache` must have one OID key, and `horizon` must be current.
-unsafe fn is_row_newer(cache: SysCacheIdentifier::Type, index: Oid, horizon: Horizon) -> bool {
+/// `horizon` must be current.
+unsafe fn is_index_newer(index: Oid, horizon: Horizon) -> bool {
     // SAFETY: the row is valid until its release.
     unsafe {
-        let row = pg_sys::SearchSysCache1(cache as i32, index.into());
+        let row = pg_sys::SearchSysCache1(SysCacheIdentifier::INDEXRELID as i32, index.into());
         if row.is_null() {
             return false;
         }

@@ -2,13 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 
-use pagestage::{RelationId, Replayer};
-use pagestage_proto::{FORK_COUNT, Fork, Lsn, RelationNumber};
+use pagestage::{ReadOnlyNode, RelationId, Replayer};
+use pagestage_proto::{BlockNumber, FORK_COUNT, Fork, Lsn, RelationNumber};
 use pgrx::pg_sys;
 
 use crate::error::{Error, Result};
-use crate::relation;
 use crate::wal::Publication;
+use crate::{relation, tablespace};
 
 thread_local! {
     static REPLAYER: RefCell<Option<Replayer>> = const { RefCell::new(None) };
@@ -25,6 +25,7 @@ pub(super) fn begin_replay(replayer: Replayer, live_position: u64) {
 /// Ends the replay, and returns the relations whose buffers must be discarded.
 pub(super) fn promote_replayer(stored_position: u64) -> Result<Vec<RelationNumber>> {
     IS_LIVE.set(false);
+    cancel_old_snapshots();
     let mut replayer = REPLAYER.take().ok_or(Error::NotStandby)?;
     let (node, mut numbers) = (replayer.get_node().clone(), Vec::new());
     // A creation reaches the store before its WAL, so the primary has dropped what the store lacks.
@@ -35,8 +36,67 @@ pub(super) fn promote_replayer(stored_position: u64) -> Result<Vec<RelationNumbe
             numbers.push(number);
         }
     }
+    update_overlay_pages(&node)?;
     numbers.extend(replayer.promote(stored_position)?);
     Ok(numbers)
+}
+
+/// Cancels the snapshots that may not see every replayed commit.
+///
+/// The store's index pages have the previous primary's `LP_DEAD` hints, which are not in the WAL.
+/// After the promotion, insertions delete those entries without a conflict.
+fn cancel_old_snapshots() {
+    // SAFETY: only the startup process changes the transaction ID during recovery. A locator
+    // without a database selects all databases.
+    unsafe {
+        if pg_sys::standbyState == pg_sys::HotStandbyState::STANDBY_SNAPSHOT_READY {
+            let horizon = (*pg_sys::TransamVariables).latestCompletedXid.value as u32;
+            pg_sys::ResolveRecoveryConflictWithSnapshot(horizon.into(), false, Default::default());
+        }
+    }
+}
+
+/// Writes each dirty buffer whose page has an older version in the overlay.
+///
+/// That version could replace a newer one in the store. A standby that started with the newer one
+/// has not replayed the changes between them, and would lose them.
+fn update_overlay_pages(node: &ReadOnlyNode) -> Result<()> {
+    // SAFETY: the number of buffers is fixed at server start.
+    for index in 0..unsafe { pg_sys::NBuffers } {
+        // SAFETY: the index is valid. After redo, a buffer gets another tag only once it has been
+        // written, so an inconsistent copy does no harm.
+        let (tag, state) = unsafe {
+            let descriptor = &raw const (*pg_sys::BufferDescriptors.add(index as usize)).bufferdesc;
+            (
+                (&raw const (*descriptor).tag).read_volatile(),
+                (&raw const (*descriptor).state.value).read_volatile(),
+            )
+        };
+        if state & pg_sys::BM_DIRTY == 0 || !tablespace::is_owned(tag.spcOid) {
+            continue;
+        }
+        let locator = pg_sys::RelFileLocator {
+            spcOid: tag.spcOid,
+            dbOid: tag.dbOid,
+            relNumber: tag.relNumber,
+        };
+        let Some(descriptor) = node.lookup_relation(relation::get_number(locator)) else {
+            continue;
+        };
+        let (fork, block) = (Fork(tag.forkNum as u8), BlockNumber(tag.blockNum));
+        if node.has_overlay_page(descriptor.relation, fork, block)? {
+            let buffer = index + 1;
+            // SAFETY: the first call pins the buffer if it still has the page.
+            unsafe {
+                if pg_sys::ReadRecentBuffer(locator, tag.forkNum, tag.blockNum, buffer) {
+                    pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as i32);
+                    pg_sys::FlushOneBuffer(buffer);
+                    pg_sys::UnlockReleaseBuffer(buffer);
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn with_replayer<T>(operation: impl FnOnce(&mut Replayer) -> Result<T>) -> Result<T> {

@@ -386,3 +386,62 @@ fn promotion_continues_wal_that_ends_at_a_segment_or_inside_a_record() -> Result
     }
     Ok(())
 }
+
+#[test]
+fn second_promotion_keeps_changes_that_followed_an_overlay_page_of_the_first() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off\nfull_page_writes = off")?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(
+        "CREATE TABLE accounts WITH (fillfactor = 10) AS SELECT generate_series(1, 1000), 0 AS balance;
+         CREATE TABLE events (id int); CHECKPOINT",
+    )?;
+    let mut first = testbed.start_standby("first", "shared_buffers = 64MB")?;
+    primary.run_script("CHECKPOINT; UPDATE accounts SET balance = 1")?;
+    // The restartpoint writes this version to the overlay.
+    (first.wait_for_replay(&mut primary)?).run_statement("CHECKPOINT")?;
+    // The insertion evicts the next version to the store, where the second standby finds it.
+    primary.run_script(
+        "UPDATE accounts SET balance = 2; INSERT INTO events SELECT generate_series(1, 200000)",
+    )?;
+    let second = testbed.start_standby("second", "")?;
+    testbed.server.kill()?;
+    send_signal(first.find_process("checkpointer")?, Signal::SIGSTOP)?;
+    first.promote()?;
+    let overlay_path = first.get_data_directory().join("pagestage/overlay");
+    retry_until_ok(|| {
+        ensure!(
+            fs::metadata(&overlay_path)?.len() == 0,
+            "the overlay is not drained"
+        );
+        Ok(())
+    })?;
+    first.kill()?;
+    second.promote()?;
+    testbed.server = second;
+    testbed.connect()?.run_statement("CHECKPOINT")?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(
+        testbed
+            .connect()?
+            .count_rows("accounts WHERE balance = 2")?,
+        1000
+    );
+    testbed.check_consistency()
+}
+
+#[test]
+fn promotion_cancels_the_query_for_whose_lock_replay_already_waits() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = -1")?;
+    let mut blocker = standby.wait_for_replay(&mut primary)?;
+    blocker.run_script("BEGIN; LOCK items IN ACCESS SHARE MODE")?;
+    primary.run_statement("TRUNCATE items")?;
+    // Until `deadlock_timeout`, a timer ends the wait.
+    wait_until(
+        &mut standby.connect()?,
+        "EXISTS (SELECT FROM pg_locks WHERE waitstart < now() - interval '2s')",
+    )?;
+    standby.promote()?;
+    assert!(blocker.count_rows("items").is_err());
+    Ok(())
+}

@@ -1,5 +1,7 @@
 //! Hot standbys share the primary's pages (W4).
 
+mod old_snapshots;
+
 use std::fs;
 
 use pagestage_fault::{Action, Rule};
@@ -157,6 +159,11 @@ fn old_snapshot_keeps_its_rows_while_an_index_is_replaced() -> Result<()> {
         "DECLARE ids CURSOR FOR SELECT id FROM items WHERE id < 50000 ORDER BY id; MOVE 10 ids",
     )?;
     primary.run_script("REINDEX INDEX CONCURRENTLY items_id; CHECKPOINT")?;
+    wait_until(
+        &mut new,
+        "EXISTS (SELECT FROM pg_index WHERE NOT indislive)",
+    )?;
+    assert_eq!(old.count_rows("items WHERE id = 0")?, 1);
     assert_eq!(
         old.query_column::<i32>("FETCH ALL ids")?,
         Vec::from_iter(10..50_000)
@@ -263,6 +270,14 @@ fn cached_plan_does_not_rely_on_a_unique_index_that_was_dropped_before_the_snaps
          EXECUTE query; BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK items IN ACCESS SHARE MODE",
     )?;
     primary.run_script("DROP INDEX CONCURRENTLY items_id; INSERT INTO items VALUES (1, '')")?;
+    // Replay waits for the plans that can rely on the index, also if they have not locked it.
+    wait_until(
+        &mut standby.connect()?,
+        "EXISTS (SELECT FROM pg_locks WHERE relation = 'items'::regclass AND NOT granted)",
+    )?;
+    assert_eq!(session.query_value::<i64>("EXECUTE query")?, 2);
+    assert_eq!(session.count_rows("items WHERE id = 1")?, 1);
+    session.run_statement("COMMIT")?;
     standby.wait_for_replay(&mut primary)?;
     assert_eq!(session.query_value::<i64>("EXECUTE query")?, 3);
     Ok(())
@@ -422,5 +437,34 @@ fn checkpoint_during_drop_database_does_not_wait_for_a_cursor_of_the_standby() -
     command.join()?;
     assert_same_items(&standby, &mut primary)?;
     assert!(session.run_statement("MOVE 1 pinned").is_err());
+    Ok(())
+}
+
+/// Creates a logical slot in the database of `session`, which is of a standby.
+fn create_logical_slot(session: Session, primary: &mut Session) -> Result<()> {
+    let creation = BackgroundScript::start_in(
+        session,
+        "SELECT pg_create_logical_replication_slot('changes', 'pgoutput')",
+    )?;
+    retry_until_ok(|| {
+        primary.run_statement("SELECT pg_log_standby_snapshot()")?;
+        ensure!(creation.thread.is_finished(), "the slot is not ready");
+        Ok(())
+    })?;
+    creation.join()
+}
+
+#[test]
+fn receive_position_is_not_before_the_replay_position_after_a_segment_switch() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    let position: String = primary.query_value("SELECT pg_switch_wal()::text")?;
+    wait_until(
+        &mut session,
+        &format!("pg_last_wal_replay_lsn() >= '{position}'"),
+    )?;
+    let query = "SELECT pg_last_wal_replay_lsn() <= pg_last_wal_receive_lsn()";
+    assert!(session.query_value::<bool>(query)?);
     Ok(())
 }

@@ -22,6 +22,9 @@ impl Replayer {
     /// The host has fenced the previous writer, replayed all its changes, and started the
     /// [`crate::Service`]. The store has every change that ends at or before `position`. The result
     /// is that of [`Self::advance_base`].
+    ///
+    /// The host has also written each modified buffer for which [`ReadOnlyNode::has_overlay_page`]
+    /// is true. An older version in the overlay could replace a newer one in the store.
     pub fn promote(mut self, position: u64) -> Result<Vec<RelationNumber>> {
         let position = position.max(self.node.memory.header.base_position.load(SeqCst));
         self.forget_stored_changes(position);
@@ -91,6 +94,17 @@ impl ReadOnlyNode {
     #[inline]
     pub fn is_drained(&self) -> bool {
         self.memory.header.is_drained.load(SeqCst) != 0
+    }
+
+    /// Returns whether the overlay has a version of the page. A further write then needs no space.
+    pub fn has_overlay_page(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        block: BlockNumber,
+    ) -> Result<bool> {
+        let locked = self.lock_page(relation, fork, block)?;
+        Ok(locked.get_position().is_some())
     }
 
     /// Moves the overlay's pages among `blocks` to the storage manager. On a promoted node, it

@@ -1,0 +1,266 @@
+//! An old snapshot or logical slot of a standby gets the right answer or a recovery conflict.
+
+use super::*;
+
+const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+/// The free space of `entries` keeps the primary from pruning, which logs a conflict by itself.
+const CREATE_ENTRIES: &str = "
+    CREATE TABLE entries (id int, value int) WITH (fillfactor = 20);
+    INSERT INTO entries SELECT id, id FROM generate_series(1, 1000) AS id;
+    ALTER TABLE entries SET (fillfactor = 100)";
+
+const CREATE_UNSUMMARIZED_INDEX: &str = "
+    CREATE INDEX entries_value ON entries USING brin (value) WITH (pages_per_range = 1);
+    SELECT brin_desummarize_range('entries_value', block) FROM generate_series(0, 30) AS block";
+
+/// Counts the row with the ID 0 of `items`, through an index on `name` if the planner admits one.
+const CREATE_LOOKUP: &str = "
+    INSERT INTO items VALUES (0, 'deleted');
+    CREATE FUNCTION count_deleted() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE sql
+    SET enable_seqscan = off AS $$SELECT count(id) FROM items WHERE name = 'deleted'$$";
+
+/// Returns a standby that cancels a conflicting query at once, and sessions of both servers.
+fn start_with_entries(script: &str) -> Result<(Testbed, Session, Server, Session)> {
+    let testbed = Testbed::start("autovacuum = off\nwal_level = logical")?;
+    let mut primary = testbed.connect()?;
+    // The slot prevents the pruning of catalogs.
+    primary.run_statement("SELECT pg_create_logical_replication_slot('catalogs', 'pgoutput')")?;
+    primary.run_script(&format!("{CREATE_ENTRIES}; {script}"))?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = 0")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SET enable_seqscan = off")?;
+    Ok((testbed, primary, standby, session))
+}
+
+/// The cancellation of an idle transaction ends its session, so the evidence is in the log.
+fn assert_correct_or_cancelled(standby: &Server, result: Result<i64>, expected: i64) {
+    match result {
+        Ok(actual) => assert_eq!(actual, expected),
+        Err(error) => {
+            let is_cancelled = standby.read_log().contains("due to conflict with recovery");
+            assert!(is_cancelled, "{error:#}");
+        }
+    }
+}
+
+/// Runs `setup`, takes a snapshot on the standby, runs `change`, and then `query` in that snapshot.
+fn check_old_snapshot(setup: &str, change: &str, query: &str, expected: i64) -> Result<()> {
+    let (_testbed, mut primary, standby, mut session) = start_with_entries(setup)?;
+    session.run_script(BEGIN_SNAPSHOT)?;
+    primary.run_script(change)?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_correct_or_cancelled(&standby, session.query_value(query), expected);
+    Ok(())
+}
+
+#[test]
+fn cached_plan_that_waits_for_reindex_misses_no_row() -> Result<()> {
+    let (testbed, mut primary, standby, mut session) =
+        start_with_entries("CREATE INDEX entries_id ON entries (id)")?;
+    session.run_script(&format!(
+        "PREPARE query AS SELECT count(value) FROM entries WHERE id <= 200; EXECUTE query;
+         {BEGIN_SNAPSHOT}"
+    ))?;
+    let pid: i32 = session.query_value("SELECT pg_backend_pid()")?;
+    primary.run_script("DELETE FROM entries WHERE id <= 150; BEGIN; REINDEX INDEX entries_id")?;
+    // The first call flushes the records of the open transaction.
+    standby.wait_for_replay(&mut testbed.connect()?)?;
+    let mut observer = standby.wait_for_replay(&mut testbed.connect()?)?;
+    let query = thread::spawn(move || session.query_value("EXECUTE query"));
+    let is_waiting_or_terminated = format!(
+        "NOT EXISTS (SELECT FROM pg_stat_activity
+                     WHERE pid = {pid} AND wait_event_type IS DISTINCT FROM 'Lock')"
+    );
+    wait_until(&mut observer, &is_waiting_or_terminated)?;
+    primary.run_statement("COMMIT")?;
+    let result = query.join().expect("the query does not panic");
+    assert_correct_or_cancelled(&standby, result, 200);
+    Ok(())
+}
+
+#[test]
+fn large_object_is_complete_after_reindex() -> Result<()> {
+    check_old_snapshot(
+        "SELECT lo_from_bytea(7000, repeat('a', 6000)::bytea)",
+        "SELECT lo_unlink(7000); SELECT pg_drop_replication_slot('catalogs');
+         REINDEX TABLE pg_largeobject",
+        "SELECT length(lo_get(7000))::bigint",
+        6000,
+    )
+}
+
+#[test]
+fn concurrent_rebuild_of_a_toast_index_cancels_only_reads_of_omitted_values() -> Result<()> {
+    let (_testbed, mut primary, standby, mut session) = start_with_entries(
+        "CREATE TABLE documents (id int, body text STORAGE EXTERNAL);
+         INSERT INTO documents SELECT id, repeat('a', 2500) FROM generate_series(1, 2) AS id",
+    )?;
+    session.run_script(BEGIN_SNAPSHOT)?;
+    primary
+        .run_script("DELETE FROM documents WHERE id = 1; REINDEX TABLE CONCURRENTLY documents")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(
+        session.count_rows("documents WHERE CASE id WHEN 2 THEN body ~ 'a$' END")?,
+        1
+    );
+    let error = session.expect_error("SELECT md5(body) FROM documents")?;
+    assert_eq!(*error.code(), SqlState::T_R_SERIALIZATION_FAILURE);
+    Ok(())
+}
+
+#[test]
+fn brin_summary_hides_no_deleted_row() -> Result<()> {
+    check_old_snapshot(
+        CREATE_UNSUMMARIZED_INDEX,
+        "DELETE FROM entries WHERE id > 500; SELECT brin_summarize_new_values('entries_value')",
+        "SELECT count(*) FROM entries WHERE value > 0",
+        1000,
+    )
+}
+
+#[test]
+fn brin_summary_includes_recently_dead_versions_of_hot_chains() -> Result<()> {
+    let (testbed, mut primary, standby, mut session) =
+        start_with_entries(CREATE_UNSUMMARIZED_INDEX)?;
+    let mut primary_reader = testbed.connect()?;
+    primary_reader.run_statement("SET enable_seqscan = off")?;
+    for reader in [&mut session, &mut primary_reader] {
+        reader.run_script(BEGIN_SNAPSHOT)?;
+    }
+    primary.run_script(
+        "UPDATE entries SET value = -value; SELECT brin_summarize_new_values('entries_value')",
+    )?;
+    standby.wait_for_replay(&mut primary)?;
+    for reader in [&mut session, &mut primary_reader] {
+        assert_eq!(reader.count_rows("entries WHERE value > 0")?, 1000);
+    }
+    Ok(())
+}
+
+#[test]
+fn rewrite_shows_no_later_commit() -> Result<()> {
+    for command in ["VACUUM FULL entries", "CLUSTER entries USING entries_id"] {
+        check_old_snapshot(
+            "CREATE INDEX entries_id ON entries (id)",
+            &format!("INSERT INTO entries VALUES (0, 0); {command}"),
+            "SELECT count(*) FROM entries",
+            1000,
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
+fn hash_split_keeps_entries_that_are_dead_on_the_primary() -> Result<()> {
+    const LOOKUPS: &str = "SELECT sum((SELECT count(*) FROM entries WHERE id = key))::bigint
+                           FROM generate_series(1, 1000) AS key";
+    // With this fill factor, buckets split before a page is full, whose cleanup logs a conflict.
+    check_old_snapshot(
+        "CREATE INDEX ON entries USING hash (id) WITH (fillfactor = 10)",
+        &format!(
+            "DELETE FROM entries; SET enable_seqscan = off; SET enable_bitmapscan = off; {LOOKUPS};
+             INSERT INTO entries SELECT generate_series(1001, 20000)"
+        ),
+        LOOKUPS,
+        1000,
+    )
+}
+
+/// Runs `query`, which calls `count_deleted` after it has got an advisory lock. Meanwhile, the primary
+/// deletes the row and creates an index. Returns the standby and the result.
+fn count_across_build(setup: &str, query: &'static str) -> Result<(Testbed, Server, Result<i64>)> {
+    let (testbed, mut primary, standby) =
+        start_without_conflicts(&format!("{CREATE_LOOKUP}; {setup}"))?;
+    let mut locker = standby.wait_for_replay(&mut primary)?;
+    locker.run_statement("SELECT pg_advisory_lock(1)")?;
+    let mut session = standby.connect()?;
+    session.run_statement("SET debug_parallel_query = on")?;
+    let query = thread::spawn(move || session.query_value(query));
+    wait_until(
+        &mut locker,
+        "EXISTS (SELECT FROM pg_locks WHERE NOT granted)",
+    )?;
+    primary.run_script("DELETE FROM items WHERE id = 0; CREATE INDEX ON items (name)")?;
+    standby.wait_for_replay(&mut primary)?;
+    drop(locker);
+    Ok((
+        testbed,
+        standby,
+        query.join().expect("the query does not panic"),
+    ))
+}
+
+#[test]
+fn parallel_worker_plans_without_a_newer_index() -> Result<()> {
+    let (_testbed, _standby, result) = count_across_build(
+        "CREATE FUNCTION wait_for_lock() RETURNS bool PARALLEL SAFE LANGUAGE sql SET jit = off
+         AS 'SELECT pg_advisory_xact_lock_shared(1) IS NOT NULL'",
+        "SELECT CASE WHEN wait_for_lock() THEN count_deleted() END",
+    )?;
+    assert_eq!(result?, 1);
+    Ok(())
+}
+
+#[test]
+fn function_that_the_planner_evaluates_does_not_scan_a_newer_index() -> Result<()> {
+    let (_testbed, standby, result) = count_across_build(
+        "CREATE FUNCTION count_after_lock() RETURNS bigint IMMUTABLE LANGUAGE sql SET jit = off
+         AS 'SELECT CASE WHEN pg_advisory_xact_lock_shared(1) IS NOT NULL THEN count_deleted() END'",
+        "SELECT count_after_lock()",
+    )?;
+    assert_correct_or_cancelled(&standby, result, 1);
+    Ok(())
+}
+
+#[test]
+fn promotion_keeps_only_the_snapshots_that_see_every_commit() -> Result<()> {
+    const QUERY: &str = "SELECT count(value) FROM entries WHERE id > 0";
+    let (_testbed, mut primary, standby, mut old) =
+        start_with_entries("CREATE INDEX ON entries (id)")?;
+    old.run_script(BEGIN_SNAPSHOT)?;
+    // The scan marks the index entries as dead, and the checkpoint stores those hints.
+    primary.run_script(&format!(
+        "DELETE FROM entries WHERE id % 2 = 0; SET enable_seqscan = off;
+         SET enable_bitmapscan = off; {QUERY}; CHECKPOINT"
+    ))?;
+    let position: String = primary.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
+    let mut current = standby.connect()?;
+    wait_until(
+        &mut current,
+        &format!("pg_last_wal_replay_lsn() >= '{position}'"),
+    )?;
+    current.run_script(BEGIN_SNAPSHOT)?;
+    standby.promote()?;
+    (standby.connect()?).run_statement("INSERT INTO entries SELECT generate_series(1, 1000)")?;
+    assert_correct_or_cancelled(&standby, old.query_value(QUERY), 1000);
+    assert_eq!(current.query_value::<i64>(QUERY)?, 500);
+    Ok(())
+}
+
+#[test]
+fn start_invalidates_a_logical_slot_only_if_its_catalog_rows_are_gone() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off\nwal_level = logical")?;
+    (testbed.connect()?).run_statement("CREATE DATABASE stored TABLESPACE pagestage")?;
+    let mut primary = testbed.server.connect_to("stored")?;
+    primary.run_script(
+        "CREATE TABLE events (id int); CREATE PUBLICATION export FOR TABLE events; CHECKPOINT",
+    )?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    create_logical_slot(standby.connect_to("stored")?, &mut primary)?;
+    for (script, valid_count) in [
+        ("INSERT INTO events VALUES (1); VACUUM events", 1),
+        (
+            "ALTER PUBLICATION export DROP TABLE events; VACUUM pg_publication_rel",
+            0,
+        ),
+    ] {
+        standby.stop()?;
+        primary.run_script(&format!("{script}; CHECKPOINT"))?;
+        standby.start()?;
+        let mut session = standby.wait_for_replay(&mut primary)?;
+        let source = "pg_replication_slots WHERE NOT conflicting";
+        assert_eq!(session.count_rows(source)?, valid_count, "{script}");
+    }
+    Ok(())
+}
