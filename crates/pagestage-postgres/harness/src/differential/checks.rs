@@ -109,7 +109,9 @@ fn list_relations(session: &mut Session, omits_unlogged: bool) -> Result<Vec<Rel
          SELECT class.oid::regclass::text, relkind::text, relpersistence::text, spcname::text,
                 pg_database.oid::bigint << 32 | pg_relation_filenode(class.oid)::bigint,
                 pg_relation_filepath(class.oid), indrelid::regclass::text,
-                relam = 403, indisvalid IS NOT FALSE, indcheckxmin IS TRUE,
+                relam = 403, indisvalid IS NOT FALSE,
+                indcheckxmin IS TRUE
+                    AND age(pg_index.xmin) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid),
                 CASE WHEN coalesce(indrelid, class.oid) NOT IN (TABLE locked)
                      THEN pg_relation_size(class.oid) / {PAGE_SIZE} END,
                 relnamespace = 'public'::regnamespace AND relname !~ '^spatial_ref_sys'
@@ -138,7 +140,7 @@ fn list_relations(session: &mut Session, omits_unlogged: bool) -> Result<Vec<Rel
 }
 
 /// Returns the names of the databases that a schedule can change.
-fn list_databases(session: &mut Session) -> Result<Vec<String>> {
+pub fn list_databases(session: &mut Session) -> Result<Vec<String>> {
     session.query_column("SELECT datname::text FROM pg_database WHERE NOT datistemplate ORDER BY 1")
 }
 
@@ -192,12 +194,14 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
             continue;
         }
         if relation.table.is_none() {
-            // An old transaction makes amcheck expect too much. Any standby takes a later one that
-            // crashed for running, and a concurrent rebuild omits the TOAST values of dead rows.
+            // An old transaction makes amcheck expect too much of dead rows. Any standby takes a later
+            // one that crashed for running, and a concurrent rebuild omits their TOAST values.
             let problems: Vec<String> = session.query_column(&format!(
-                "SELECT msg FROM verify_heapam('{name}', check_toast => NOT {has_old_transaction})
+                "SELECT msg FROM verify_heapam('{name}', check_toast => true)
                  WHERE NOT ({has_old_transaction} AND pg_is_in_recovery()
-                            AND msg ~ '^tuple is root of chain')"
+                            AND msg ~ '^tuple is root of chain')
+                 AND NOT ({has_old_transaction} AND msg ~ '^toast value .* not found in toast table'
+                          AND NOT EXISTS (SELECT FROM {name} WHERE ctid = format('(%s,%s)', blkno, offnum)::tid))"
             ))?;
             ensure!(problems.is_empty(), "amcheck: {name}: {problems:?}");
             continue;
@@ -210,7 +214,7 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
             };
             session.run_statement(&format!("SELECT {function}('{name}', true)"))?;
         }
-        if relation.is_user_defined && !(has_writers && relation.has_xmin_limit) {
+        if relation.is_user_defined && !relation.has_xmin_limit {
             check_index_scan(session, name, table)?;
         }
     }
@@ -223,10 +227,23 @@ fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<(
     // A rebuild makes the leftover of a failed `REINDEX CONCURRENTLY` valid. It has this prefix and the
     // same definition as the original, so the planner can choose either.
     let index = &format!("{}_{number}", method.name);
+    let predicate = method.scan.get_predicate(number).unwrap_or_default();
     match method.scan {
-        Scan::Ambiguous => {}
-        Scan::Predicate(predicate) => {
-            let predicate = predicate.replace("{number}", number);
+        // An index-only scan also verifies the visibility map.
+        Scan::Ambiguous => {
+            let query = format!("SELECT id FROM {table} WHERE {predicate} ORDER BY id");
+            session.run_script("SET enable_seqscan = off; SET enable_bitmapscan = off")?;
+            let actual: Vec<i32> = session.query_column(&query)?;
+            session.run_statement("RESET enable_seqscan")?;
+            let expected: Vec<i32> = session.query_without_index(&query)?;
+            ensure!(
+                actual == expected,
+                "an index-only scan returns {} rows of {table}, which differ from the {} of a sequential scan",
+                actual.len(),
+                expected.len()
+            );
+        }
+        Scan::Predicate(_) => {
             session.compare_scans(index, &format!("{table} WHERE {predicate}"))?;
         }
         Scan::Distance(min_percentage) => {

@@ -17,6 +17,7 @@ use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
 use super::statements::{self, Scope, TEMPLATES};
 
 const OPERATION_COUNT: usize = 70;
+const SNAPSHOT_ROUND_COUNT: usize = 5;
 const MAX_DATABASE_COUNT: usize = 3;
 /// Database OIDs start here, far above those that a schedule consumes.
 const FIRST_DATABASE_OID: usize = 5_000_000;
@@ -128,7 +129,39 @@ impl<'a, 'b> Generator<'a, 'b> {
         (0..self.standby_count).try_for_each(|index| {
             let step = Step::Standby(index, StandbyEvent::Verify);
             self.runner.run_step(step).map(drop)
-        })
+        })?;
+        if self.standby_count > 0 {
+            self.run_snapshot_rounds()?;
+        }
+        Ok(())
+    }
+
+    /// Changes and maintains tables while a standby has snapshots, and then promotes that standby.
+    fn run_snapshot_rounds(&mut self) -> Result<()> {
+        let standby = self.rng.random_range(0..self.standby_count);
+        for template in [statements::CREATE_SPARSE_TABLE, "{create_index}"] {
+            self.run_template(Scope::Any, template)?;
+        }
+        for round in 1..=SNAPSHOT_ROUND_COUNT {
+            if !self.runner.has_snapshots() {
+                self.runner.run_step(Step::OpenSnapshots(standby))?;
+            }
+            let change = self.choose_text(statements::ROW_CHANGES);
+            self.run_template(Scope::Any, &change)?;
+            if round < SNAPSHOT_ROUND_COUNT {
+                let command = self.choose_text(statements::MAINTENANCE_COMMANDS);
+                self.run_template(Scope::Any, &command)?;
+            } else {
+                // The index scans of the first step mark dead entries, which the insertion deletes.
+                self.runner.run_step(Step::Verify)?;
+                self.run_statement("CHECKPOINT")?;
+                let failover = Step::Recover(Recovery::Failover(standby));
+                self.runner.run_step(failover)?;
+                self.run_template(Scope::Any, "INSERT INTO {table} {rows}")?;
+            }
+            self.runner.run_step(Step::VerifySnapshots)?;
+        }
+        Ok(())
     }
 
     fn run_standby_event(&mut self) -> Result<()> {

@@ -9,8 +9,19 @@ pub enum Scan {
     Predicate(&'static str),
     /// An ordering by distance that returns at least this percentage of the rows, and no others.
     Distance(usize),
-    /// The planner could choose an equivalent index, so only amcheck verifies it.
+    /// The planner can choose any index on `id`, and then needs no other column.
     Ambiguous,
+}
+
+impl Scan {
+    /// Returns a predicate that the index with `number` in its name can serve exactly.
+    pub fn get_predicate(&self, number: &str) -> Option<String> {
+        match self {
+            Self::Predicate(predicate) => Some(predicate.replace("{number}", number)),
+            Self::Distance(_) => None,
+            Self::Ambiguous => Some("id >= 0".into()),
+        }
+    }
 }
 
 pub struct IndexMethod {

@@ -10,6 +10,7 @@ mod index_method;
 mod instance;
 mod runner;
 mod script;
+mod snapshot;
 mod standby;
 mod statements;
 

@@ -14,6 +14,7 @@ use super::checks::{self, check_databases, compare_descriptions, describe_server
 use super::environment::{DataTemplates, Store};
 use super::instance::{Instance, Outcome, SERVER_NAMES, STORE_TABLESPACE, StatementError};
 use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
+use super::snapshot::{self, Snapshot};
 use super::standby::Standby;
 use crate::{retry_until_ok, run_command};
 
@@ -54,6 +55,9 @@ pub struct Runner<'a> {
     servers: Option<Servers>,
     has_orphaned_files: bool,
     has_promoted: bool,
+    snapshots: Vec<Snapshot>,
+    /// The index of the standby with `snapshots`, until its promotion.
+    snapshot_standby: Option<usize>,
     /// The steps so far, including one that failed.
     pub steps: Vec<Step>,
     pub counters: Counters,
@@ -68,6 +72,8 @@ impl<'a> Runner<'a> {
             servers: None,
             has_orphaned_files: false,
             has_promoted: false,
+            snapshots: Vec::new(),
+            snapshot_standby: None,
             steps: Vec::new(),
             counters: Counters::new(),
         })
@@ -77,6 +83,10 @@ impl<'a> Runner<'a> {
     /// [`Step::Verify`] removes them unless a transaction is prepared.
     pub fn has_orphaned_files(&self) -> bool {
         self.has_orphaned_files
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.snapshots.is_empty()
     }
 
     /// Returns the end of the subject's log.
@@ -132,6 +142,8 @@ impl<'a> Runner<'a> {
                     format!("on standby {index}, {}\n", log.unwrap_or_default())
                 })?;
             }
+            Step::OpenSnapshots(index) => self.open_snapshots(*index)?,
+            Step::VerifySnapshots => self.verify_snapshots()?,
             Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
             Step::RenewBaseCopy => {
                 self.increment_counter(step.to_string());
@@ -275,8 +287,44 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
+    fn open_snapshots(&mut self, index: usize) -> Result<()> {
+        self.snapshots.clear();
+        self.run_standby_event(index, StandbyEvent::Verify)?;
+        let standby = self.get_servers()?.standbys[index].as_ref();
+        let server = &standby.expect("it was restored").instance.server;
+        let databases = checks::list_databases(&mut server.connect()?)?;
+        self.snapshots = (databases.iter())
+            .map(|database| Snapshot::open(server.connect_to(database)?))
+            .collect::<Result<_>>()?;
+        self.snapshot_standby = Some(index);
+        Ok(())
+    }
+
+    fn verify_snapshots(&mut self) -> Result<()> {
+        let index = self.snapshot_standby;
+        let servers = self.get_servers()?;
+        let mut is_open = match index.and_then(|index| servers.standbys[index].as_ref()) {
+            Some(standby) => snapshot::wait_for_replay_or_conflict(
+                &standby.instance.server,
+                &mut servers.subject.server.connect()?,
+            )?,
+            None => true,
+        };
+        for snapshot in &mut self.snapshots {
+            is_open = is_open && snapshot.verify_rows()?;
+        }
+        let outcome = if is_open { "passed" } else { "met a conflict" };
+        let event = index.map_or("a promotion", |_| "replay");
+        self.increment_counter(format!("checks of snapshots that {outcome} after {event}"));
+        if !is_open {
+            self.snapshots.clear();
+        }
+        Ok(())
+    }
+
     fn promote_standby(&mut self, index: usize, is_subject_killed: bool) -> Result<()> {
         self.restore_standby(index)?;
+        self.snapshot_standby.take_if(|standby| *standby == index);
         self.has_promoted = true;
         let servers = self.get_servers()?;
         servers.reference.kill_server()?;

@@ -89,6 +89,11 @@ pub enum Step {
     /// SIGKILL and a start of the store node with this index.
     KillStoreNode(usize),
     Standby(usize, StandbyEvent),
+    /// Verifies the standby with this index, and takes a snapshot of each database there. Until the
+    /// last [`Step::VerifySnapshots`], statements must be MVCC-safe and outside of transaction blocks.
+    OpenSnapshots(usize),
+    /// Checks the rows of those snapshots, and closes them if replay waits for one.
+    VerifySnapshots,
     Recover(Recovery),
 }
 
@@ -96,6 +101,7 @@ const COMMANDS: &[(&str, Step)] = &[
     ("\\checksums", Step::EnableChecksums),
     ("\\disconnect", Step::Disconnect),
     ("\\verify", Step::Verify),
+    ("\\verify-snapshots", Step::VerifySnapshots),
     ("\\copy-disk", Step::CopyDisk),
     ("\\renew-base-copy", Step::RenewBaseCopy),
     ("\\restart", Step::Recover(Recovery::Restart)),
@@ -117,6 +123,7 @@ type CreateStep = fn(usize) -> Step;
 const INDEXED_COMMANDS: &[(&str, CreateStep)] = &[
     ("\\damage-cache", Step::DamageCache),
     ("\\kill-store-node", Step::KillStoreNode),
+    ("\\open-snapshots", Step::OpenSnapshots),
     ("\\failover", |index| {
         Step::Recover(Recovery::Failover(index))
     }),
@@ -141,6 +148,7 @@ impl fmt::Display for Step {
             &(Self::DamageCache(number)
             | Self::KillStoreNode(number)
             | Self::Standby(number, _)
+            | Self::OpenSnapshots(number)
             | Self::Recover(Recovery::Failover(number) | Recovery::Takeover(number))) => {
                 let command = (INDEXED_COMMANDS.iter()).find(|(_, create)| create(number) == *self);
                 write!(formatter, "{} {number}", command.expect("it is listed").0)

@@ -41,6 +41,33 @@ pub const ROWS: &str = "SELECT id, id * 7919 % 1000 AS key, CASE WHEN id % 97 = 
      THEN (SELECT string_agg(md5((id + part)::text), '') FROM generate_series(1, 150) AS part) \
      ELSE md5(id::text) END AS payload FROM generate_series({first_id}, {last_id}) AS id";
 
+/// Its free space delays the pruning that would end a standby's snapshot.
+pub const CREATE_SPARSE_TABLE: &str = "CREATE TABLE {new_table} WITH (fillfactor = 30) \
+     TABLESPACE {tablespace} AS {rows}; ALTER TABLE {new_table} SET (fillfactor = 100)";
+
+/// Changes of rows, for the time in which a standby has a snapshot.
+pub const ROW_CHANGES: &[&str] = &[
+    "INSERT INTO {table} {rows}",
+    "UPDATE {table} SET key = (key + {key}) % 1000 WHERE {predicate}",
+    "UPDATE {table} SET payload = reverse(payload) WHERE {predicate}",
+    "DELETE FROM {table} WHERE {predicate}",
+];
+
+/// MVCC-safe statements that can omit, freeze or mark the row versions that such a snapshot needs.
+pub const MAINTENANCE_COMMANDS: &[&str] = &[
+    "{create_index}",
+    "REINDEX INDEX {concurrently} {index}",
+    "REINDEX TABLE {concurrently} {table}",
+    "DROP INDEX CONCURRENTLY {index}",
+    "VACUUM FULL {table}",
+    "CLUSTER {table} USING {index}",
+    "VACUUM (FREEZE {boolean}) {table}",
+    "VACUUM FULL {catalog}",
+    "SELECT count(brin_summarize_new_values(oid)) FROM pg_class \
+     WHERE relname ~ '^brin_[0-9]+$' AND pg_table_is_visible(oid)",
+    "CHECKPOINT",
+];
+
 #[rustfmt::skip]
 pub const TEMPLATES: &[Template] = &[
     // Relations.
