@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use crossbeam_channel::Sender;
 use pagestage_proto::admin::{GroupId, ReplicaRole};
-use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
+use pagestage_proto::{DatabaseId, StoreError, StoreNodeId, ZoneMap};
 use parking_lot::Mutex;
 
 use crate::consensus::{Context, Group, Origin, StoredReplica, Target};
@@ -43,6 +44,8 @@ pub(crate) struct Groups {
     pub(crate) replica_bytes: Mutex<Vec<(DatabaseId, u64)>>,
     /// Only [`Self::reconcile_replicas`] writes it, from one thread.
     databases: ArcSwap<DatabaseMap>,
+    /// The metadata includes every change that was committed before this process started.
+    has_current_metadata: AtomicBool,
     /// Replicas whose files are not deleted yet.
     removed_replicas: Mutex<BTreeMap<DatabaseId, Arc<Database>>>,
 }
@@ -116,6 +119,7 @@ impl Groups {
             metadata_group: Group::open(&context, GroupId::Metadata, metadata.clone(), origin)?,
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
             removed_replicas: Mutex::default(),
+            has_current_metadata: AtomicBool::new(false),
             replica_bytes: Mutex::default(),
             liveness: Liveness::new(&config.replication),
             peer_activities: PeerActivities::default(),
@@ -242,6 +246,9 @@ impl Groups {
                 "the store is recording the zones of its members",
             ));
         }
+        // If the quorum needs a node that is restarting, this waits for its new incarnation. With the
+        // previous one, its replica would be quarantined.
+        self.wait_for_current_metadata(deadline)?;
         let incarnations = self.liveness.collect_incarnations();
         let reachable_nodes = incarnations
             .keys()
@@ -260,8 +267,16 @@ impl Groups {
 
     /// Creates and removes local replicas to match the placements, and tells each its target.
     pub(crate) fn reconcile_replicas(&self) {
+        if !self.has_current_metadata.load(Ordering::Relaxed)
+            && self.metadata_group.is_serving()
+            && self.metadata_group.get_status().leader.is_some()
+            && (self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)).is_ok()
+        {
+            self.has_current_metadata.store(true, Ordering::Relaxed);
+        }
         let state = self.metadata.get_state();
-        let mut metadata_target = self.build_target(state.get_replicas(GroupId::Metadata));
+        let zones = state.build_zone_map();
+        let mut metadata_target = self.build_target(&zones, state.get_replicas(GroupId::Metadata));
         if state.members.is_empty() {
             metadata_target.voters = list_founders(&self.config);
         }
@@ -289,17 +304,19 @@ impl Groups {
             if let Some(replica) = self.get_database(database) {
                 replica
                     .group
-                    .set_target(self.build_target(&placement.replicas));
+                    .set_target(self.build_target(&zones, &placement.replicas));
             }
         }
         self.delete_removed_replicas();
     }
 
-    fn build_target(&self, replicas: &[StoreNodeId]) -> Target {
+    fn build_target(&self, zones: &ZoneMap, replicas: &[StoreNodeId]) -> Target {
         Target {
             voters: replicas.to_vec(),
             learners: Vec::new(),
             slow_node: self.liveness.find_slow_node(replicas),
+            zones: zones.clone(),
+            is_current: self.has_current_metadata.load(Ordering::Relaxed),
         }
     }
 

@@ -10,7 +10,7 @@ use pagestage_proto::admin::GroupId;
 use pagestage_proto::{PageImage, StoreNodeId, encode};
 
 use crate::NodeError;
-use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
+use crate::consensus::{LeaderReport, NodeReport, PeerMessage, PeerRequest};
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
@@ -75,9 +75,12 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
             let _ = placement_wakeups.try_send(());
         }
         if (tick + 1) % TICKS_PER_RECONNECT == 0 {
+            // A peer can also be heard while the connections to it deliver nothing.
+            let receipts = (groups.liveness)
+                .collect_values(|report| !report.silent_peers.contains(&context.node_id));
             let silent_peers = list_peers(groups)
                 .into_iter()
-                .filter(|node| !groups.liveness.is_reachable(*node));
+                .filter(|node| receipts.get(node) != Some(&true));
             silent_peers.for_each(|node| context.network.disconnect_node(node));
         }
         groups.list_groups().iter().for_each(|group| group.tick());
@@ -88,7 +91,8 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
     }
 }
 
-/// Lists the other members, from the configuration until the metadata is known.
+/// Lists the other members, from the configuration until the metadata is known. Retired founders are
+/// included, because reports keep them from founding a second cluster with empty disks (R7).
 fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
     let mut nodes: Vec<_> = groups
         .metadata
@@ -100,6 +104,9 @@ fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
     if nodes.is_empty() {
         nodes.extend(groups.config.members.iter().map(|member| member.id));
     }
+    nodes.extend(list_founders(&groups.config));
+    nodes.sort();
+    nodes.dedup();
     nodes.retain(|node| *node != groups.config.node_id);
     nodes
 }
@@ -107,6 +114,7 @@ fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
 fn send_reports(service: &Service, log_write_latency: Duration) {
     let groups = &service.groups;
     let node_id = groups.config.node_id;
+    let peers = list_peers(groups);
     let report = NodeReport {
         process_incarnation: groups.process_incarnation,
         address: groups
@@ -132,8 +140,11 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
             .iter()
             .filter_map(|group| group.build_leader_report())
             .collect(),
+        silent_peers: (peers.iter().copied())
+            .filter(|peer| !groups.liveness.is_reachable(*peer))
+            .collect(),
     };
-    for peer in list_peers(groups) {
+    for peer in peers {
         groups
             .context
             .network
@@ -180,6 +191,18 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
     groups
         .create_planner(&state)
         .plan_move(|group| Some(leaders.get(&group)?.voters.clone()))
+        .or_else(|| {
+            // This clears `founders`, so that replicas with empty disks do not found the group again.
+            let (group, placement) = state.placements.iter().find(|(group, placement)| {
+                placement.founders.is_some()
+                    && leaders.get(group).is_some_and(LeaderReport::is_replicated)
+            })?;
+            Some(MetadataCommand::SetReplicas {
+                group: *group,
+                expected: placement.replicas.clone(),
+                replicas: placement.replicas.clone(),
+            })
+        })
 }
 
 fn run_compaction(groups: &Groups) {

@@ -368,6 +368,11 @@ impl Group {
         .unwrap_or(0)
     }
 
+    /// Records that the group has committed an entry, so that empty replicas never found it again.
+    pub(crate) fn mark_established(&self) {
+        self.update_replica(|replica| replica.evidence.is_established = true);
+    }
+
     /// Ends the wait for missing peers, and returns whether there were any.
     pub(crate) fn override_quarantine(&self) -> bool {
         self.update_replica(Replica::override_quarantine)

@@ -1,10 +1,13 @@
 //! A leader's steps towards the members and the leader that the placement names (R7, R8).
 //!
 //! Members change one at a time. A new one starts as a learner and votes only once it has caught
-//! up, and an old one leaves only after that, so the number of complete copies never drops.
+//! up, and an old one leaves only after that, so the number of complete copies never drops. No step
+//! gives one zone a majority of the voters if another order avoids that (R11).
+
+use std::cmp::Reverse;
 
 use pagestage_fault::is_triggered;
-use pagestage_proto::StoreNodeId;
+use pagestage_proto::{StoreNodeId, ZoneMap};
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::replica::Replica;
@@ -72,6 +75,66 @@ pub(crate) struct Target {
     pub(crate) learners: Vec<StoreNodeId>,
     /// A voter whose log writes are far slower than the others'. It should not lead.
     pub(crate) slow_node: Option<StoreNodeId>,
+    pub(crate) zones: ZoneMap,
+    /// The placement is no older than the start of this process.
+    pub(crate) is_current: bool,
+}
+
+/// Returns whether one failure domain has a majority of `voters`.
+fn has_zone_majority(voters: &[StoreNodeId], zones: &ZoneMap) -> bool {
+    (voters.iter()).any(|voter| 2 * zones.count_in_domain(voters, *voter) > voters.len())
+}
+
+fn list_other_nodes(nodes: &[StoreNodeId], node: StoreNodeId) -> Vec<StoreNodeId> {
+    Vec::from_iter(nodes.iter().copied().filter(|other| *other != node))
+}
+
+/// Returns a caught-up learner that can become a voter, in the zone with the fewest voters.
+fn choose_promotion(
+    current: &Configuration,
+    target: &Target,
+    is_caught_up: impl Fn(StoreNodeId) -> bool,
+) -> Option<StoreNodeId> {
+    let zones = &target.zones;
+    let is_majority_allowed =
+        has_zone_majority(&current.voters, zones) || has_zone_majority(&target.voters, zones);
+    (current.learners.iter().copied())
+        .filter(|node| target.voters.contains(node) && is_caught_up(*node))
+        .min_by_key(|node| zones.count_in_domain(&current.voters, *node))
+        .filter(|node| {
+            is_majority_allowed
+                || !has_zone_majority(&[&current.voters[..], &[*node]].concat(), zones)
+        })
+}
+
+/// Returns a voter that `target` omits: in the zone with the most voters, and there a lagging one.
+fn choose_removal(
+    current: &Configuration,
+    target: &Target,
+    is_caught_up: impl Fn(StoreNodeId) -> bool,
+) -> Option<StoreNodeId> {
+    let (voters, zones) = (&current.voters, &target.zones);
+    let mut excess_voters = voters.clone();
+    excess_voters.retain(|node| !target.voters.contains(node));
+    excess_voters.sort_by_key(|node| {
+        (
+            Reverse(zones.count_in_domain(voters, *node)),
+            is_caught_up(*node),
+        )
+    });
+    // Four voters in two zones have no majority in one, but get it with the next removal.
+    let leaves_zone_majority = |node| {
+        let other_voters = list_other_nodes(voters, node);
+        has_zone_majority(&other_voters, zones) || zones.count_domains(&other_voters) <= 2
+    };
+    let leaves_quorum = |node| {
+        let other_voters = list_other_nodes(voters, node);
+        let caught_up_voters = other_voters.iter().filter(|voter| is_caught_up(**voter));
+        !is_caught_up(node) || 2 * caught_up_voters.count() > other_voters.len()
+    };
+    let is_majority_allowed = excess_voters.iter().copied().all(leaves_zone_majority);
+    (excess_voters.into_iter())
+        .find(|node| leaves_quorum(*node) && (is_majority_allowed || !leaves_zone_majority(*node)))
 }
 
 fn plan_change(
@@ -89,21 +152,14 @@ fn plan_change(
     {
         return Some((ConfChangeType::AddLearnerNode, node));
     }
-    if let Some(node) = find_node(&current.learners, &|node| {
-        is_target_voter(node) && is_caught_up(node)
-    }) {
+    let has_excess_voter = current.voters.len() > target.voters.len();
+    if !has_excess_voter && let Some(node) = choose_promotion(current, target, &is_caught_up) {
         return Some((ConfChangeType::AddNode, node));
     }
-    let excess_voters = current
-        .voters
-        .iter()
-        .copied()
-        .filter(|node| !is_target_voter(*node));
-    let excess_voter = excess_voters.min_by_key(|node| is_caught_up(*node));
     find_node(&current.learners, &|node| {
         !is_target_voter(node) && !target.learners.contains(&node)
     })
-    .or(excess_voter.filter(|_| current.voters.len() > target.voters.len()))
+    .or(choose_removal(current, target, &is_caught_up).filter(|_| has_excess_voter))
     .map(|node| (ConfChangeType::RemoveNode, node))
 }
 
@@ -214,6 +270,10 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use pagestage_proto::StoreMember;
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     #[test]
@@ -255,5 +315,86 @@ mod tests {
             Some((ConfChangeType::RemoveNode, 2))
         );
         assert_eq!(plan_step(&[0, 1, 3], &[], true), None);
+    }
+
+    /// Node `index` is in zone `index % 3`.
+    fn create_zone_map(node_count: u32) -> ZoneMap {
+        let members = (0..node_count).map(|index| StoreMember {
+            id: StoreNodeId(index),
+            address: String::new(),
+            is_draining: false,
+            zone: Some((index % 3).to_string()),
+        });
+        ZoneMap::new(&Vec::from_iter(members))
+    }
+
+    fn apply_change(configuration: &mut Configuration, change: (ConfChangeType, StoreNodeId)) {
+        let (change_type, node) = change;
+        configuration.voters.retain(|voter| *voter != node);
+        configuration.learners.retain(|learner| *learner != node);
+        match change_type {
+            ConfChangeType::AddNode => configuration.voters.push(node),
+            ConfChangeType::AddLearnerNode => configuration.learners.push(node),
+            ConfChangeType::RemoveNode => {}
+        }
+    }
+
+    #[test]
+    fn overlapping_moves_give_no_zone_a_majority_and_reach_the_last_target() {
+        let zones = create_zone_map(9);
+        let mut rng = SmallRng::seed_from_u64(0);
+        for _ in 0..2000 {
+            let mut current = Configuration {
+                voters: [0, 1, 2].map(StoreNodeId).into(),
+                ..Configuration::default()
+            };
+            let mut target = Target {
+                zones: zones.clone(),
+                ..Target::default()
+            };
+            for step in 0..100 {
+                let is_settling = step >= 60;
+                if step == 0 || (!is_settling && rng.random_bool(0.15)) {
+                    let (first_index, count) =
+                        (rng.random_range(0..9), [3, 5][rng.random_range(0..2)]);
+                    target.voters = Vec::from_iter(
+                        (first_index..first_index + count).map(|index| StoreNodeId(index % 9)),
+                    );
+                }
+                let caught_up_flags = [(); 9].map(|()| is_settling || rng.random_bool(0.7));
+                if let Some(change) =
+                    plan_change(&current, &target, |node| caught_up_flags[node.0 as usize])
+                {
+                    apply_change(&mut current, change);
+                }
+                let majority_zone =
+                    zones.find_zone_with(&current.voters, current.voters.len() / 2 + 1);
+                assert_eq!(
+                    majority_zone, None,
+                    "{current:?} towards {:?}",
+                    target.voters
+                );
+            }
+            current.voters.sort();
+            target.voters.sort();
+            assert_eq!(current.voters, target.voters);
+        }
+    }
+
+    #[test]
+    fn a_removal_leaves_a_majority_of_caught_up_voters() {
+        let current = Configuration {
+            voters: [0, 1, 2, 3, 9].map(StoreNodeId).into(),
+            learners: vec![StoreNodeId(4)],
+            ..Configuration::default()
+        };
+        let target = Target {
+            voters: [0, 4, 9].map(StoreNodeId).into(),
+            zones: create_zone_map(9),
+            ..Target::default()
+        };
+        // Node 3 is in the largest zone, but the quorum needs it.
+        let change = plan_change(&current, &target, |node| ![1, 2].contains(&node.0));
+        assert_eq!(change, Some((ConfChangeType::RemoveNode, StoreNodeId(1))));
     }
 }

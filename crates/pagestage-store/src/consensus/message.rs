@@ -9,6 +9,8 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::process_registry::StartTimes;
+use super::recovery::INITIAL_POSITION;
 use super::storage::{Configuration, LogPosition};
 use super::witness::WitnessMessage;
 use crate::database::ImageKey;
@@ -42,6 +44,8 @@ pub(crate) enum PeerRequest {
 pub(crate) enum PeerMessage {
     Group(GroupMessage),
     Report(NodeReport),
+    /// Begins each connection, and precedes the first message after each change.
+    StartTimes(StartTimes),
 }
 
 /// A message between two replicas of a group.
@@ -67,9 +71,18 @@ pub(super) enum Body {
     Probe {
         needs_admission: bool,
     },
-    Summary(LogSummary),
-    /// The sender's last position, after a quorum without the receiver confirmed it as leader.
-    Admission(LogPosition),
+    Summary {
+        summary: LogSummary,
+        /// The sender knows that the group has committed an entry.
+        is_established: bool,
+    },
+    /// Sent after a quorum without the receiver confirmed the sender as leader.
+    Admission {
+        /// The highest term in which the receiver may have voted.
+        term: u64,
+        /// The sender's last position.
+        position: LogPosition,
+    },
     Witness(WitnessMessage),
 }
 
@@ -97,6 +110,8 @@ pub(crate) struct NodeReport {
     pub(crate) replica_bytes: Vec<(DatabaseId, u64)>,
     pub(crate) is_drained: bool,
     pub(crate) led_groups: Vec<LeaderReport>,
+    /// The peers whose reports the sender does not receive.
+    pub(crate) silent_peers: Vec<StoreNodeId>,
 }
 
 /// A leader's view of its group.
@@ -110,6 +125,13 @@ pub(crate) struct LeaderReport {
     pub(crate) replicated_index: u64,
 }
 
+impl LeaderReport {
+    /// Returns whether every member has an entry in its log.
+    pub(crate) fn is_replicated(&self) -> bool {
+        self.replicated_index > INITIAL_POSITION.index
+    }
+}
+
 impl GroupMessage {
     /// Returns the answer to a probe on a node that has no replica of the group.
     pub(crate) fn answer_without_replica(&self, summary: LogSummary) -> Option<PeerMessage> {
@@ -119,7 +141,10 @@ impl GroupMessage {
                 sender_incarnation: NO_INCARNATION,
                 receiver_incarnation: self.sender_incarnation,
                 is_sender_eligible: false,
-                body: Body::Summary(summary),
+                body: Body::Summary {
+                    summary,
+                    is_established: false,
+                },
             })
         })
     }

@@ -18,6 +18,7 @@ mod membership;
 mod message;
 mod network;
 mod peer_link;
+mod process_registry;
 mod quarantine;
 mod read_batch;
 mod ready;
@@ -98,7 +99,6 @@ pub(crate) struct Context {
     pub(crate) directory: Arc<DataDirectory>,
     /// The `members` of the configuration.
     configured_nodes: Vec<StoreNodeId>,
-    has_zone: bool,
     is_sending_snapshot: AtomicBool,
 }
 
@@ -120,7 +120,6 @@ impl Context {
             network,
             directory,
             configured_nodes: config.members.iter().map(|member| member.id).collect(),
-            has_zone: config.zone.is_some(),
             is_sending_snapshot: AtomicBool::new(false),
         }))
     }

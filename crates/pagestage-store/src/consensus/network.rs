@@ -12,6 +12,7 @@ use parking_lot::RwLock;
 
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
+use super::process_registry::{NodeReplaced, ProcessRegistry, StartTimes};
 use crate::StoreConfig;
 use crate::lifecycle::Lifecycle;
 
@@ -55,6 +56,7 @@ pub(crate) struct Network {
     node_id: StoreNodeId,
     lifecycle: Arc<Lifecycle>,
     dialer: Arc<Dialer>,
+    registry: Arc<ProcessRegistry>,
     links: RwLock<HashMap<(StoreNodeId, TrafficClass), Arc<PeerLink>>>,
 }
 
@@ -77,6 +79,7 @@ impl Network {
             node_id: config.node_id,
             lifecycle,
             dialer: Arc::new(dialer),
+            registry: Arc::new(ProcessRegistry::new(config.node_id)),
             links: RwLock::default(),
         })
     }
@@ -101,6 +104,23 @@ impl Network {
             .retain(|(receiver, _), _| *receiver != node);
     }
 
+    /// Closes the connections to the processes that `start_times` shows as replaced, and stops the
+    /// node if it is one of them.
+    pub(crate) fn merge_start_times(&self, start_times: &StartTimes) {
+        match self.registry.merge_start_times(start_times) {
+            Ok(nodes) => nodes.into_iter().for_each(|node| self.disconnect_node(node)),
+            Err(NodeReplaced) => self.lifecycle.report_failure(format!(
+                "a later process with node_id {} has replaced this one; stop one of the two machines",
+                self.node_id
+            )),
+        }
+    }
+
+    /// Returns whether a process of `node` has started after `start_time`.
+    pub(crate) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
+        self.registry.is_replaced(node, start_time)
+    }
+
     /// Queues `message`, or drops it if the peer is not keeping up. Raft retransmits.
     pub(crate) fn send_message(&self, receiver: StoreNodeId, message: PeerMessage) {
         let key = match message.count_append_bytes() {
@@ -121,10 +141,15 @@ impl Network {
 
     fn start_link(&self, receiver: StoreNodeId) -> io::Result<Arc<PeerLink>> {
         let (sender, dialer) = (self.node_id, self.dialer.clone());
-        PeerLink::start(receiver, &self.lifecycle, move || {
-            let mut connection = dialer.connect(receiver)?;
-            connection.enqueue(&PeerRequest::SendMessages { sender })?;
-            Ok(connection)
-        })
+        PeerLink::start(
+            receiver,
+            &self.lifecycle,
+            self.registry.clone(),
+            move || {
+                let mut connection = dialer.connect(receiver)?;
+                connection.enqueue(&PeerRequest::SendMessages { sender })?;
+                Ok(connection)
+            },
+        )
     }
 }

@@ -15,6 +15,7 @@ use pagestage_transport::{Connection, TransportError};
 use parking_lot::Mutex;
 
 use super::message::PeerMessage;
+use super::process_registry::ProcessRegistry;
 use crate::lifecycle::Lifecycle;
 
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,6 +50,8 @@ pub(super) fn send_after<T>(operation: impl FnOnce() -> T) -> T {
 struct OpenConnection {
     connection: Connection,
     last_send_time: Instant,
+    /// The version of the last start times that were sent, or zero.
+    registry_version: u64,
 }
 
 /// Dropping it closes the connection and ends the thread.
@@ -58,12 +61,14 @@ pub(super) struct PeerLink {
     queued_bytes: AtomicUsize,
     connection: Mutex<Option<OpenConnection>>,
     wakeups: Sender<()>,
+    registry: Arc<ProcessRegistry>,
 }
 
 impl PeerLink {
     pub fn start(
         receiver: StoreNodeId,
         lifecycle: &Arc<Lifecycle>,
+        registry: Arc<ProcessRegistry>,
         open_connection: impl Fn() -> Result<Connection, TransportError> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let (wakeups, wakeup_receiver) = crossbeam_channel::bounded(1);
@@ -72,6 +77,7 @@ impl PeerLink {
             queued_bytes: AtomicUsize::new(0),
             connection: Mutex::new(None),
             wakeups,
+            registry,
         });
         let (weak_link, thread_lifecycle) = (Arc::downgrade(&link), lifecycle.clone());
         lifecycle.spawn_thread("raft-send", move || {
@@ -125,12 +131,18 @@ impl PeerLink {
         })
     }
 
-    fn encode_batch(&self, connection: &mut Connection) -> Result<(), TransportError> {
+    fn encode_batch(&self, open: &mut OpenConnection) -> Result<(), TransportError> {
         let mut messages = self.take_messages();
-        while connection.count_queued_bytes() < FLUSH_BYTES
+        while open.connection.count_queued_bytes() < FLUSH_BYTES
             && let Some(message) = messages.next()
         {
-            connection.enqueue(&message)?;
+            let version = self.registry.get_version();
+            if std::mem::replace(&mut open.registry_version, version) != version {
+                let start_times = self.registry.get_start_times();
+                open.connection
+                    .enqueue(&PeerMessage::StartTimes(start_times))?;
+            }
+            open.connection.enqueue(&message)?;
         }
         Ok(())
     }
@@ -141,12 +153,12 @@ impl PeerLink {
         let Some(mut slot) = is_small.then(|| self.connection.try_lock()).flatten() else {
             return false;
         };
-        let Some(connection) = refresh_connection(&mut slot) else {
+        let Some(open) = refresh_connection(&mut slot) else {
             return false;
         };
         let result = self
-            .encode_batch(connection)
-            .and_then(|()| connection.try_flush());
+            .encode_batch(open)
+            .and_then(|()| open.connection.try_flush());
         let is_flushed = result.inspect_err(|_| *slot = None).unwrap_or(false);
         is_flushed && !self.has_queued_message()
     }
@@ -163,11 +175,12 @@ impl PeerLink {
                 *slot = Some(OpenConnection {
                     connection: open_connection()?,
                     last_send_time: Instant::now(),
+                    registry_version: 0,
                 });
             }
-            if let Some(OpenConnection { connection, .. }) = &mut *slot {
-                self.encode_batch(connection)?;
-                connection.flush(Instant::now() + SEND_TIMEOUT)?;
+            if let Some(open) = &mut *slot {
+                self.encode_batch(open)?;
+                open.connection.flush(Instant::now() + SEND_TIMEOUT)?;
             }
             Ok(slot.is_some())
         };
@@ -180,13 +193,13 @@ impl PeerLink {
 
 /// Returns the connection for a send, unless the peer has closed it while it was idle. A write to a
 /// restarted peer's old connection would succeed and be lost.
-fn refresh_connection(slot: &mut Option<OpenConnection>) -> Option<&mut Connection> {
+fn refresh_connection(slot: &mut Option<OpenConnection>) -> Option<&mut OpenConnection> {
     slot.take_if(|open| {
         let now = Instant::now();
         let idle_time = now - std::mem::replace(&mut open.last_send_time, now);
         idle_time > IDLE_CHECK_INTERVAL && open.connection.try_receive::<()>().is_err()
     });
-    slot.as_mut().map(|open| &mut open.connection)
+    slot.as_mut()
 }
 
 #[cfg(test)]
@@ -225,8 +238,9 @@ mod tests {
         );
         let open_connection =
             move || connector.connect(node, &address, Channel::Peer, Instant::now() + TIMEOUT);
+        let registry = Arc::new(ProcessRegistry::new(node));
         run_test(
-            &PeerLink::start(node, &lifecycle, open_connection).unwrap(),
+            &PeerLink::start(node, &lifecycle, registry, open_connection).unwrap(),
             &connections,
         );
         lifecycle.join_threads();
@@ -243,12 +257,14 @@ mod tests {
             is_low_on_space: false,
             is_drained: false,
             led_groups: Vec::new(),
+            silent_peers: Vec::new(),
         })
     }
 
     fn receive_sequence(connection: &mut Connection) -> u64 {
         match connection.receive(Instant::now() + TIMEOUT).unwrap() {
             PeerMessage::Report(report) => report.process_incarnation,
+            PeerMessage::StartTimes(_) => receive_sequence(connection),
             message => panic!("received {message:?}"),
         }
     }

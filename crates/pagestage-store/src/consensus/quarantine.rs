@@ -10,6 +10,9 @@
 //! 2. `CatchingUp`: it follows leaders of that term or later, and behaves in elections as if its
 //!    log ended at that position. It neither campaigns nor serves reads.
 //! 3. `Released`: its log has reached the position.
+//!
+//! An empty disk says nothing about what its node acknowledged or where its group has moved. One is
+//! within the fault model, but a majority of empty voters releases nobody.
 
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreNodeId, encode};
@@ -26,6 +29,21 @@ use super::{ELECTION_TICKS, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.
 const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
+
+/// Ticks before a founder founds the cluster. The members of an existing cluster that its `members`
+/// omits contact it within this time.
+const FOUNDING_DELAY_TICKS: u64 = 2 * ELECTION_TICKS as u64;
+
+/// With more voters, a majority without one replica can also exclude a candidate that it voted for.
+const MAX_FULLY_CONFIRMING_VOTERS: usize = 4;
+
+/// What peers have shown about the group. Unlike their summaries, it does not expire.
+#[derive(Debug, Default)]
+pub(super) struct GroupEvidence {
+    /// The group has committed an entry.
+    pub(super) is_established: bool,
+    newest_configuration: Configuration,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Quarantine {
@@ -128,13 +146,21 @@ impl Replica {
         }
     }
 
+    pub(super) fn send_summary(&self, receiver: StoreNodeId) {
+        let body = Body::Summary {
+            summary: self.summarize_log(),
+            is_established: self.is_established(),
+        };
+        self.send_body(receiver, body);
+    }
+
     pub(super) fn handle_probe(
         &mut self,
         sender: StoreNodeId,
         incarnation: u64,
         needs_admission: bool,
     ) {
-        self.send_body(sender, Body::Summary(self.summarize_log()));
+        self.send_summary(sender);
         if needs_admission {
             self.send_final_state(sender);
         }
@@ -150,11 +176,39 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_admission(&mut self, position: LogPosition) {
+    /// Admits `peer`, after a quorum without it has confirmed this leader.
+    pub(super) fn send_admission(&self, peer: StoreNodeId) {
+        let voters = &self.get_configuration().voters;
+        // That candidate's term is at most one higher; see `adopt_candidate_term`.
+        let can_miss_candidate =
+            voters.len() > MAX_FULLY_CONFIRMING_VOTERS && voters.contains(&peer);
+        let body = Body::Admission {
+            term: self.node.raft.term + u64::from(can_miss_candidate),
+            // The commit index would not suffice: a delayed acknowledgement of the peer's previous
+            // incarnation can still commit any entry of this log.
+            position: self.get_last_position(),
+        };
+        self.send_body(peer, body);
+    }
+
+    pub(super) fn handle_admission(&mut self, term: u64, position: LogPosition) {
+        // A term above the leader's causes an election, which the answers of all voters avoid.
+        let is_deferred = term > position.term && self.tick_count < ELECTION_TICKS as u64;
         // In any other state this replica may have been part of the confirming quorum.
-        if self.quarantine == Quarantine::Isolated {
-            self.require_position(position.term, position);
+        if self.quarantine == Quarantine::Isolated && !is_deferred {
+            self.require_position(term, position);
         }
+    }
+
+    /// Moves to the current term of the sender of the pre-vote `request`, and returns false if a
+    /// leader prevents that. A campaign then starts only after a majority has reached the preceding
+    /// term, so a confirmed leader is at most one term behind every forgotten vote.
+    pub(super) fn adopt_candidate_term(&mut self, request: &Message) -> bool {
+        let candidate_term = request.term.saturating_sub(1);
+        if candidate_term > self.node.raft.term && self.get_leader().is_none() {
+            self.node.raft.become_follower(candidate_term, INVALID_ID);
+        }
+        candidate_term <= self.node.raft.term
     }
 
     pub(super) fn handle_summary(&mut self, sender: StoreNodeId, summary: LogSummary) {
@@ -165,6 +219,9 @@ impl Replica {
             && configuration.voters.contains(&sender)
         {
             self.send_commit_position(sender, summary.term);
+        }
+        if summary.configuration.index > self.evidence.newest_configuration.index {
+            self.evidence.newest_configuration = summary.configuration.clone();
         }
         self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
@@ -193,32 +250,49 @@ impl Replica {
 
     /// Leaves isolation if every other voter has answered a probe.
     pub(super) fn evaluate_summaries(&mut self) {
-        let has_voters = !self.find_newest_configuration().voters.is_empty();
-        if !self.is_released() && has_voters && self.list_missing_peers().is_empty() {
+        let is_founding_delayed = self.is_founding_cluster()
+            && self.tick_count < FOUNDING_DELAY_TICKS
+            && !self.list_required_peers().is_empty();
+        if !self.is_released()
+            && !is_founding_delayed
+            && !self.find_newest_configuration().voters.is_empty()
+            && !self.has_empty_majority()
+            && self.list_awaited_peers().is_empty()
+        {
             self.require_reported_position();
         }
     }
 
-    /// Proceeds without the missing peers, and returns whether there were any.
+    /// Proceeds without the missing peers, and returns whether it did. The operator vouches for this
+    /// replica's log, so one that has none, as after damage, still needs an answer from every voter
+    /// and a log from one of them.
     pub(super) fn override_quarantine(&mut self) -> bool {
         let missing_peers = self.list_missing_peers();
-        if !missing_peers.is_empty() {
+        let has_log = !self.is_empty_node(self.context.node_id) && !self.is_founding_cluster();
+        let has_all_answers = (self.find_newest_configuration().voters.iter())
+            .all(|voter| *voter == self.context.node_id || self.get_summary(*voter).is_some());
+        let is_overridden = !missing_peers.is_empty()
+            && (has_log || (has_all_answers && !self.is_empty_log(self.find_reported_position())));
+        if is_overridden {
             tracing::warn!(group = %self.id, ?missing_peers, "an operator overrode the quarantine");
             self.require_reported_position();
         }
-        !missing_peers.is_empty()
+        is_overridden
     }
 
     fn require_reported_position(&mut self) {
         let term = self.iterate_summaries().map(|summary| summary.term).max();
+        self.require_position(term.unwrap_or(0), self.find_reported_position());
+    }
+
+    fn find_reported_position(&self) -> LogPosition {
         // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
         // voter from campaigning.
-        let position = self
-            .list_required_peers()
+        self.list_required_peers()
             .into_iter()
             .filter_map(|peer| Some(self.get_summary(peer)?.last_position))
-            .max();
-        self.require_position(term.unwrap_or(0), position.unwrap_or_default());
+            .max()
+            .unwrap_or_default()
     }
 
     pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {
@@ -249,14 +323,60 @@ impl Replica {
         }
     }
 
-    /// Lists the voters that a quarantined replica without a leader has not heard from.
+    /// Lists the peers that a quarantined replica without a leader waits for.
     pub(super) fn list_missing_peers(&self) -> Vec<StoreNodeId> {
         if self.is_released() || self.get_leader().is_some() {
             return Vec::new();
         }
+        self.list_awaited_peers()
+    }
+
+    /// Lists the peers that have not answered, or whose empty disks are no sufficient answer.
+    fn list_awaited_peers(&self) -> Vec<StoreNodeId> {
         let mut peers = self.list_required_peers();
-        peers.retain(|peer| self.get_summary(*peer).is_none());
+        // A former voter loses its record of the group's move with its disk.
+        let needs_placement =
+            self.id != GroupId::Metadata && peers.iter().any(|peer| self.is_empty_node(*peer));
+        if needs_placement {
+            peers.extend(&self.target.voters);
+            peers.sort();
+            peers.dedup();
+        }
+        let accepts_empty_peers =
+            !self.has_empty_majority() && (self.target.is_current || !needs_placement);
+        peers.retain(|peer| {
+            *peer != self.context.node_id
+                && (self.get_summary(*peer).is_none()
+                    || (!accepts_empty_peers && self.is_empty_node(*peer)))
+        });
         peers
+    }
+
+    /// Returns whether the voters with empty disks can have committed an entry by themselves.
+    fn has_empty_majority(&self) -> bool {
+        let voters = match &self.find_newest_configuration().voters {
+            voters if voters.is_empty() => &self.target.voters,
+            voters => voters,
+        };
+        let empty_voters = voters.iter().filter(|voter| self.is_empty_node(**voter));
+        2 * empty_voters.count() > voters.len()
+    }
+
+    fn is_empty_node(&self, node: StoreNodeId) -> bool {
+        match node == self.context.node_id {
+            true => self.is_empty_log(self.get_last_position()),
+            false => (self.get_summary(node))
+                .is_some_and(|summary| self.is_empty_log(summary.last_position)),
+        }
+    }
+
+    /// A database's replica starts at [`INITIAL_POSITION`] only while the database is new, but a
+    /// founder's replica of the metadata group does so on every empty disk.
+    fn is_empty_log(&self, last_position: LogPosition) -> bool {
+        last_position < INITIAL_POSITION
+            || (last_position == INITIAL_POSITION
+                && self.id == GroupId::Metadata
+                && self.is_established())
     }
 
     /// Lists the peers whose logs together hold whatever this replica may have forgotten.
@@ -267,10 +387,8 @@ impl Replica {
             [] => &self.target.voters,
             // The disk of a sole voter may date from before the group had other members.
             [voter] if voter == node_id => &self.context.configured_nodes,
-            // All founders may be in one zone, and have lost their disks together (R11).
-            _ if self.context.has_zone && self.is_founding_cluster() => {
-                &self.context.configured_nodes
-            }
+            // All founders may have lost their disks together, as in one zone (R11).
+            _ if self.is_founding_cluster() => &self.context.configured_nodes,
             _ => voters,
         };
         nodes
@@ -280,22 +398,23 @@ impl Replica {
             .collect()
     }
 
-    /// Returns whether no log of the metadata group is known to have an entry.
+    /// Returns whether the group is known to have committed an entry.
+    fn is_established(&self) -> bool {
+        self.evidence.is_established || self.node.raft.raft_log.committed > INITIAL_POSITION.index
+    }
+
     fn is_founding_cluster(&self) -> bool {
-        self.id == GroupId::Metadata
-            && self.get_last_position() <= INITIAL_POSITION
-            && (self.iterate_summaries()).all(|summary| summary.last_position <= INITIAL_POSITION)
+        self.id == GroupId::Metadata && !self.is_established()
     }
 
     /// Returns the newest configuration among this replica's and its peers'. An old disk's own
     /// configuration may name nodes that left the group long ago.
     pub(super) fn find_newest_configuration(&self) -> &Configuration {
-        let configurations = self
-            .iterate_summaries()
-            .map(|summary| &summary.configuration);
-        configurations.fold(self.get_configuration(), |newest, configuration| {
-            std::cmp::max_by_key(configuration, newest, |candidate| candidate.index)
-        })
+        std::cmp::max_by_key(
+            &self.evidence.newest_configuration,
+            self.get_configuration(),
+            |configuration| configuration.index,
+        )
     }
 
     fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {

@@ -9,7 +9,7 @@ use raft::{GetEntriesContext, INVALID_ID, ProgressState, ReadState, Ready};
 use serde::{Deserialize, Serialize};
 
 use super::log_store::{LogWrite, Removal, StoredReplica};
-use super::message::{Body, GroupMessage, PeerMessage};
+use super::message::{GroupMessage, PeerMessage};
 use super::replica::{Callback, MAX_MESSAGE_BYTES, Replica};
 use super::snapshot::start_snapshot_transfer;
 use super::storage::{Configuration, LogPosition};
@@ -238,9 +238,7 @@ impl Replica {
                 .get(&peer)
                 .is_some_and(|peer| peer.incarnation == incarnation) =>
             {
-                // The commit index would not suffice: a delayed acknowledgement of the peer's
-                // previous incarnation can still commit any entry of this log.
-                self.send_body(peer, Body::Admission(self.get_last_position()));
+                self.send_admission(peer);
             }
             _ => {}
         }

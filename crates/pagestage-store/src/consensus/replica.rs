@@ -15,7 +15,7 @@ use super::election::Suspicion;
 use super::log_store::Removal;
 use super::membership::{PreferredProgress, Target};
 use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
-use super::quarantine::{PeerState, Quarantine};
+use super::quarantine::{GroupEvidence, PeerState, Quarantine};
 use super::ready::{PendingWrite, ReadPurpose};
 use super::storage::{Configuration, ReplicaStorage};
 use super::witness::Shutdown;
@@ -56,6 +56,7 @@ pub(super) struct Replica {
     pub(super) node: RawNode<ReplicaStorage>,
     pub(super) incarnation: u64,
     pub(super) quarantine: Quarantine,
+    pub(super) evidence: GroupEvidence,
     pub(super) peers: HashMap<StoreNodeId, PeerState>,
     pub(super) target: Target,
     pub(super) throttle: Arc<WriteThrottle>,
@@ -115,6 +116,7 @@ impl Replica {
             )?,
             incarnation: rand::random::<u64>().max(1),
             quarantine,
+            evidence: GroupEvidence::default(),
             peers: HashMap::new(),
             target: Target::default(),
             tick_count: 0,
@@ -235,14 +237,20 @@ impl Replica {
             Body::Raft(message) if is_current || is_vote_request(&message.0) => {
                 self.step_message(sender, *message.0)
             }
-            Body::Summary(summary) if is_current => self.handle_summary(sender, summary),
-            Body::Admission(position) if is_current => self.handle_admission(position),
+            Body::Summary {
+                summary,
+                is_established,
+            } if is_current => {
+                self.evidence.is_established |= is_established;
+                self.handle_summary(sender, summary)
+            }
+            Body::Admission { term, position } if is_current => {
+                self.handle_admission(term, position)
+            }
             Body::Witness(message) if is_current => self.handle_witness_message(sender, message),
             // Any message tells the sender this replica's incarnation.
-            Body::Raft(_) | Body::Witness(_) => {
-                self.send_body(sender, Body::Summary(self.summarize_log()))
-            }
-            Body::Summary(_) | Body::Admission(_) => {}
+            Body::Raft(_) | Body::Witness(_) => self.send_summary(sender),
+            Body::Summary { .. } | Body::Admission { .. } => {}
         }
     }
 
@@ -250,7 +258,13 @@ impl Replica {
         let is_accepted = self.quarantine.accepts_message(&message)
             && match message.msg_type {
                 MessageType::MsgTimeoutNow => self.can_campaign(),
-                MessageType::MsgRequestPreVote => !self.has_precedence(sender, &message),
+                MessageType::MsgRequestPreVote => {
+                    self.adopt_candidate_term(&message) && !self.has_precedence(sender, &message)
+                }
+                // Raft would also count a delayed pre-vote for the current term.
+                MessageType::MsgRequestPreVoteResponse => {
+                    message.reject || message.term > self.node.raft.term
+                }
                 MessageType::MsgAppend => !self.is_overloaded(),
                 _ => true,
             };

@@ -17,7 +17,7 @@ use pagestage_transport::{Connection, TransportError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
-use super::message::{GroupMessage, PeerRequest};
+use super::message::{Body, GroupMessage, PeerRequest};
 use super::recovery::INITIAL_POSITION;
 use super::replica::Replica;
 use super::{Context, Group, to_raft_id};
@@ -203,6 +203,11 @@ pub(crate) fn receive_snapshot(
     index: u64,
     message: GroupMessage,
 ) -> Result<(), NodeError> {
+    let term = group.replica.lock().node.raft.term;
+    if !matches!(&message.body, Body::Raft(message) if message.0.term >= term) {
+        let detail = format!("store node {sender} leads in a term before {term}");
+        return Err(io::Error::other(detail).into());
+    }
     let link = Link::new(&group.context, connection);
     let mut input = ChunkReceiver::new(&link);
     {

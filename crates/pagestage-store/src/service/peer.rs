@@ -73,10 +73,20 @@ impl Service {
         sender: StoreNodeId,
     ) -> Result<(), NodeError> {
         let mut carries_reports = false;
+        let mut start_time = 0;
+        let network = &self.groups.context.network;
         let activity = self.groups.peer_activities.get_activity(sender);
         while !self.is_stopping() {
             let message = connection.receive(Instant::now() + IDLE_TIMEOUT);
+            if let Ok(PeerMessage::StartTimes(start_times)) = &message {
+                start_time = start_times.get(&sender).copied().unwrap_or_default();
+                network.merge_start_times(start_times);
+            }
+            if message.is_ok() && network.is_replaced(sender, start_time) {
+                continue;
+            }
             match message.inspect(|_| activity.record_message()) {
+                Ok(PeerMessage::StartTimes(_)) => {}
                 Ok(PeerMessage::Group(message)) => self.deliver_message(sender, message)?,
                 Ok(PeerMessage::Report(mut report)) => {
                     if let Some(address) = report
@@ -84,7 +94,9 @@ impl Service {
                         .take()
                         .filter(|_| !self.groups.metadata_group.is_serving())
                     {
-                        self.groups.context.network.set_address(sender, address);
+                        network.set_address(sender, address);
+                        // The sender has its address from the metadata.
+                        self.groups.metadata_group.mark_established();
                     }
                     self.groups.liveness.record_report(sender, report);
                     carries_reports = true;

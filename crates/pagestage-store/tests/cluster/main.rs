@@ -2,11 +2,13 @@
 
 mod compaction;
 mod corruption;
+mod empty_disks;
 mod harness;
 mod log_directory;
 mod membership;
 mod random_faults;
 mod reader_leases;
 mod recovery;
+mod replaced_nodes;
 mod requests;
 mod rewrites;

@@ -1,0 +1,111 @@
+//! Which process speaks for each store node (R7).
+//!
+//! A machine that was replaced while it was only frozen would vote beside its replacement. Each node
+//! therefore keeps the latest start time that it knows for every node id, and ignores processes that
+//! started earlier. Every link sends a changed table before its next message, so a node that acts on
+//! a message ignores every process that the sender ignored.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
+
+use pagestage_proto::StoreNodeId;
+use parking_lot::RwLock;
+
+/// Microseconds since the Unix epoch. Only the values of one node id are compared.
+pub(crate) type StartTimes = BTreeMap<StoreNodeId, u64>;
+
+/// A later process has this node's id.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct NodeReplaced;
+
+pub(super) struct ProcessRegistry {
+    node_id: StoreNodeId,
+    /// The entry of `node_id` is always that of this process.
+    start_times: RwLock<StartTimes>,
+    version: AtomicU64,
+    has_merged: AtomicBool,
+}
+
+impl ProcessRegistry {
+    pub(super) fn new(node_id: StoreNodeId) -> Self {
+        let start_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Self {
+            node_id,
+            start_times: RwLock::new([(node_id, start_time)].into()),
+            version: AtomicU64::new(1),
+            has_merged: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns a positive number that changes with the table.
+    pub(super) fn get_version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+
+    pub(super) fn get_start_times(&self) -> StartTimes {
+        self.start_times.read().clone()
+    }
+
+    pub(super) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
+        (self.start_times.read().get(&node)).is_some_and(|latest| start_time < *latest)
+    }
+
+    /// Merges a peer's table, and returns the nodes whose known process was replaced.
+    pub(super) fn merge_start_times(
+        &self,
+        reported_times: &StartTimes,
+    ) -> Result<Vec<StoreNodeId>, NodeReplaced> {
+        let mut start_times = self.start_times.write();
+        let has_merged = self.has_merged.swap(true, Ordering::Relaxed);
+        let mut replaced_nodes = Vec::new();
+        for (&node, &reported_time) in reported_times {
+            let known_time = start_times.get(&node).copied();
+            if Some(reported_time) <= known_time {
+                continue;
+            }
+            if node != self.node_id {
+                start_times.insert(node, reported_time);
+                replaced_nodes.extend(known_time.map(|_| node));
+            } else if has_merged {
+                return Err(NodeReplaced);
+            } else {
+                // This process has received no message yet, so it may count as starting now. Its
+                // clock can be behind that of its predecessor.
+                start_times.insert(node, reported_time.saturating_add(1));
+            }
+            self.version.fetch_add(1, Ordering::Release);
+        }
+        Ok(replaced_nodes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: StoreNodeId = StoreNodeId(0);
+    const PEER: StoreNodeId = StoreNodeId(1);
+
+    #[test]
+    fn the_later_process_of_a_peer_wins_in_any_order() {
+        for (start_times, expected) in [([1, 2], vec![PEER]), ([2, 1], Vec::new())] {
+            let registry = ProcessRegistry::new(NODE);
+            let results =
+                start_times.map(|time| registry.merge_start_times(&[(PEER, time)].into()));
+            assert_eq!(results, [Ok(Vec::new()), Ok(expected)]);
+            assert!(registry.is_replaced(PEER, 1) && !registry.is_replaced(PEER, 2));
+        }
+    }
+
+    #[test]
+    fn a_new_process_succeeds_a_predecessor_whose_clock_was_ahead() {
+        let registry = ProcessRegistry::new(NODE);
+        let future_time = 2 * registry.get_start_times()[&NODE];
+        let merge_time = |time| registry.merge_start_times(&[(NODE, time)].into());
+        assert_eq!(merge_time(future_time), Ok(Vec::new()));
+        assert_eq!(registry.get_start_times()[&NODE], future_time + 1);
+        assert_eq!(merge_time(future_time + 1), Ok(Vec::new()));
+        assert_eq!(merge_time(future_time + 2), Err(NodeReplaced));
+    }
+}

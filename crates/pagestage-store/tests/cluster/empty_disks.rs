@@ -1,0 +1,236 @@
+//! Empty and old disks that must not found, release or elect anything (R7).
+
+use std::fs;
+use std::path::PathBuf;
+
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
+use pagestage_proto::{DatabaseId, StoreNodeId};
+use pagestage_store::testing::{TestCluster, wait_until};
+
+use crate::harness::*;
+
+/// Moves the directory of a stopped node away, and returns its new path.
+fn unmount_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
+    let directory = &cluster.get_config_mut(node).data_directory;
+    let path = directory.with_extension("unmounted");
+    fs::rename(directory, &path).unwrap();
+    path
+}
+
+fn restart_with_empty_disks(cluster: &mut TestCluster, nodes: &[usize]) -> Vec<PathBuf> {
+    nodes.iter().for_each(|node| cluster.stop_node(*node));
+    let paths = Vec::from_iter(nodes.iter().map(|node| unmount_disk(cluster, *node)));
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    paths
+}
+
+fn restart_with_disks(cluster: &mut TestCluster, nodes: &[usize], paths: &[PathBuf]) {
+    nodes.iter().for_each(|node| cluster.stop_node(*node));
+    for (node, path) in nodes.iter().zip(paths) {
+        copy_directory(path, &cluster.get_config_mut(*node).data_directory);
+        cluster.start_node(*node);
+    }
+}
+
+/// Checks that `nodes` have no replica of `group` that leaves quarantine.
+#[track_caller]
+fn assert_quarantined(cluster: &TestCluster, nodes: &[usize], group: GroupId) {
+    std::thread::sleep(STALL_DURATION);
+    for node in nodes {
+        for replica in cluster.get_node(*node).get_status().replicas {
+            assert!(
+                replica.group != group || replica.role == ReplicaRole::Quarantined,
+                "node {node}: {replica:?}"
+            );
+        }
+    }
+}
+
+/// Creates `database`, and waits until the metadata records that all its replicas have a log.
+fn create_database(cluster: &TestCluster, node_count: usize, database: DatabaseId) -> Writer {
+    let version = wait_for_full_replication(cluster, &Vec::from_iter(0..node_count)).version;
+    let mut writer = Writer::attach(cluster, database);
+    writer.append_pages(10);
+    for node in 0..node_count {
+        wait_for_replica(cluster, node, GroupId::Metadata, |replica| {
+            replica.applied_index >= version + 2
+        });
+    }
+    writer
+}
+
+fn drain_node(cluster: &TestCluster, node: usize) {
+    let request = AdminRequest::DrainNode(StoreNodeId(node as u32));
+    send_admin_request(cluster, node as u32, request).unwrap();
+    wait_until(|| {
+        let status = cluster.get_node(node).get_status();
+        status.is_drained.then_some(()).ok_or(status.replicas)
+    });
+}
+
+#[test]
+fn empty_founders_found_no_second_cluster_beside_a_learner() {
+    const FOUNDERS: [usize; 3] = [0, 1, 2];
+    let mut cluster = TestCluster::start(4);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    cluster.stop_node(3);
+    let disks = restart_with_empty_disks(&mut cluster, &FOUNDERS);
+    assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
+    cluster.start_node(3);
+    assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
+
+    // The founders remember the learner's log, so not even an override founds a cluster.
+    cluster.stop_node(3);
+    assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
+    let response = send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine).unwrap();
+    assert_eq!(response, AdminResponse::Overridden(Vec::new()));
+
+    restart_with_disks(&mut cluster, &FOUNDERS, &disks);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn retired_founders_that_list_only_each_other_found_no_second_cluster() {
+    const FOUNDERS: [usize; 3] = [0, 1, 2];
+    let mut cluster = TestCluster::start(3);
+    for _ in 0..3 {
+        let address = cluster.start_new_node(|_| {});
+        send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
+    }
+    for node in FOUNDERS {
+        drain_node(&cluster, node);
+        let request = AdminRequest::RemoveNode(StoreNodeId(node as u32));
+        send_admin_request(&cluster, 3, request).unwrap();
+    }
+    wait_for_full_replication(&cluster, &[3, 4, 5]);
+    restart_with_empty_disks(&mut cluster, &FOUNDERS);
+    assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
+
+    for address in cluster.list_addresses().drain(..3) {
+        send_admin_request(&cluster, 3, AdminRequest::AddNode(address)).unwrap();
+    }
+    wait_for_full_replication(&cluster, &[0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn empty_replicas_do_not_found_their_database_again() {
+    const REPLICAS: [usize; 3] = [3, 4, 5];
+    let mut cluster = TestCluster::start(6);
+    create_database(&cluster, 6, DATABASE);
+    let mut writer = create_database(&cluster, 6, DatabaseId(1));
+    writer.verify_replicas(3..6);
+    let disks = restart_with_empty_disks(&mut cluster, &REPLICAS);
+    let group = GroupId::Database(writer.database);
+    for node in REPLICAS {
+        wait_for_replica(&cluster, node, group, |_| true);
+    }
+    assert_quarantined(&cluster, &REPLICAS, group);
+    restart_with_disks(&mut cluster, &REPLICAS, &disks);
+    writer.verify_replicas(3..6);
+}
+
+#[test]
+fn two_empty_disks_do_not_elect_a_replica_that_lacks_acknowledged_entries() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    cluster.stop_node(2);
+    writer.append_pages(10);
+    let disks = restart_with_empty_disks(&mut cluster, &[0, 1]);
+    cluster.start_node(2);
+    assert_stalled(&cluster);
+    for group in [GroupId::Metadata, GROUP] {
+        wait_for_replica(&cluster, 2, group, |replica| {
+            replica.missing_peers == [StoreNodeId(0), StoreNodeId(1)]
+        });
+    }
+    restart_with_disks(&mut cluster, &[0, 1], &disks);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn an_operator_recovers_from_the_last_of_three_disks() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    writer.verify_replicas(0..3);
+    restart_with_empty_disks(&mut cluster, &[0, 1]);
+    assert_stalled(&cluster);
+    for group in [GroupId::Metadata, GROUP] {
+        wait_until(|| {
+            send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine).unwrap();
+            let replicas = cluster.get_node(0).get_status().replicas;
+            (replicas.iter())
+                .any(|replica| replica.group == group && replica.role != ReplicaRole::Quarantined)
+                .then_some(())
+                .ok_or(replicas)
+        });
+    }
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn an_override_releases_no_replica_without_a_log_while_a_voter_is_silent() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    cluster.stop_node(2);
+    writer.append_pages(10);
+    cluster.stop_node(0);
+    cluster.stop_node(1);
+    fs::remove_dir_all(cluster.get_config_mut(1).data_directory.join("log")).unwrap();
+    cluster.start_node(1);
+    for has_peer in [false, true] {
+        if has_peer {
+            cluster.start_node(2);
+        }
+        assert_quarantined(&cluster, &[1], GroupId::Metadata);
+        let response = send_admin_request(&cluster, 1, AdminRequest::OverrideQuarantine).unwrap();
+        assert_eq!(response, AdminResponse::Overridden(Vec::new()));
+    }
+    cluster.start_node(0);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn an_old_disk_is_not_released_by_former_voters() {
+    let mut cluster = TestCluster::start(5);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    writer.verify_replicas(0..3);
+    let backups = [0, 1].map(|node| {
+        cluster.stop_node(node);
+        let directory = &cluster.get_config_mut(node).data_directory;
+        let path = directory.with_extension("backup");
+        copy_directory(directory, &path);
+        cluster.start_node(node);
+        cluster.wait_until_ready();
+        path
+    });
+    drain_node(&cluster, 1);
+    drain_node(&cluster, 2);
+    writer.append_pages(10);
+    restart_with_empty_disks(&mut cluster, &[2]);
+    cluster.wait_until_ready();
+
+    // Node 1 has the replica that it had before it left, as if it had been down since then.
+    cluster.stop_node(3);
+    cluster.stop_node(4);
+    restart_with_disks(&mut cluster, &[0, 1], &backups);
+    assert_quarantined(&cluster, &[0, 1], GROUP);
+    cluster.start_node(3);
+    cluster.start_node(4);
+    writer.verify_replicas([0, 3, 4]);
+}
+
+/// The dead voter may be a candidate of the next term, and hold a vote that node 3 has forgotten.
+#[test]
+fn one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable() {
+    let mut cluster = TestCluster::start(5);
+    wait_for_full_replication(&cluster, &[0, 1, 2, 3, 4]);
+    cluster.stop_node(4);
+    let term = wait_for_replica(&cluster, 3, GroupId::Metadata, |_| true).term;
+    restart_with_empty_disks(&mut cluster, &[3]);
+    let status = wait_for_replica(&cluster, 3, GroupId::Metadata, |replica| {
+        replica.role != ReplicaRole::Quarantined
+    });
+    assert!(status.term > term, "{status:?} after term {term}");
+}

@@ -1,0 +1,138 @@
+//! Two processes with one node id, and connections that lead nowhere.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use pagestage_proto::WriterId;
+use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_store::StoreNode;
+use pagestage_store::testing::{TestCluster, wait_until};
+
+use crate::harness::*;
+
+/// Forwards connections to a node.
+struct Proxy {
+    address: SocketAddr,
+    /// Connections that were accepted at a lower value stay open and discard all data.
+    generation: Arc<AtomicUsize>,
+}
+
+impl Proxy {
+    fn start(destination: SocketAddr) -> Self {
+        let listener = TcpListener::bind((destination.ip(), 0)).unwrap();
+        let proxy = Self {
+            address: listener.local_addr().unwrap(),
+            generation: Arc::default(),
+        };
+        let generation = proxy.generation.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                if let Ok(server) = TcpStream::connect(destination) {
+                    let clones = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                    for (input, output) in [(client, server), clones] {
+                        let generation = generation.clone();
+                        thread::spawn(move || forward_stream(input, output, &generation));
+                    }
+                }
+            }
+        });
+        proxy
+    }
+
+    fn freeze_connections(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
+    }
+}
+
+fn forward_stream(mut input: TcpStream, mut output: TcpStream, generation: &AtomicUsize) {
+    let first_generation = generation.load(Ordering::SeqCst);
+    let is_frozen = || generation.load(Ordering::SeqCst) != first_generation;
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(byte_count @ 1..) = input.read(&mut buffer) {
+        if !is_frozen() && output.write_all(&buffer[..byte_count]).is_err() {
+            break;
+        }
+    }
+    if !is_frozen() {
+        let _ = output.shutdown(Shutdown::Both);
+    }
+}
+
+/// Returns a cluster whose nodes 0 and 2 connect to node 1 through the proxy.
+fn start_proxied_cluster() -> (TestCluster, Proxy) {
+    let mut cluster = TestCluster::start(3);
+    let proxy = Proxy::start(cluster.get_node(1).local_address());
+    for node in [0, 2] {
+        cluster.stop_node(node);
+        cluster.get_config_mut(node).members[1].address = proxy.address.to_string();
+        cluster.start_node(node);
+        cluster.wait_until_ready();
+    }
+    (cluster, proxy)
+}
+
+#[test]
+fn the_replacement_of_a_frozen_node_receives_messages() {
+    let (mut cluster, proxy) = start_proxied_cluster();
+    proxy.freeze_connections();
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    cluster.wait_until_ready();
+}
+
+#[test]
+fn connections_that_deliver_nothing_are_reopened_while_their_receiver_is_heard() {
+    let (cluster, proxy) = start_proxied_cluster();
+    proxy.freeze_connections();
+    // The reports that arrived before the freeze expire.
+    thread::sleep(STALL_DURATION);
+    wait_until(|| {
+        let members = cluster.get_node(1).get_status().members;
+        (members.iter().all(|member| member.is_reachable))
+            .then_some(())
+            .ok_or(members)
+    });
+}
+
+#[test]
+fn a_replaced_process_stops_even_if_its_peer_never_heard_the_replacement() {
+    let mut cluster = TestCluster::start(3);
+    let mut config = cluster.get_config_mut(1).clone();
+    config.data_directory.set_extension("replacement");
+    config.listen_address.set_port(0);
+    // Nothing accepts connections here, so the replacement reaches only node 0.
+    let listener = TcpListener::bind(config.listen_address).unwrap();
+    config.members[2].address = listener.local_addr().unwrap().to_string();
+
+    cluster.stop_node(0);
+    let replacement = StoreNode::start(config).unwrap();
+    cluster.get_config_mut(0).members[1].address = replacement.local_address().to_string();
+    cluster.start_node(0);
+    let failure = wait_until(|| cluster.get_node(1).get_failure().ok_or("it is running"));
+    assert!(failure.contains("replaced"), "{failure}");
+    wait_until(|| replacement.check_readiness());
+    wait_for_replica(&cluster, 2, GroupId::Metadata, |replica| {
+        replica.leader.is_some()
+    });
+}
+
+#[test]
+fn a_database_that_is_requested_during_a_clean_restart_beside_a_dead_node_gets_a_leader() {
+    // Node 0 leads the metadata group without a quorum for this long.
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        config.replication.election_timeout = STALL_DURATION
+    });
+    wait_for_replica(&cluster, 0, GroupId::Metadata, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    cluster.stop_node(2);
+    cluster.take_node(1).shutdown();
+    let mut client = create_client(&cluster);
+    let attachment = thread::spawn(move || client.attach_writer(DATABASE, WriterId(1), false));
+    thread::sleep(STALL_DURATION / 6);
+    cluster.start_node(1);
+    attachment.join().unwrap().unwrap();
+}

@@ -1,0 +1,16 @@
+# An old disk was released by former voters
+
+Found by an independent test by a model. A backup named two voters that had since left the group and got new disks. Their empty answers released
+the replica, which elected a leader without a committed build.
+
+**Cause.** Only a tombstone recorded that the group had moved, and it is lost with its disk.
+
+**Fix.** After any empty answer, a database's replica also needs the answers of its current placement, read through the metadata group's quorum. A majority of
+empty voters releases nobody. The newest reported configuration no longer expires with its summary. A replica that already followed a leader also
+accepted an incomplete set of summaries, which could lower its required position; it no longer does.
+
+Silence of former voters was rejected, because a dead voter that returns with an empty disk must be able to end a stall.
+
+**Tests.** `an_old_disk_is_not_released_by_former_voters`, and `quarantine_membership_model.rs`.
+
+**Cost.** A group without a leader that has an empty voter waits for the metadata group's quorum.

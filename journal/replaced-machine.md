@@ -1,0 +1,21 @@
+# A replaced machine voted again, and its replacement got no messages
+
+Found by an independent test by a model. A frozen machine continued after another had taken its node id. Two quorums did not
+intersect, and a committed build was lost. A prompt replacement never became ready.
+
+**Cause.** Peers accepted every change of an incarnation, also back to an earlier one. They reopened connections only to silent nodes, and
+the replacement's reports ended the silence.
+
+**Fix.** Each node keeps the latest process start time of every node id, and drops the messages of earlier processes. Every link sends a changed
+table before its next message, so the quorum that admits a replacement has fenced its predecessor, and a restarted peer learns the order again. A new start
+time closes the connections to that node, and a replaced process that learns of it exits. A new process whose clock is behind takes
+the next higher value. Reports also name the peers that their sender does not hear, which reopens connections that a one-way fault left stale.
+
+Ordering by arrival was rejected, because a restarted peer could then fence the replacement. A counter in the metadata group is circular.
+
+**Tests.** `crates/pagestage-store/tests/cluster/replaced_nodes.rs`.
+
+**Cost.** One more peer message per connection and restart. If the old machine reboots, the replacement exits once.
+
+**Remaining.** The table is in memory, so it is lost if all peers restart while the replacement is down or cut off. The old machine accepts
+extents from a client that still has its address; those copies are lost with it.
