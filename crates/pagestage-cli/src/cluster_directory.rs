@@ -64,6 +64,10 @@ pub fn list_databases(
 ) -> Result<Vec<DatabaseId>> {
     Ok(match selected_database {
         Some(database) => vec![database],
-        None => client.get_cluster_map()?.placements.into_keys().collect(),
+        None => client
+            .fetch_current_cluster_map()?
+            .placements
+            .into_keys()
+            .collect(),
     })
 }

@@ -325,6 +325,34 @@ fn extent_with_a_failed_fsync_never_counts_as_a_copy() {
 }
 
 #[test]
+fn extents_are_found_once_their_scan_succeeds() {
+    let cluster = start_cluster(|_| {});
+    let pages = generate_pages(NEW_RELATION, PAGE_COUNT);
+    let build_id = Publish::start(&cluster).assert_commits(&cluster);
+    wait_for_three_copies(&cluster, &build_id);
+    // The second fault lets the first scan load some extents of a file.
+    for (point, rule) in [
+        ("bulk.recovery.scan", create_error_rule(Errno::MFILE)),
+        (
+            "bulk.recovery.header",
+            create_error_rule(Errno::IO).with_skip_count(3),
+        ),
+    ] {
+        cluster.kill_all_nodes().unwrap();
+        let faults = arm_store_nodes(&cluster, point, rule);
+        cluster.start_nodes(&cluster.list_store_nodes()).unwrap();
+        assert!(
+            count_copies(&cluster, &build_id)
+                .iter()
+                .all(|count| *count < EXTENT_COUNT)
+        );
+        drop(faults);
+        wait_for_three_copies(&cluster, &build_id);
+        cluster.assert_contents(NEW_RELATION, &pages);
+    }
+}
+
+#[test]
 fn reclamation_completes_after_a_crash_at_each_step() {
     let cluster = start_cluster(|_| {});
     let uploaded = arm_point(

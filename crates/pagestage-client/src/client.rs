@@ -146,6 +146,18 @@ impl StoreClient {
         Ok(self.pool.routing.map.clone())
     }
 
+    /// Returns a map that includes every database and membership change from before this call. It
+    /// needs a quorum of the metadata group.
+    pub fn fetch_current_cluster_map(&mut self) -> Result<ClusterMap, ClientError> {
+        match self.send_admin_request(Route::AnyNode, AdminRequest::GetCurrentClusterMap)? {
+            AdminResponse::ClusterMap(map) => {
+                self.update_cluster_map(&map);
+                Ok(map)
+            }
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
     /// Returns the newest map that this client or a clone has seen, without waiting, and makes the
     /// next request fetch a newer one.
     pub fn poll_cluster_map(&mut self) -> &ClusterMap {

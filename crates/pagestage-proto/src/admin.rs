@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildId, DatabaseId, ReaderLeaseStatus, StoreAddress, StoreMember, StoreNodeId};
+use crate::{
+    BuildId, ClusterMap, DatabaseId, ReaderLeaseStatus, StoreAddress, StoreMember, StoreNodeId,
+};
 
 /// A Raft group of the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,7 +27,7 @@ impl fmt::Display for GroupId {
     }
 }
 
-/// A request about the store itself. All but `GetNodeStatus` need the admin role.
+/// A request about the store itself. Those that change it need the admin role.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Answers [`AdminResponse::NodeStatus`] for the receiving node, also in quarantine (R7).
@@ -41,6 +43,8 @@ pub enum AdminRequest {
     /// peers (R7). Acknowledged writes can be lost if this node's disk is older than it was when
     /// the node stopped. Answers [`AdminResponse::Overridden`].
     OverrideQuarantine,
+    /// Linearizable, unlike [`crate::Request::GetClusterMap`]; answers [`AdminResponse::ClusterMap`].
+    GetCurrentClusterMap,
 }
 
 /// The answer to an [`AdminRequest`].
@@ -50,6 +54,7 @@ pub enum AdminResponse {
     NodeStatus(NodeStatus),
     /// The groups that were waiting for a peer.
     Overridden(Vec<GroupId>),
+    ClusterMap(ClusterMap),
 }
 
 /// One node's view of itself and of the other members.
@@ -71,11 +76,15 @@ pub struct NodeStatus {
     /// Extents of the databases that the node leads with too few good copies. `None` until it has
     /// counted them since the last restart of a member and its last change of leadership.
     pub under_replicated_extents: Option<u64>,
-    /// The builds of those databases that the loss of one zone would make unreadable (R11).
+    /// Logged page images on this node that failed a read, and wait for a peer's copy.
+    pub corrupt_image_count: u64,
+    /// The builds of the led databases that the loss of one zone would make unreadable (R11).
     pub single_zone_builds: Vec<SingleZoneBuild>,
     /// The leases on those databases (R12).
     pub reader_leases: Vec<ReaderLeaseStatus>,
     pub members: Vec<MemberStatus>,
+    /// Every database in this node's copy of the metadata, with or without a local replica.
+    pub databases: Vec<DatabaseId>,
     pub replicas: Vec<ReplicaStatus>,
 }
 

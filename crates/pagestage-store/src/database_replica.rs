@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 
 use crate::consensus::{Context, Group, Origin, SnapshotWriter, StateMachine};
 use crate::data_directory::open_or_replace;
-use crate::database::{Command, CommandResult, Database, View};
+use crate::database::{Command, CommandResult, Database, ImageKey, View};
 use crate::error::build_unavailable_error;
+use crate::image_repair::fetch_from_voters;
 use crate::metrics::Metrics;
 use crate::reader_lease::Renewals;
 use crate::writer_lease::WriterLease;
@@ -125,7 +126,10 @@ impl StateMachine for Database {
         let snapshot = self.export_snapshot();
         (
             snapshot.get_index(),
-            Box::new(move |requests, output| Ok(snapshot.write_difference(requests, output)?)),
+            Box::new(move |group, requests, output| {
+                let fetch_copies = |keys: &[ImageKey]| fetch_from_voters(group, keys);
+                Ok(snapshot.write_difference(requests, output, fetch_copies)?)
+            }),
         )
     }
 

@@ -24,6 +24,7 @@ mod disk;
 mod error;
 mod failure_detector;
 mod groups;
+mod image_repair;
 mod lifecycle;
 mod liveness;
 mod maintenance;
@@ -47,10 +48,11 @@ pub use pagestage_scheduler::PacingConfig;
 
 /// The fault points of this crate, except those that [`database`] and [`bulk`] list.
 ///
-/// `store.log.write`, `store.log.fsync` and `store.snapshot.send` accept an errno. A triggered
-/// `reply` point closes the connection instead of answering, and a triggered `skip` point omits
+/// `store.log.read`, `store.log.write`, `store.log.fsync` and `store.snapshot.send` accept an errno. A
+/// triggered `reply` point closes the connection instead of answering, and a triggered `skip` point omits
 /// that step.
 pub const FAULT_POINTS: &[&str] = &[
+    "store.log.read",
     "store.log.write",
     "store.log.fsync",
     "store.log.after_fsync",
@@ -66,6 +68,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.rewrite.committed",
     "store.election.skip_tick",
     "store.membership.skip_removal",
+    "store.recovery.open",
     "store.recovery.replay",
     "store.snapshot.send",
     "store.snapshot.sent",

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagestage_proto::admin::GroupId;
-use pagestage_proto::{PageImage, StoreNodeId, encode};
+use pagestage_proto::{StoreNodeId, encode};
 
 use crate::NodeError;
-use crate::consensus::{LeaderReport, NodeReport, PeerMessage, PeerRequest};
+use crate::consensus::{LeaderReport, NodeReport, PeerMessage};
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
+use crate::image_repair::repair_images;
 use crate::metadata::MetadataCommand;
 use crate::rewriter::run_rewriter;
-use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT, Service};
+use crate::service::{REQUEST_TIMEOUT, Service};
 
 const TICKS_PER_REPORT: u64 = 4;
 /// Connections to a silent node are reopened this often. TCP's own backoff would delay the end of a
@@ -312,45 +312,5 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
         // Followers refuse this, and the leader polls the command again until it is applied.
         let _ = replica.group.submit_proposal(encode(command), now, drop);
     }
-    for peer in groups
-        .metadata
-        .get_state()
-        .get_replicas(GroupId::Database(replica.id))
-    {
-        if *peer != groups.config.node_id
-            && groups.liveness.is_reachable(*peer)
-            && let Err(error) = repair_images(groups, replica, *peer)
-        {
-            tracing::warn!(database = %replica.id, %peer, %error, "cannot repair page images");
-        }
-    }
-}
-
-/// Replaces corrupt page images with the copies of `peer` (R4).
-fn repair_images(
-    groups: &Groups,
-    replica: &DatabaseReplica,
-    peer: StoreNodeId,
-) -> Result<(), NodeError> {
-    let mut keys = replica.database.list_corrupt_images();
-    keys.truncate(MAX_REPAIR_IMAGES);
-    if keys.is_empty() {
-        return Ok(());
-    }
-    let mut connection = groups.context.network.connect(peer)?;
-    let deadline = Instant::now() + REQUEST_TIMEOUT;
-    connection.send(
-        &PeerRequest::ReadImages {
-            database: replica.id,
-            keys: keys.clone(),
-        },
-        deadline,
-    )?;
-    let images: Vec<Option<PageImage>> = connection.receive(deadline)?;
-    for (key, image) in keys.iter().zip(images) {
-        if let Some(image) = image {
-            replica.database.repair_image(key, image)?;
-        }
-    }
-    Ok(())
+    repair_images(groups, replica);
 }

@@ -335,7 +335,7 @@ impl StateMachine for Metadata {
         let state = self.get_state();
         (
             state.applied_index,
-            Box::new(move |_, output| Ok(output.write_all(&encode(&*state))?)),
+            Box::new(move |_, _, output| Ok(output.write_all(&encode(&*state))?)),
         )
     }
 

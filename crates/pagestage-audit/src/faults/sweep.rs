@@ -63,7 +63,9 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
         _ if has_prefix("manager.start.") => (FaultKind::KillService, Phase::Flush),
         _ if has_prefix("manager.recovery.") => (FaultKind::KillBuilder, Phase::Write),
         _ if has_prefix("store.witness.") => (FaultKind::RestartStoreNode, Phase::Unknown),
-        _ if point.contains(".recovery.") => (FaultKind::KillFollower, Phase::Prepare),
+        _ if point.contains(".recovery.") || point == "store.log.read" => {
+            (FaultKind::KillFollower, Phase::Prepare)
+        }
         _ if point.contains(".snapshot.") => (FaultKind::EmptyDisk, Phase::Unknown),
         _ => return None,
     };

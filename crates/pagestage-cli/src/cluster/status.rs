@@ -47,7 +47,7 @@ struct NodeRow {
     disk_available_bytes: Option<u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct GroupRow {
     name: String,
     leader: Option<StoreNodeId>,
@@ -179,6 +179,9 @@ impl ClusterStatus {
                 )),
                 None => Some(format!("{name} is still checking or repairing extents")),
             });
+            if let count @ 1.. = status.corrupt_image_count {
+                (self.problems).push(format!("{name} has {count} page images that await repair"));
+            }
         }
         let (state, problem) = match &probe.result {
             Ok(status) => classify_store_node(status),
@@ -219,6 +222,11 @@ impl ClusterStatus {
         let mut replicas_by_group: BTreeMap<GroupId, Vec<(StoreNodeId, &ReplicaStatus)>> =
             BTreeMap::new();
         for status in probes.iter().flat_map(|probe| &probe.result) {
+            for database in &status.databases {
+                replicas_by_group
+                    .entry(GroupId::Database(*database))
+                    .or_default();
+            }
             for replica in &status.replicas {
                 replicas_by_group
                     .entry(replica.group)
@@ -237,7 +245,12 @@ impl ClusterStatus {
             .iter()
             .max_by_key(|(_, replica)| (is_leader(replica), replica.term))
         else {
-            return;
+            self.problems
+                .push(format!("{group} has no reachable replica"));
+            return self.groups.push(GroupRow {
+                name: group.to_string(),
+                ..GroupRow::default()
+            });
         };
         // A leader that did not answer this command can still be serving its followers.
         let has_answered = |leader: &StoreNodeId| replicas.iter().any(|(node, _)| node == leader);

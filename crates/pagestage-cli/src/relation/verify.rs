@@ -26,7 +26,7 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
     let mut replicas = Vec::new();
     if arguments.all_replicas {
         replicas = client
-            .get_cluster_map()?
+            .fetch_current_cluster_map()?
             .placements
             .remove(&database)
             .with_context(|| format!("database {database} has no replicas"))?;

@@ -6,6 +6,8 @@ mod configuration;
 mod demo;
 mod formats;
 mod harness;
+mod listings;
+mod log_recovery;
 mod membership;
 mod monitoring;
 mod processes;

@@ -55,6 +55,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "bulk.extent.reply",
     "bulk.extent.read",
     "bulk.recovery.scan",
+    "bulk.recovery.header",
     "bulk.reclaim.truncate",
     "bulk.reclaim.unlink",
     "bulk.reclaim.moved_copy",

@@ -41,6 +41,7 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
         reconciled_counts.retain(|build, _| dispositions.contains_key(build));
         for (build, disposition) in dispositions {
             // This also scans the build's files after a restart, before a read has to wait for it.
+            node.storage.retry_scans(build);
             let local_count = node.storage.count_extents(build);
             match disposition {
                 Disposition::Reclaimable => node.storage.try_remove_build(build),

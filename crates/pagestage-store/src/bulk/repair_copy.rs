@@ -45,6 +45,14 @@ pub(super) fn assemble_copy(
         // The reused buffer may hold another valid extent.
         extent.fill(0);
     }
+    let validate_copy = |extent: &[u8]| {
+        (ExtentIndex::validate(extent, false).ok())
+            .filter(|index| index.header == descriptor.into())
+    };
+    // The read that marked the local copy as damaged may have failed only transiently.
+    if let Some(index) = validate_copy(extent) {
+        return Ok(index);
+    }
     let mut sources = node.cluster.get_cluster_map().members;
     sources.retain(|member| member.id != node.id && descriptor.holders.contains(&member.id));
     sources.shuffle(&mut rand::rng());
@@ -61,9 +69,7 @@ pub(super) fn assemble_copy(
             }
             Err(error) => tracing::debug!(source = %source.id, %error, "cannot fetch an extent"),
         }
-        if let Ok(index) = ExtentIndex::validate(extent, false)
-            && index.header == descriptor.into()
-        {
+        if let Some(index) = validate_copy(extent) {
             return Ok(index);
         }
     }

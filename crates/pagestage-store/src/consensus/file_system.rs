@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use pagestage_fault::{DurableFile, check_io};
+use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
+use super::recovery_guard::{
+    APPEND_EXTENSION, REWRITE_EXTENSION, RecoveryGuard, list_paths, parse_sequence,
+};
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
 use crate::disk::{free_deleted_file, is_disk_full, sync_directory, write_in_small_folios};
@@ -56,14 +60,10 @@ pub(super) fn check_file_headers(directory: &Path) -> Result<(), NodeError> {
 /// neither reads nor deletes. It renames its recycled files only at shutdown, so SIGKILL leaves them
 /// before the gap of the files that it has deleted since.
 pub(super) fn delete_files_before_gaps(directory: &Path) -> io::Result<()> {
-    let paths = fs::read_dir(directory)?
-        .map(|entry| Ok(entry?.path()))
-        .collect::<io::Result<Vec<_>>>()?;
-    for extension in ["raftlog", "rewrite"] {
-        let parse_sequence = |path: &Path| path.file_stem()?.to_str()?.parse::<u64>().ok();
+    let paths = list_paths(directory)?;
+    for extension in [APPEND_EXTENSION, REWRITE_EXTENSION] {
         let files: BTreeMap<_, _> = (paths.iter())
-            .filter(|path| path.extension() == Some(extension.as_ref()))
-            .filter_map(|path| Some((parse_sequence(path)?, path)))
+            .filter_map(|path| Some((parse_sequence(path, extension)?, path)))
             .collect();
         let mut sequences = files.keys().copied();
         let first_sequence =
@@ -81,10 +81,13 @@ pub(super) struct LogFileSystem {
     lifecycle: Arc<Lifecycle>,
     sync_failure: Arc<OnceLock<String>>,
     written_bytes: Arc<AtomicU64>,
+    /// Set while the engine opens.
+    pub(super) recovery_guard: Arc<Mutex<Option<RecoveryGuard>>>,
 }
 
 pub(super) struct LogFile {
     file: DurableFile,
+    path: PathBuf,
     is_writable: bool,
     system: LogFileSystem,
 }
@@ -101,6 +104,7 @@ impl LogFileSystem {
             lifecycle,
             sync_failure: Arc::default(),
             written_bytes: Arc::default(),
+            recovery_guard: Arc::default(),
         }
     }
 
@@ -109,6 +113,12 @@ impl LogFileSystem {
         self.sync_failure
             .get()
             .map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
+
+    /// Must precede each change of a file.
+    fn check_writable(&self) -> io::Result<()> {
+        self.check_syncs()?;
+        (self.recovery_guard.lock().as_ref()).map_or(Ok(()), RecoveryGuard::check_reads)
     }
 
     fn record_sync_failure(&self, error: &io::Error) {
@@ -130,6 +140,7 @@ impl LogFileSystem {
             })?;
         Ok(LogFile {
             file,
+            path: path.to_owned(),
             is_writable,
             system: self.clone(),
         })
@@ -142,15 +153,20 @@ impl FileSystem for LogFileSystem {
     type Writer = LogCursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_writable()?;
         self.open_file(path.as_ref(), true, true)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.open_file(path.as_ref(), permission == Permission::ReadWrite, false)
+        let file = self.open_file(path.as_ref(), permission == Permission::ReadWrite, false)?;
+        if let Some(guard) = &mut *self.recovery_guard.lock() {
+            guard.record_open(path.as_ref());
+        }
+        Ok(file)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.check_syncs()?;
+        self.check_writable()?;
         let path = path.as_ref();
         let file = File::options().write(true).open(path);
         fs::remove_file(path)?;
@@ -169,7 +185,7 @@ impl FileSystem for LogFileSystem {
     }
 
     fn rename<P: AsRef<Path>>(&self, source: P, destination: P) -> io::Result<()> {
-        self.check_syncs()?;
+        self.check_writable()?;
         fs::rename(source, destination)
     }
 
@@ -184,6 +200,10 @@ impl FileSystem for LogFileSystem {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if let Some(guard) = &*self.system.recovery_guard.lock() {
+            guard.check_reads()?;
+            guard.check_truncation(&self.path, offset)?;
+        }
         if !self.is_writable {
             // Recovery tries to drop a corrupt last batch of any file, which would leave a hole.
             return Err(io::Error::new(
@@ -211,14 +231,26 @@ impl Handle for LogFile {
     }
 }
 
-impl Read for LogCursor {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let file = self.handle.file.as_file();
-        let byte_count = file.read_at(buffer, self.offset)?;
+impl LogFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        check_io("store.log.read")?;
+        let file = self.file.as_file();
+        let byte_count = file.read_at(buffer, offset)?;
         // `delete` truncates a file that a reader may still hold. The engine panics on a short read.
         if byte_count < buffer.len() && file.metadata()?.nlink() == 0 {
             return Err(io::Error::other("the log file was deleted during a read"));
         }
+        Ok(byte_count)
+    }
+}
+
+impl Read for LogCursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = (self.handle.read_at(buffer, self.offset)).inspect_err(|error| {
+            if let Some(guard) = &mut *self.handle.system.recovery_guard.lock() {
+                guard.record_read_failure(&self.handle.path, error);
+            }
+        })?;
         self.offset += byte_count as u64;
         Ok(byte_count)
     }
@@ -226,7 +258,7 @@ impl Read for LogCursor {
 
 impl Write for LogCursor {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        self.handle.system.check_syncs()?;
+        self.handle.system.check_writable()?;
         self.handle
             .system
             .directory
@@ -267,6 +299,7 @@ impl WriteExt for LogCursor {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.handle.system.check_writable()?;
         Ok(fallocate(
             self.handle.file.as_file(),
             FallocateFlags::empty(),

@@ -37,7 +37,7 @@ const MAX_MERGED_BATCHES: usize = 64;
 /// This node's replica of a Raft group.
 pub(crate) struct Group {
     pub(crate) id: GroupId,
-    pub(super) context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     pub(super) machine: Arc<dyn StateMachine>,
     /// Orders applies, snapshot installation and removal. The value is true after removal.
     pub(super) apply_lock: Mutex<bool>,
@@ -381,6 +381,13 @@ impl Group {
 
     pub(crate) fn get_status(&self) -> ReplicaStatus {
         self.replica.lock().get_status()
+    }
+
+    /// Lists the other voters that sent a message within the election timeout.
+    pub(crate) fn list_responsive_voters(&self) -> Vec<StoreNodeId> {
+        let replica = self.replica.lock();
+        let voters = replica.get_configuration().voters.iter().copied();
+        voters.filter(|node| replica.is_responsive(*node)).collect()
     }
 
     pub(crate) fn build_leader_report(&self) -> Option<LeaderReport> {

@@ -21,6 +21,7 @@ use super::file_system::{
     LogFileSystem, check_file_headers, delete_files_before_gaps, sync_and_evict_files,
 };
 use super::message::LogSummary;
+use super::recovery_guard::RecoveryGuard;
 use super::storage::DurableState;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::lifecycle::Lifecycle;
@@ -124,9 +125,20 @@ fn open_engine(
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let engine = call_engine(lifecycle, || {
+    let guard = RecoveryGuard::new(&path, config.has_peers());
+    *file_system.recovery_guard.lock() = Some(guard.map_err(NodeError::for_file("list", &path))?);
+    pagestage_fault::hit("store.recovery.open");
+    let result = call_engine(lifecycle, || {
         Engine::open_with_file_system(engine_config, Arc::new(file_system.clone()))
-    })?;
+    });
+    // What the engine has not read can look like corruption, which would set the log aside.
+    if result.as_ref().map_or_else(NodeError::is_corrupt, |_| true) {
+        (file_system.recovery_guard.lock().as_ref())
+            .map_or(Ok(()), RecoveryGuard::check_reads)
+            .map_err(NodeError::for_file("recover", &path))?;
+    }
+    *file_system.recovery_guard.lock() = None;
+    let engine = result?;
     // Only after a successful recovery, so that a corrupt log is set aside whole.
     delete_files_before_gaps(&path).map_err(NodeError::for_file("delete files in", &path))?;
     // The engine creates its lock file without the file system trait.

@@ -23,6 +23,7 @@ mod quarantine;
 mod read_batch;
 mod ready;
 mod recovery;
+mod recovery_guard;
 mod replica;
 mod snapshot;
 mod storage;
@@ -59,7 +60,7 @@ const ELECTION_TICKS: usize = 12;
 /// Writes the state that a state machine had when its snapshot was taken. It may read the
 /// requests that [`StateMachine::restore_snapshot`] writes.
 pub(crate) type SnapshotWriter =
-    Box<dyn FnOnce(&mut dyn Read, &mut dyn Write) -> Result<(), NodeError>>;
+    Box<dyn FnOnce(&Group, &mut dyn Read, &mut dyn Write) -> Result<(), NodeError>>;
 
 /// The deterministic state that a group replicates.
 pub(crate) trait StateMachine: Send + Sync {
@@ -122,6 +123,13 @@ impl Context {
             configured_nodes: config.members.iter().map(|member| member.id).collect(),
             is_sending_snapshot: AtomicBool::new(false),
         }))
+    }
+
+    /// Returns whether the configuration's `members` list another node.
+    fn has_peers(&self) -> bool {
+        self.configured_nodes
+            .iter()
+            .any(|node| *node != self.node_id)
     }
 
     /// Returns whether the remaining space is kept for records without page images (R5).

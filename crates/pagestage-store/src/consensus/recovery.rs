@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
+use raft::Storage;
 use raft::eraftpb::{Entry, EntryType};
 
 use super::log_store::{Removal, StoredReplica};
@@ -68,6 +69,24 @@ pub(super) fn apply_entry(
 }
 
 pub(super) fn recover_log(
+    context: &Context,
+    group: GroupId,
+    machine: &dyn StateMachine,
+    origin: Origin,
+) -> Result<RecoveredLog, NodeError> {
+    let log = load_log(context, group, machine, origin)?;
+    let (applied_index, last_index) = (machine.get_applied_index(), log.storage.last_index()?);
+    // Only a peer's snapshot takes a state machine past its log. It would ignore the new entries.
+    if applied_index > last_index && !context.has_peers() {
+        let detail = format!(
+            "{group} has applied index {applied_index}, but its log ends at index {last_index}"
+        );
+        return Err(raft_engine::Error::Corruption(detail).into());
+    }
+    Ok(log)
+}
+
+fn load_log(
     context: &Context,
     group: GroupId,
     machine: &dyn StateMachine,

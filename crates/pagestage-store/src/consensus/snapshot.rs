@@ -165,7 +165,7 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
             progress_bytes: group.throttle.get_required_progress(),
         };
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, sender);
-        write_state(&mut ChunkReceiver::new(&link), &mut output)?;
+        write_state(group, &mut ChunkReceiver::new(&link), &mut output)?;
         output.flush()?;
     }
     connection.send(&Bytes::new(), Instant::now() + CHUNK_TIMEOUT)?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -136,6 +137,8 @@ struct Maintainer {
     can_defer: bool,
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
+    /// [`Storage::unlisted_image_count`] at the start of the running scrub.
+    scrubbed_report_count: u64,
 }
 
 impl Maintainer {
@@ -154,6 +157,7 @@ impl Maintainer {
             can_defer: false,
             scrub_cursor: None,
             scrub_end_time: now,
+            scrubbed_report_count: 0,
         }
     }
 
@@ -334,7 +338,7 @@ impl Maintainer {
         }
     }
 
-    /// Compacts as many of `files` as the free space permits, and returns their number.
+    /// Compacts as many of `files` as the free space permits, and returns the number of those released.
     fn compact_first_files(&mut self, files: &[FileUsage]) -> Result<usize, Interruption> {
         let storage = self.storage.clone();
         let Some(reservation) = self.reserve_copies(&storage.space, files)? else {
@@ -355,13 +359,15 @@ impl Maintainer {
         let entries = (version.state)
             .iter_stored_entries()
             .filter(|(_, (_, image))| file_ids.contains(&image.file));
+        let mut released_ids = file_ids.clone();
         // Batches span relations, most of which may have a single page.
         for entries in split_into_batches(entries, COPY_BATCH_SIZE) {
             // Writes may have taken the space since the reservation.
             if self.measure_free_bytes() < remaining_bytes * MIN_FREE_BYTES_PER_COPIED_BYTE {
                 return Err(Interruption::NoSpaceForCopies);
             }
-            storage.copy_images(&version, &entries)?;
+            let kept_ids = storage.copy_images(&version, &entries)?;
+            released_ids.retain(|id| !kept_ids.contains(id));
             let byte_count = (entries.iter())
                 .map(|(_, (_, image))| u64::from(image.length))
                 .sum();
@@ -375,10 +381,12 @@ impl Maintainer {
         drop(version);
         // The free space now accounts for the copies.
         drop(reservation);
-        for file in storage.release_files(&file_ids)? {
-            self.retire_file(file)?;
+        if !released_ids.is_empty() {
+            for file in storage.release_files(&released_ids)? {
+                self.retire_file(file)?;
+            }
         }
-        Ok(file_ids.len())
+        Ok(released_ids.len())
     }
 
     /// Keeps a released file for reuse, or deletes it.
@@ -437,13 +445,21 @@ impl Maintainer {
     }
 
     fn continue_scrub(&mut self) -> Result<(), Interruption> {
+        if self.scrub_cursor.is_none() {
+            self.scrubbed_report_count = self.storage.unlisted_image_count.load(Ordering::Relaxed);
+        }
         if self.scrub_cursor.is_some()
+            || self.scrubbed_report_count > 0
             || self.scrub_end_time.elapsed() >= self.storage.config.scrub_interval
         {
             let work = Work::Scrub(Some(self.storage.get_version().state.database));
             self.pace_bytes(work, (SCRUB_STEP_IMAGES * PAGE_SIZE) as u64)?;
             self.scrub_cursor = (self.storage).scrub_images(self.scrub_cursor, SCRUB_STEP_IMAGES);
             self.scrub_end_time = Instant::now();
+            if self.scrub_cursor.is_none() {
+                (self.storage.unlisted_image_count)
+                    .fetch_sub(self.scrubbed_report_count, Ordering::Relaxed);
+            }
         }
         Ok(())
     }

@@ -350,7 +350,8 @@ impl Database {
         self.storage.list_corrupt_images()
     }
 
-    /// Returns an image for a peer's [`Self::repair_image`], if this replica has a good copy.
+    /// Returns an image for a peer's [`Self::repair_image`], if this replica has a good copy. That
+    /// copy then needs no repair.
     pub fn read_image(&self, key: &ImageKey) -> Option<PageImage> {
         self.storage.read_image(key)
     }
@@ -374,7 +375,7 @@ impl Database {
                 .values()
                 .map(|file| file.get_size_bytes())
                 .sum(),
-            corrupt_image_count: self.storage.corrupt_images.lock().len() as u64,
+            corrupt_image_count: self.storage.count_corrupt_images(),
         }
     }
 }

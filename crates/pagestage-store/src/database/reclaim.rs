@@ -108,31 +108,41 @@ impl Storage {
         selected_files
     }
 
-    /// Copies images of `version` to the active file.
+    /// Copies images of `version` to the active file. Returns the files of the bad images, which stay
+    /// where they are: their read may succeed later.
     pub fn copy_images(
         &self,
         version: &Version,
         entries: &[(RelationId, PageEntry)],
-    ) -> StorageResult<()> {
-        let runs = Vec::from_iter(entries.chunk_by(|first, second| first.0 == second.0).map(
-            |run| {
-                let (id, entries) = (
-                    run[0].0,
-                    Vec::from_iter(run.iter().map(|(_, entry)| *entry)),
-                );
-                let images = self.read_images_for_copy(version, id, &entries);
-                (id, entries, images)
-            },
-        ));
-        for (_, (_, image)) in entries {
-            (version.files[&image.file].copied_blocks.lock()).insert_image(image);
+    ) -> StorageResult<BTreeSet<FileId>> {
+        let (mut runs, mut kept_file_ids) = (Vec::new(), BTreeSet::new());
+        for run in entries.chunk_by(|first, second| first.0 == second.0) {
+            let (id, entries) = (
+                run[0].0,
+                Vec::from_iter(run.iter().map(|(_, entry)| *entry)),
+            );
+            let (mut copied_entries, mut images) = (Vec::new(), Vec::new());
+            for (entry, image) in entries
+                .iter()
+                .zip(self.read_images_for_copy(version, id, &entries))
+            {
+                let Some(image) = image else {
+                    kept_file_ids.insert(entry.1.file);
+                    continue;
+                };
+                (version.files[&entry.1.file].copied_blocks.lock()).insert_image(&entry.1);
+                copied_entries.push(*entry);
+                images.push(image);
+            }
+            runs.push((id, copied_entries, images));
         }
         pagestage_fault::hit("database.compaction.copy");
         self.update_version(|current, batch| {
             for (id, entries, images) in &runs {
                 current.state.relocate_images(*id, entries, images, batch);
             }
-        })
+        })?;
+        Ok(kept_file_ids)
     }
 
     /// Frees the disk blocks that hold only pruned, overwritten and aborted images, for a disk that

@@ -106,6 +106,26 @@ impl Relation {
         self.get_fork_size(Fork::MAIN, lsn).is_some() && !self.is_dropped_at(lsn)
     }
 
+    /// Returns the values that `visibility` and `created_lsn` had at `lsn`, at which the relation exists.
+    pub fn get_visibility_at(&self, lsn: Lsn) -> (Visibility, Lsn) {
+        if lsn >= self.created_lsn {
+            return (self.visibility, self.created_lsn);
+        }
+        // Earlier releases pruned the creation from the size history, which leaves an upper bound.
+        let creation_lsn = self
+            .find_creation_lsn()
+            .unwrap_or(lsn.min(self.modified_lsn));
+        (Visibility::Provisional, creation_lsn)
+    }
+
+    /// Returns the LSN of the create or commit record, if the size history still has it.
+    fn find_creation_lsn(&self) -> Option<Lsn> {
+        match self.previous_sizes.get_next(&(Fork::MAIN, Lsn(0)))? {
+            ((Fork::MAIN, lsn), None) => Some(*lsn),
+            _ => None,
+        }
+    }
+
     pub fn is_dropped_at(&self, lsn: Lsn) -> bool {
         self.dropped_lsn
             .is_some_and(|dropped_lsn| dropped_lsn <= lsn)
@@ -328,6 +348,10 @@ impl Relation {
             .filter(|lsn| *lsn < horizon_lsn)
             .chain([Lsn(0), horizon_lsn])
             .collect();
+        // A lookup before the expose record reports the LSN of the creation.
+        let creation_key = (self.find_creation_lsn())
+            .filter(|lsn| self.visibility == Visibility::Provisional || *lsn < self.created_lsn)
+            .map(|lsn| (Fork::MAIN, lsn));
         for fork in Fork::ALL {
             let pinned_size_key = pinned_lsn
                 .and_then(|lsn| self.previous_sizes.get_next(&(fork, lsn.next())))
@@ -337,7 +361,7 @@ impl Relation {
                 .range((fork, Lsn(0))..=(fork, horizon_lsn));
             expired.extend(
                 sizes
-                    .filter(|(key, _)| Some(*key) != pinned_size_key)
+                    .filter(|(key, _)| Some(*key) != pinned_size_key && Some(**key) != creation_key)
                     .map(|((_, lsn), _)| ExpiredChange::Size(fork, *lsn)),
             );
 

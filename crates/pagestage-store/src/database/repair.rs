@@ -1,9 +1,10 @@
 //! Verified reads of logged images, scrubbing, and repair from a peer replica (R4).
 
 use std::ops::Bound::{Included, Unbounded};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use pagestage_proto::{PAGE_SIZE, PageHash, PageImage, RelationId, StoreError};
+use pagestage_proto::{PageHash, PageImage, RelationId, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::error::StorageResult;
@@ -12,7 +13,7 @@ use super::page_index::{PageEntry, PageVersion};
 use super::state::State;
 use super::storage::{Storage, Version};
 
-/// Most images that wait for repair. A later read or scrub reports the others again.
+/// Most images that wait for repair. A scrub that starts at once reports the others again.
 const MAX_CORRUPT_IMAGES: usize = 4096;
 
 /// Names a logged image on every replica of a database.
@@ -25,12 +26,17 @@ pub struct ImageKey {
 }
 
 impl ImageKey {
-    fn new(relation: RelationId, (version, image): &PageEntry) -> Self {
+    pub(super) fn new(relation: RelationId, (version, image): &PageEntry) -> Self {
         Self {
             relation,
             version: *version,
             hash: image.hash.0,
         }
+    }
+
+    /// Returns whether `image` is an intact copy of the image that this key names.
+    pub(super) fn is_matched_by(&self, image: &PageImage) -> bool {
+        image.hash == PageHash(self.hash) && image.decompress().is_some()
     }
 
     fn find_image(&self, state: &State) -> Option<StoredImage> {
@@ -76,23 +82,19 @@ impl Storage {
             })
     }
 
-    /// Like [`Self::read_images`], for a copy. A bad image becomes zeros under its original hash,
-    /// so that the copy is detectably bad too and can still be repaired.
+    /// Like [`Self::read_images`], for a copy. A bad image is `None`.
     pub fn read_images_for_copy(
         &self,
         version: &Version,
         relation: RelationId,
         entries: &[PageEntry],
-    ) -> Vec<PageImage> {
+    ) -> Vec<Option<PageImage>> {
         (self.read_images(version, relation, entries).zip(entries))
             .map(|(image, entry)| {
-                // One failed read fails its whole run, and compaction then deletes the originals.
+                // One failed read fails its whole run.
                 let read_single_image =
                     || self.read_images(version, relation, &[*entry]).next()?.ok();
-                image.ok().or_else(read_single_image).unwrap_or(PageImage {
-                    hash: entry.1.hash,
-                    data: Bytes::from_static(&[0; PAGE_SIZE]).slice(..usize::from(entry.1.length)),
-                })
+                image.ok().or_else(read_single_image)
             })
             .collect()
     }
@@ -111,12 +113,20 @@ impl Storage {
             version.block, version.fork
         );
         let mut corrupt_images = self.corrupt_images.lock();
-        if corrupt_images.len() < MAX_CORRUPT_IMAGES
-            && corrupt_images.insert(ImageKey::new(relation, entry))
-        {
+        let key = ImageKey::new(relation, entry);
+        if corrupt_images.len() >= MAX_CORRUPT_IMAGES && !corrupt_images.contains(&key) {
+            self.unlisted_image_count.fetch_add(1, Ordering::Relaxed);
+        } else if corrupt_images.insert(key) {
             tracing::warn!(directory = %self.directory.display(), "corrupt page image: {detail}");
         }
         StoreError::Corrupt { detail }
+    }
+
+    /// Returns the number of images that wait for repair. Those beyond [`MAX_CORRUPT_IMAGES`] count as
+    /// one, until a scrub has listed them all.
+    pub fn count_corrupt_images(&self) -> u64 {
+        let unlisted_count = self.unlisted_image_count.load(Ordering::Relaxed);
+        self.corrupt_images.lock().len() as u64 + unlisted_count.min(1)
     }
 
     pub fn is_reported_corrupt(&self, relation: RelationId, entry: &PageEntry) -> bool {
@@ -133,17 +143,18 @@ impl Storage {
     pub fn read_image(&self, key: &ImageKey) -> Option<PageImage> {
         let version = self.get_version();
         let entries = [(key.version, key.find_image(&version.state)?)];
-        self.read_images(&version, key.relation, &entries)
+        let image = self
+            .read_images(&version, key.relation, &entries)
             .next()?
-            .ok()
+            .ok()?;
+        // An earlier failure of the read was transient.
+        self.corrupt_images.lock().remove(key);
+        Some(image)
     }
 
     /// Stores `image` at a new position, because the old one may be on a bad sector.
     pub fn repair_image(&self, key: &ImageKey, image: &PageImage) -> StorageResult<()> {
-        if image.hash != PageHash(key.hash)
-            || image.decompress().is_none()
-            || !self.corrupt_images.lock().contains(key)
-        {
+        if !key.is_matched_by(image) || !self.corrupt_images.lock().contains(key) {
             return Ok(());
         }
         self.update_version(|version, batch| {

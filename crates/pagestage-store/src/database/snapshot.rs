@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use pagestage_proto::{PageImage, RelationId};
+use pagestage_proto::{PAGE_SIZE, PageImage, RelationId};
 
 use super::checkpoint::remove_unreferenced_files;
 use super::error::{IoContext, StorageError, StorageResult};
@@ -20,6 +20,7 @@ use super::format;
 use super::header::read_array;
 use super::images::{FileId, ImageFile};
 use super::page_index::{PageEntry, PageIndex};
+use super::repair::ImageKey;
 use super::state::State;
 use super::storage::{Appender, Storage, Version};
 
@@ -57,15 +58,19 @@ impl Snapshot {
 
     /// Writes the stream that [`super::Database::install_snapshot`] reads.
     pub fn write_to(&self, output: impl Write) -> Result<(), StorageError> {
-        self.write_difference(io::repeat(u8::MAX), output)
+        self.write_difference(io::repeat(u8::MAX), output, |_| Ok(Vec::new()))
     }
 
     /// Writes the stream that [`super::Database::install_difference`] reads, with the images that
     /// its `requests` select.
+    ///
+    /// `fetch_copies` returns each peer's answers for the images that are bad on this replica. An image
+    /// that no peer has is sent as zeros under its hash, so that it is detectably bad and can be repaired.
     pub fn write_difference(
         &self,
         mut requests: impl Read,
         mut output: impl Write,
+        fetch_copies: impl Fn(&[ImageKey]) -> io::Result<Vec<Vec<Option<PageImage>>>>,
     ) -> Result<(), StorageError> {
         let (state, path) = (&self.version.state, Path::new(STREAM_NAME));
         format::write_state(state, CATALOG_CHUNK_BYTES, |chunk| {
@@ -80,8 +85,31 @@ impl Snapshot {
             let images = self
                 .storage
                 .read_images_for_copy(&self.version, relation, &entries);
-            let pages: Vec<&[u8]> = images.iter().map(|image| &*image.data).collect();
-            output.write_all(&pages.concat()).with_path("write", path)?;
+            let bad_keys = Vec::from_iter(
+                (entries.iter().zip(&images))
+                    .filter(|(_, image)| image.is_none())
+                    .map(|(entry, _)| ImageKey::new(relation, entry)),
+            );
+            let answers = match bad_keys.is_empty() {
+                true => Vec::new(),
+                false => fetch_copies(&bad_keys).with_path("fetch a peer's images for", path)?,
+            };
+            let mut bad_keys = bad_keys.iter().enumerate();
+            let mut data = Vec::new();
+            for ((_, stored), image) in entries.iter().zip(&images) {
+                let length = usize::from(stored.length);
+                let image = image.as_ref().or_else(|| {
+                    let (index, key) = bad_keys.next()?;
+                    (answers
+                        .iter()
+                        .filter_map(|answer| answer.get(index)?.as_ref()))
+                    .find(|copy| key.is_matched_by(copy) && copy.data.len() == length)
+                });
+                data.extend_from_slice(
+                    image.map_or(&[0; PAGE_SIZE][..length], |image| &image.data),
+                );
+            }
+            output.write_all(&data).with_path("write", path)?;
         }
         output.flush().with_path("write", path)
     }

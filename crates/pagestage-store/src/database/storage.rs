@@ -70,6 +70,8 @@ pub(super) struct Storage {
     /// Serializes changes to `current`. Never held across an fsync while commands are applied.
     pub appender: Mutex<Appender>,
     pub corrupt_images: Mutex<BTreeSet<ImageKey>>,
+    /// Reports for which `corrupt_images` had no room, and that no complete scrub has followed.
+    pub unlisted_image_count: AtomicU64,
     /// The applied index of the newest checkpoint.
     pub durable_index: AtomicU64,
     /// The value of `appended_bytes` when the last image sync started.
@@ -105,6 +107,7 @@ impl Storage {
                 ..Appender::default()
             }),
             corrupt_images: Mutex::default(),
+            unlisted_image_count: AtomicU64::default(),
             durable_index: version.state.applied_index.into(),
             synced_bytes: AtomicU64::default(),
             is_checkpoint_requested: AtomicBool::default(),

@@ -229,11 +229,12 @@ impl<'a> View<'a> {
     }
 
     fn describe_relation(&self, id: RelationId, relation: &Relation) -> RelationInfo {
+        let (visibility, created_lsn) = relation.get_visibility_at(self.lsn);
         RelationInfo {
             relation: id,
             fork_sizes: Fork::ALL.map(|fork| relation.get_fork_size(fork, self.lsn)),
-            visibility: relation.visibility,
-            created_lsn: relation.created_lsn,
+            visibility,
+            created_lsn,
         }
     }
 }

@@ -7,6 +7,7 @@ use pagestage_proto::{StoreError, StoreNodeId};
 use pagestage_transport::Role;
 
 use super::Service;
+use crate::bulk::ClusterView;
 use crate::config::validate_address;
 use crate::error::build_unavailable_error;
 use crate::metadata::MetadataCommand;
@@ -20,6 +21,10 @@ impl Service {
     ) -> Result<AdminResponse, StoreError> {
         let command = match request {
             AdminRequest::GetNodeStatus => return Ok(AdminResponse::NodeStatus(self.get_status())),
+            AdminRequest::GetCurrentClusterMap => {
+                self.groups.wait_for_current_metadata(deadline)?;
+                return Ok(AdminResponse::ClusterMap(self.groups.get_cluster_map()));
+            }
             _ if !role.can_administer() => {
                 return Err(StoreError::PermissionDenied {
                     detail: format!("role {role} may not administer the store"),
@@ -101,10 +106,9 @@ impl Service {
             member: member.clone(),
             is_reachable: groups.liveness.is_reachable(member.id),
         });
-        let image_bytes = groups
-            .list_databases()
-            .into_iter()
-            .map(|replica| replica.database.get_statistics().image_file_bytes);
+        let statistics = Vec::from_iter(
+            (groups.list_databases().iter()).map(|replica| replica.database.get_statistics()),
+        );
         let reader_leases = (groups.list_databases().into_iter())
             .filter(|replica| replica.group.check_leadership().is_ok())
             .flat_map(|replica| replica.database.list_reader_leases());
@@ -116,13 +120,21 @@ impl Service {
             disk_total_bytes: space.total_bytes,
             disk_available_bytes: space.available_bytes,
             raft_log_bytes: groups.context.log.get_used_bytes(),
-            page_image_bytes: image_bytes.sum(),
+            page_image_bytes: statistics
+                .iter()
+                .map(|replica| replica.image_file_bytes)
+                .sum(),
             extent_bytes: self.bulk.get_occupied_bytes(),
             under_replicated_extents: (self.bulk.is_audit_current())
                 .then(|| self.bulk.count_under_replicated_extents()),
+            corrupt_image_count: statistics
+                .iter()
+                .map(|replica| replica.corrupt_image_count)
+                .sum(),
             single_zone_builds: self.bulk.list_single_zone_builds(),
             reader_leases: reader_leases.map(|(status, _)| status).collect(),
             members: members.collect(),
+            databases: state.iterate_databases().map(|(id, _)| id).collect(),
             replicas: groups
                 .list_groups()
                 .iter()

@@ -76,6 +76,20 @@ fn a_read_succeeds_if_each_replica_has_another_corrupt_image() {
 }
 
 #[test]
+fn a_snapshot_takes_the_leaders_corrupt_images_from_another_voter() {
+    let (mut cluster, mut writer, range, expected) = write_pages();
+    corrupt_image(&mut cluster, 0, &expected, 1);
+    cluster.stop_node(1);
+    fs::remove_dir_all(&cluster.get_config_mut(1).data_directory).unwrap();
+    cluster.start_node(1);
+    // This is the first answer after the installation, and precedes a repair in the background.
+    let (mut output, at) = (vec![0; expected.len()], ReadPoint::At(Lsn(2)));
+    let result = (writer.client).read_from_replica(StoreNodeId(1), range, at, &mut output);
+    result.unwrap();
+    assert!(output == expected);
+}
+
+#[test]
 fn a_latest_read_reports_an_image_that_is_corrupt_on_every_replica() {
     let (mut cluster, mut writer, range, mut pages) = write_pages();
     (0..3).for_each(|node| corrupt_image(&mut cluster, node, &pages, 1));

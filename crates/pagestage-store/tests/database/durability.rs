@@ -357,6 +357,50 @@ fn one_failed_read_during_compaction_destroys_no_image() {
 }
 
 #[test]
+fn compaction_keeps_the_file_of_unreadable_images_until_it_can_copy_them() {
+    let mut replica = Replica::new();
+    let live = replica.create_relation(1, &[1, 2]);
+    let relation = replica.create_relation(2, &[3; 8]);
+    let lsn = replica.append_records([Record::DropRelation { relation }]);
+    let path = replica.list_image_files().remove(0);
+    let fault = inject_error(&replica, "database.images.read", Errno::IO);
+    replica.advance_horizon(lsn);
+    replica.database.reclaim_space().unwrap();
+    assert!(fault.count_hits() > 0);
+    drop(fault);
+    assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
+
+    wait_until(|| !path.exists());
+    let replica = replica.restart_after_power_loss();
+    assert_eq!(replica.read_latest(live, 0..2), Ok(vec![1, 2]));
+}
+
+#[test]
+fn bad_images_beyond_the_repair_queue_are_counted_and_found_again() {
+    const IMAGE_COUNT: u32 = 4200;
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[]);
+    for block in (0..IMAGE_COUNT).step_by(100) {
+        replica.append_records([make_write(relation, block, &[1; 100])]);
+    }
+    let fault = inject_error(&replica, "database.images.read", Errno::IO);
+    let damaged = replica.copy_by_snapshot();
+    drop(fault);
+    wait_until(|| {
+        for key in damaged.database.list_corrupt_images() {
+            damaged.database.repair_image(&key, make_image(1)).unwrap();
+        }
+        damaged.database.get_statistics().corrupt_image_count == 0
+    });
+    for block in (0..IMAGE_COUNT).step_by(100) {
+        assert_eq!(
+            damaged.read_latest(relation, block..block + 100),
+            Ok(vec![1; 100])
+        );
+    }
+}
+
+#[test]
 fn compaction_copies_nothing_on_a_nearly_full_disk() {
     // The space runs out before the compaction, or after its first batch of copies.
     for copied_count in [0, 16] {

@@ -5,6 +5,7 @@ mod compression;
 mod durability;
 mod epochs;
 mod file_reuse;
+mod lookups;
 mod model;
 mod replica;
 mod rewrites;

@@ -28,7 +28,7 @@ fn transfer_snapshot(source: &Replica, target: &mut Replica, max_bytes: u64) -> 
     let (snapshot, mut image_count) = (source.database.export_snapshot(), 0);
     let requests = RequestCounter(requests, &mut image_count);
     let is_installed = std::thread::scope(|scope| {
-        scope.spawn(move || snapshot.write_difference(requests, output));
+        scope.spawn(move || snapshot.write_difference(requests, output, |_| Ok(Vec::new())));
         let database = &target.database;
         (database.install_difference(input.take(max_bytes), request_output)).is_ok()
     });

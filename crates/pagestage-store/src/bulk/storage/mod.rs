@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex};
-use pagestage_proto::{BuildId, ExtentId};
+use pagestage_proto::{BuildId, ExtentId, StoreError};
 use pagestage_scheduler::Scheduler;
 use parking_lot::{Mutex, RwLock};
 
@@ -23,7 +23,7 @@ use super::BulkConfig;
 use super::buffer::ExtentBuffer;
 use super::metrics::BulkMetrics;
 use file::{FileAppender, FileId, describe_error};
-use recovery::BuildListing;
+use recovery::{BuildListing, UnscannedFile};
 
 /// The node's copy of an extent.
 pub(super) struct StoredExtent {
@@ -62,8 +62,9 @@ impl StoredExtent {
 }
 
 struct StoredBuild {
-    /// The files of earlier runs. They are scanned on first use, so that a node starts at once.
-    listing: BuildListing,
+    /// The files of earlier runs. They are scanned on first use, so that a node starts at once. Those
+    /// whose scan fails stay here, and their whole size counts as stored.
+    unscanned_files: Mutex<BuildListing>,
     scan: Once,
     /// Durable copies by sequence number. The lock is never held during I/O.
     extents: RwLock<HashMap<u32, Arc<StoredExtent>>>,
@@ -76,8 +77,8 @@ struct StoredBuild {
 impl StoredBuild {
     fn new(listing: BuildListing) -> Arc<Self> {
         Arc::new(Self {
-            files: Mutex::new(listing.files.clone()),
-            listing,
+            files: Mutex::new(listing.iter().map(|file| file.id).collect()),
+            unscanned_files: Mutex::new(listing),
             scan: Once::new(),
             extents: RwLock::default(),
             idle_appenders: Mutex::default(),
@@ -94,6 +95,8 @@ pub(super) struct ExtentStorage {
     open_files: quick_cache::sync::Cache<FileId, Arc<File>>,
     /// The files of removed builds, with their remaining sizes.
     obsolete_files: Mutex<Vec<(PathBuf, u64)>>,
+    /// The files of earlier runs have lower numbers.
+    first_file_number: u64,
     next_file_number: AtomicU64,
     inventory_version: AtomicU64,
     metrics: BulkMetrics,
@@ -103,9 +106,9 @@ impl ExtentStorage {
     pub fn open(directory: &Path, config: &BulkConfig, metrics: BulkMetrics) -> io::Result<Self> {
         let listings =
             recovery::list_files(directory).map_err(describe_error("open", directory))?;
-        let files = listings.values().flat_map(|listing| &listing.files);
-        let next_file_number = files.map(|file| file.number + 1).max().unwrap_or(0);
-        let total_bytes: u64 = listings.values().map(|listing| listing.total_bytes).sum();
+        let files = listings.values().flatten();
+        let next_file_number = (files.clone().map(|file| file.id.number + 1).max()).unwrap_or(0);
+        let total_bytes: u64 = files.map(|file| file.size_bytes).sum();
         metrics.stored_bytes.set(total_bytes as i64);
         let builds = (listings.into_iter()).map(|(id, listing)| (id, StoredBuild::new(listing)));
         Ok(Self {
@@ -115,6 +118,7 @@ impl ExtentStorage {
             builds: RwLock::new(builds.collect()),
             open_files: quick_cache::sync::Cache::new(config.max_open_files),
             obsolete_files: Mutex::default(),
+            first_file_number: next_file_number,
             next_file_number: AtomicU64::new(next_file_number),
             inventory_version: AtomicU64::new(rand::random()),
             metrics,
@@ -234,6 +238,9 @@ impl ExtentStorage {
         extents
             .values()
             .for_each(|extent| self.mark_removed(extent));
+        for file in build.unscanned_files.lock().drain(..) {
+            self.metrics.stored_bytes.dec_by(file.size_bytes as i64);
+        }
         let files = build.files.lock().clone();
         (files.into_iter()).for_each(|file| self.discard_file(&build, file));
     }
@@ -259,43 +266,100 @@ impl ExtentStorage {
         Some(result.map(|step| step.unwrap_or_default().freed_bytes))
     }
 
+    /// Scans the files of a build again whose earlier scan failed.
+    pub fn retry_scans(&self, id: BuildId) {
+        let Some(build) = self.find_build(id) else {
+            return;
+        };
+        if build.unscanned_files.lock().is_empty() {
+            return;
+        }
+        // An append must not come between the check for a duplicate and the insertion.
+        let _no_appends = build.is_removed.write();
+        let count_loaded = || {
+            let files = build.unscanned_files.lock();
+            (
+                files.len(),
+                files
+                    .iter()
+                    .map(|file| file.loaded_offsets.len())
+                    .sum::<usize>(),
+            )
+        };
+        let previous_counts = count_loaded();
+        self.scan_files(
+            &build,
+            |error| tracing::debug!(%error, "cannot scan an extent file"),
+        );
+        if count_loaded() != previous_counts {
+            self.inventory_version.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
     fn find_build(&self, id: BuildId) -> Option<Arc<StoredBuild>> {
         let build = self.builds.read().get(&id)?.clone();
         build.scan.call_once(|| {
-            for file in &build.listing.files {
-                // The extents of an unreadable file count as lost, and are repaired.
-                if let Err(error) = self.load_file(&build, *file) {
-                    let path = file.to_path(&self.directory);
-                    tracing::error!(path = %path.display(), %error, "cannot scan an extent file");
-                }
-            }
-            (self.metrics.stored_bytes).dec_by(build.listing.total_bytes as i64);
+            self.scan_files(
+                &build,
+                |error| tracing::error!(%error, "cannot scan an extent file"),
+            );
         });
         Some(build)
     }
 
-    fn load_file(&self, build: &StoredBuild, file: FileId) -> io::Result<()> {
+    /// Until a scan finds them, extents count as lost, and are repaired from other holders.
+    fn scan_files(&self, build: &StoredBuild, log_error: impl Fn(io::Error)) {
+        build.unscanned_files.lock().retain_mut(|file| {
+            if let Err(error) = self.load_file(build, file) {
+                let is_missing = error.kind() == io::ErrorKind::NotFound;
+                log_error(describe_error("read", &file.id.to_path(&self.directory))(
+                    error,
+                ));
+                if !is_missing {
+                    return true;
+                }
+            }
+            self.metrics.stored_bytes.dec_by(file.size_bytes as i64);
+            false
+        });
+    }
+
+    fn load_file(&self, build: &StoredBuild, file: &mut UnscannedFile) -> io::Result<()> {
         let mut buffer = ExtentBuffer::allocate()?;
-        let extents = recovery::scan_file(&self.directory, file)?;
+        let mut extents = Vec::new();
+        let mut result = recovery::scan_file(&self.directory, file, &mut extents);
         for (index_from_end, extent) in extents.into_iter().rev().enumerate() {
+            if file.loaded_offsets.contains(&extent.offset) {
+                continue;
+            }
             // A crash can tear the last extent. It can also leave both a damaged copy and its
             // replacement, and the damaged one must not win.
-            let is_duplicate = (build.extents.read()).contains_key(&extent.header().id.sequence);
+            let duplicate = (build.extents.read().get(&extent.header().id.sequence)).cloned();
             let copy = &mut buffer[..extent.get_stored_bytes() as usize];
-            if index_from_end == 0 || is_duplicate {
+            if index_from_end == 0 || duplicate.is_some() {
                 extent.may_be_torn.store(true, Ordering::SeqCst);
-                if let Err(error) = self.verify_copy(&extent, copy) {
-                    self.report_damage(&extent, error);
+                if let Err(error @ StoreError::Unavailable { .. }) = self.verify_copy(&extent, copy)
+                {
+                    result = Err(io::Error::other(error));
+                    continue;
+                }
+                if index_from_end == 0 && file.has_failed_sync {
+                    self.report_damage(&extent, "the fsync of its file failed");
                 }
                 extent
                     .may_be_torn
                     .store(extent.is_damaged(), Ordering::SeqCst);
             }
-            if !(is_duplicate && extent.is_damaged()) {
-                self.insert_extent(build, extent);
+            file.loaded_offsets.insert(extent.offset);
+            match duplicate {
+                Some(_) if extent.is_damaged() => {}
+                // A manifest may already list the copy that this run has received.
+                Some(newer)
+                    if newer.file.number >= self.first_file_number && !newer.is_damaged() => {}
+                _ => self.insert_extent(build, extent),
             }
         }
-        Ok(())
+        result
     }
 
     /// Returns an idle appender or a new one. Credits bound how many a build has at once.

@@ -1,6 +1,6 @@
 //! Finds the extents in the files of an earlier run. The files are the only record of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -16,12 +16,18 @@ use super::StoredExtent;
 use super::file::{FileId, describe_error, open_for_random_reads};
 use crate::disk::sync_directory;
 
-/// The files of one build.
-#[derive(Default)]
-pub(super) struct BuildListing {
-    pub files: Vec<FileId>,
-    pub total_bytes: u64,
+/// A file of an earlier run that no scan has read completely.
+pub(super) struct UnscannedFile {
+    pub id: FileId,
+    pub size_bytes: u64,
+    /// The extents that an incomplete scan has handled. A second insertion of one would free it.
+    pub loaded_offsets: HashSet<u64>,
+    /// A later fsync could succeed although the kernel has dropped the data (R7).
+    pub has_failed_sync: bool,
 }
+
+/// The files of one build.
+pub(super) type BuildListing = Vec<UnscannedFile>;
 
 /// Creates `directory` if needed and lists its extent files. Fails on an unknown format version.
 pub(super) fn list_files(directory: &Path) -> io::Result<HashMap<BuildId, BuildListing>> {
@@ -41,9 +47,12 @@ pub(super) fn list_files(directory: &Path) -> io::Result<HashMap<BuildId, BuildL
             continue;
         };
         check_version(&entry.path()).map_err(describe_error("use", &entry.path()))?;
-        let listing = builds.entry(id.build).or_default();
-        listing.files.push(id);
-        listing.total_bytes += entry.metadata()?.len();
+        builds.entry(id.build).or_default().push(UnscannedFile {
+            id,
+            size_bytes: entry.metadata()?.len(),
+            loaded_offsets: HashSet::new(),
+            has_failed_sync: false,
+        });
     }
     Ok(builds)
 }
@@ -64,26 +73,36 @@ fn read_index(file: &File, offset: u64) -> io::Result<Result<ExtentIndex, Extent
     Ok(ExtentIndex::parse(&block))
 }
 
-/// Returns the extents of a file in order, with one small read for each. After a hole or a damaged
-/// header the scan continues at the next valid header.
-pub(super) fn scan_file(directory: &Path, id: FileId) -> io::Result<Vec<StoredExtent>> {
+/// Adds the extents of a file to `extents` in order, with one small read for each. After a hole, a
+/// damaged header or a failed read the scan continues at the next valid header. It then returns the
+/// error of that read.
+pub(super) fn scan_file(
+    directory: &Path,
+    unscanned: &mut UnscannedFile,
+    extents: &mut Vec<StoredExtent>,
+) -> io::Result<()> {
+    let id = unscanned.id;
     pagestage_fault::check_io("bulk.recovery.scan")?;
     let file = DurableFile::from_file(open_for_random_reads(&id.to_path(directory))?)?;
     // The last run may have been killed between its last write and the sync. That extent is about
     // to count as a durable copy.
-    file.sync_data()?;
+    unscanned.has_failed_sync |= file.sync_data().is_err();
     let file = file.as_file();
     let file_bytes = file.metadata()?.len();
-    let mut extents = Vec::new();
+    let mut result = Ok(());
     let mut offset = 0;
     while offset < file_bytes {
-        if let Ok(Ok(index)) = read_index(file, offset)
-            && index.header.id.build == id.build
+        match pagestage_fault::check_io("bulk.recovery.header")
+            .and_then(|()| read_index(file, offset))
         {
-            let extent = StoredExtent::new(index, id, offset);
-            offset += extent.get_stored_bytes();
-            extents.push(extent);
-            continue;
+            Ok(Ok(index)) if index.header.id.build == id.build => {
+                let extent = StoredExtent::new(index, id, offset);
+                offset += extent.get_stored_bytes();
+                extents.push(extent);
+                continue;
+            }
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => result = Err(error),
+            _ => {}
         }
         match rustix::fs::seek(file, SeekFrom::Data(offset + EXTENT_ALIGNMENT as u64)) {
             Ok(data_offset) => offset = data_offset - data_offset % EXTENT_ALIGNMENT as u64,
@@ -91,5 +110,5 @@ pub(super) fn scan_file(directory: &Path, id: FileId) -> io::Result<Vec<StoredEx
             Err(errno) => return Err(errno.into()),
         }
     }
-    Ok(extents)
+    result
 }

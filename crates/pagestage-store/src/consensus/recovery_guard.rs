@@ -1,0 +1,107 @@
+//! Keeps the recovery of `raft-engine` from destroying intact batches.
+//!
+//! The engine takes any error in the last file of a queue for a torn tail and truncates the file, even
+//! after a failed read. It also skips a file whose `stat` fails, and then ignores all earlier files.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// The extension of the append queue's files. Each of their batches is synced before the next is written.
+pub(super) const APPEND_EXTENSION: &str = "raftlog";
+pub(super) const REWRITE_EXTENSION: &str = "rewrite";
+
+const SEQUENCE_DIGIT_COUNT: usize = 16;
+const BATCH_HEADER_BYTES: usize = 16;
+
+/// Returns the sequence number in the name of a log file with `extension`.
+pub(super) fn parse_sequence(path: &Path, extension: &str) -> Option<u64> {
+    let stem = path.file_stem()?.to_str()?;
+    (path.extension()? == extension && stem.len() == SEQUENCE_DIGIT_COUNT).then_some(())?;
+    stem.parse().ok()
+}
+
+pub(super) fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    (fs::read_dir(directory)?.map(|entry| Ok(entry?.path()))).collect()
+}
+
+/// What the engine has seen of the log while it opens.
+pub(super) struct RecoveryGuard {
+    unopened_paths: BTreeSet<PathBuf>,
+    read_failure: Option<String>,
+    has_peers: bool,
+}
+
+impl RecoveryGuard {
+    pub(super) fn new(directory: &Path, has_peers: bool) -> io::Result<Self> {
+        let mut unopened_paths = BTreeSet::from_iter(list_paths(directory)?);
+        unopened_paths.retain(|path| {
+            (parse_sequence(path, APPEND_EXTENSION).or(parse_sequence(path, REWRITE_EXTENSION)))
+                .is_some()
+        });
+        Ok(Self {
+            unopened_paths,
+            read_failure: None,
+            has_peers,
+        })
+    }
+
+    pub(super) fn record_open(&mut self, path: &Path) {
+        self.unopened_paths.remove(path);
+    }
+
+    pub(super) fn record_read_failure(&mut self, path: &Path, error: &io::Error) {
+        self.read_failure = Some(format!("cannot read {}: {error}", path.display()));
+    }
+
+    /// Fails unless the engine has opened every file and no read has failed. The error is not one of
+    /// corruption, so the node exits and its next start reads the unchanged log again.
+    pub(super) fn check_reads(&self) -> io::Result<()> {
+        let describe_skip = |path: &PathBuf| format!("recovery has skipped {}", path.display());
+        let message =
+            (self.read_failure.clone()).or(self.unopened_paths.first().map(describe_skip));
+        message.map_or(Ok(()), |message| Err(io::Error::other(message)))
+    }
+
+    /// Fails if the batch at `offset` cannot be a torn tail, and no peer could replace its successors.
+    pub(super) fn check_truncation(&self, path: &Path, offset: usize) -> io::Result<()> {
+        let Some(sequence) = parse_sequence(path, APPEND_EXTENSION).filter(|_| !self.has_peers)
+        else {
+            return Ok(());
+        };
+        let contents = fs::read(path)?;
+        let is_intact =
+            |start: &usize| is_intact_batch(&contents[*start..], sequence) == Some(true);
+        match (offset + 1..contents.len()).find(is_intact) {
+            None => Ok(()),
+            Some(intact_offset) => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!(
+                    "{} is corrupt at offset {offset}, and has an intact batch at offset {intact_offset}",
+                    path.display()
+                ),
+            )),
+        }
+    }
+}
+
+/// Checks the footer of the batch at the start of `bytes`. Its checksum includes the file's
+/// `sequence`, which excludes the old batches of a recycled file.
+///
+/// ```text
+/// length u56 BE | compression u8 | footer offset u64 BE | entries | footer | CRC-32 of the footer u32 LE
+/// ```
+fn is_intact_batch(bytes: &[u8], sequence: u64) -> Option<bool> {
+    let ([length, footer_offset, ..], _) = bytes.as_chunks() else {
+        return None;
+    };
+    let length = (u64::from_be_bytes(*length) >> u8::BITS) as usize;
+    let footer_offset = u64::from_be_bytes(*footer_offset) as usize;
+    let (footer, checksum) = bytes.get(footer_offset..length)?.split_last_chunk()?;
+    Some(
+        footer_offset >= BATCH_HEADER_BYTES
+            && !footer.is_empty()
+            && crc32fast::hash(footer) == u32::from_le_bytes(*checksum) ^ sequence as u32,
+    )
+}
