@@ -2,6 +2,7 @@
 
 use bytesize::ByteSize;
 use pagestage_client::StoreClient;
+use pagestage_shmem::testing::ProcessTest;
 use tempfile::TempDir;
 
 use crate::assert_error;
@@ -13,22 +14,19 @@ struct Standby {
     service: ReadOnlyService,
     region: Region,
     config: NodeConfig,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Standby {
     fn start(writer: &TestNode, overlay_page_count: u64) -> Self {
-        let directory = TempDir::new().unwrap();
+        Self::start_in(writer, overlay_page_count, TempDir::new().unwrap())
+    }
+
+    fn start_in(writer: &TestNode, overlay_page_count: u64, directory: TempDir) -> Self {
         let mut config =
             NodeConfig::new(DatabaseId(0), directory.path(), writer.config.store.clone());
         config.staging.min_free_space = ByteSize(0);
-        let read_only = ReadOnlyConfig {
-            overlay_size: convert_to_size(overlay_page_count),
-            warms_builds: true,
-            name: "test".into(),
-        };
-        let create_region =
-            |size: Result<usize>| Region::create_memfd("test", size.unwrap()).unwrap().0;
+        let read_only = create_read_only_config(overlay_page_count);
         let region = create_region(compute_memory_size(&config));
         initialize_memory(&region, &config).unwrap();
         let overlay_region = create_region(read_only.compute_memory_size(&config));
@@ -43,7 +41,7 @@ impl Standby {
             node,
             region,
             config,
-            _directory: directory,
+            directory,
         }
     }
 
@@ -76,6 +74,18 @@ impl Standby {
             (self.node).read(descriptor.relation, MAIN, BlockNumber(0), pages)
         })
     }
+}
+
+fn create_read_only_config(overlay_page_count: u64) -> ReadOnlyConfig {
+    ReadOnlyConfig {
+        overlay_size: convert_to_size(overlay_page_count),
+        warms_builds: true,
+        name: "test".into(),
+    }
+}
+
+fn create_region(size: Result<usize>) -> Region {
+    Region::create_memfd("test", size.unwrap()).unwrap().0
 }
 
 /// Returns a writer whose relation has four pages of version 1.
@@ -301,4 +311,126 @@ fn emptied_overlay_has_its_full_capacity_for_other_blocks() {
             overlay_bytes => Err(overlay_bytes),
         });
     }
+}
+
+#[test]
+fn node_starts_before_the_first_change_of_its_database() {
+    let writer = TestNode::start(|_| {});
+    let mut standby = Standby::start(&writer, 16);
+    assert_eq!(standby.node.get_statistics().base_lsn, Lsn(0));
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replay_write(1, 0, 2).unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![2]));
+}
+
+#[test]
+fn build_that_the_base_has_truncated_or_replaced_is_readable() {
+    for is_replaced in [false, true] {
+        let writer = TestNode::start(|_| {});
+        let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+        match is_replaced {
+            true => drop(writer.stage_build(NUMBER, 1).finish(|_| Ok(())).unwrap()),
+            false => writer.manager.truncate(report.relation, MAIN, 2).unwrap(),
+        }
+        writer.manager.flush_log().unwrap();
+        let mut standby = Standby::start(&writer, 16);
+        (standby.replayer)
+            .adopt_build(
+                report.relation,
+                report.commit_lsn,
+                [Some(4), None, None, None],
+            )
+            .unwrap();
+        let version = u32::from(!is_replaced);
+        assert_eq!(standby.read_versions(), Ok(vec![version, version, 0, 0]));
+    }
+}
+
+#[test]
+fn replay_finds_no_generation_that_the_base_has_replaced() {
+    let (writer, replaced) = start_writer();
+    let early = Standby::start(&writer, 16);
+    let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+    let late = Standby::start(&writer, 16);
+    let find = |standby: &Standby, relation| standby.replayer.find_replayed_relation(relation);
+    assert_eq!(find(&early, replaced), Some(early.get_relation()));
+    assert_eq!(find(&late, replaced), None);
+    assert_eq!(find(&late, report.relation), Some(late.get_relation()));
+}
+
+#[test]
+fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
+    let [reused, hidden, exposed] = [1, 2, 3].map(RelationNumber);
+    let (writer, dropped) = start_writer();
+    (writer.manager.create(reused, RelationKind::Provisional)).unwrap();
+    writer.manager.flush_log().unwrap();
+    let mut standby = Standby::start(&writer, 16);
+    let replayer = &mut standby.replayer;
+    replayer.set_position(10);
+    for number in [NUMBER, reused] {
+        replayer.drop_relation(number);
+        replayer.create(number).unwrap();
+    }
+    replayer.create_provisional(hidden).unwrap();
+    let relation = replayer.create_provisional(exposed).unwrap();
+    replayer.expose(relation).unwrap();
+
+    let _service = standby.start_service();
+    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    standby.node.drain_overlay().unwrap();
+    let created = standby.node.get_manager().lookup_relation(NUMBER).unwrap();
+    assert!(created.unwrap().relation.generation > dropped.generation);
+    assert_eq!(
+        [reused, hidden, exposed].map(|number| writer.read_published(number, MAIN)),
+        [Some(vec![]), None, Some(vec![])]
+    );
+}
+
+#[test]
+fn attachment_that_outlives_its_service_is_stopped() {
+    let (writer, _) = start_writer();
+    let old = Standby::start(&writer, 16);
+    old.replay_write(1, 0, 2).unwrap();
+    let relation = old.get_relation();
+    let old_file = std::fs::File::open(old.directory.path().join(OVERLAY_FILE_NAME)).unwrap();
+    drop(old.service);
+    let standby = Standby::start_in(&writer, 16, old.directory);
+    standby.replay_write(1, 1, 3).unwrap();
+
+    let mut page = create_page(0, 4);
+    let result = old.node.write(relation, MAIN, BlockNumber(0), &[&page]);
+    assert_error!(result, Error::NodeStopped { .. });
+    let result = old
+        .node
+        .read(relation, MAIN, BlockNumber(0), &mut [&mut page]);
+    assert_error!(result, Error::NodeStopped { .. });
+    // A write that had passed its check would not reach the new node's file either.
+    assert_eq!(old_file.metadata().unwrap().len(), 0);
+    assert_eq!(standby.read_versions(), Ok(vec![1, 3, 1, 1]));
+}
+
+#[test]
+fn slot_of_a_dead_process_is_reused() {
+    let processes = ProcessTest::start(1 << 30, |region, argument| {
+        let config = serde_json::from_str(argument).unwrap();
+        // Like an exit that runs no destructor.
+        std::mem::forget(wait_until(|| StorageManager::attach(region, &config)));
+    });
+    let (writer, _) = start_writer();
+    let directory = TempDir::new().unwrap();
+    let mut config = NodeConfig::new(DatabaseId(0), directory.path(), writer.config.store.clone());
+    config.limits.max_processes = 2;
+    config.staging.quota = ByteSize::mib(64);
+    config.page_cache.max_size = ByteSize::mib(1);
+    initialize_memory(&processes.region, &config).unwrap();
+    let read_only = create_read_only_config(16);
+    let overlay_region = create_region(read_only.compute_memory_size(&config));
+    let manager = StorageManager::attach(&processes.region, &config).unwrap();
+    let node = ReadOnlyNode::attach(manager, &overlay_region, &read_only).unwrap();
+    let service = ReadOnlyService::start(node, &read_only).unwrap();
+    for _ in 0..4 {
+        let child = processes.spawn_child(&serde_json::to_string(&config).unwrap());
+        assert!(child.wait_for_exit().success());
+    }
+    assert_eq!(service.check_health(), Ok(()));
 }

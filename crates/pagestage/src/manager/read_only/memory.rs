@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use bytesize::ByteSize;
 use pagestage_proto::{FORK_COUNT, Generation, Lsn, PAGE_SIZE};
-use pagestage_shmem::{CacheAligned, Layout, Region, RobustLock, Shared, shared_struct};
+use pagestage_shmem::{CacheAligned, ExitFlag, Layout, Region, RobustLock, Shared, shared_struct};
 
 use super::overlay::{Overlay, PARTITION_COUNT};
 use crate::catalog::Catalog;
@@ -33,7 +33,7 @@ impl ReadOnlyConfig {
 
 shared_struct! {
     pub(super) struct Header {
-        /// The store LSN at which relations are read, or 0 until the service holds a lease.
+        /// The store LSN at which relations are read, once `has_lease` is set.
         pub base_lsn: AtomicU64,
         /// The store has every change before this host position at `base_lsn`.
         pub base_position: AtomicU64,
@@ -42,6 +42,7 @@ shared_struct! {
         /// Like `base_position`, for the store's state at the promotion.
         pub promotion_position: AtomicU64,
         pub adoption_count: AtomicU64,
+        pub has_lease: AtomicU32,
         pub is_promoted: AtomicU32,
         /// Set when a promoted node has moved the whole overlay to the store.
         pub is_drained: AtomicU32,
@@ -98,6 +99,8 @@ impl SharedBase {
 
 pub(super) struct Memory {
     pub header: Shared<CacheAligned<Header>>,
+    /// Set when the [`super::ReadOnlyService`] has ended.
+    pub service_exit: Shared<ExitFlag>,
     /// Its generations are local, and have epoch 0: the store may not have a relation yet.
     pub catalog: Catalog,
     pub bases: Shared<[SharedBase]>,
@@ -117,7 +120,7 @@ fn plan_layout(
         })? as usize;
     let relation_count = config.limits.max_relations as usize;
     let mut layout = Layout::new();
-    let (header, counters) = (layout.add(), layout.add());
+    let (header, service_exit, counters) = (layout.add(), layout.add(), layout.add());
     let (entries, buckets, bases) = (
         layout.add_slice(relation_count),
         layout.add_slice(relation_count),
@@ -131,6 +134,7 @@ fn plan_layout(
     let path = config.data_directory.join(super::OVERLAY_FILE_NAME);
     Ok((layout.size(), move |region: &Region| Memory {
         header: region.view(header),
+        service_exit: region.view(service_exit),
         catalog: Catalog {
             entries: region.view(entries),
             buckets: region.view(buckets),

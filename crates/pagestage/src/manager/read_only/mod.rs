@@ -194,6 +194,8 @@ impl ReadOnlyNode {
             Err(Error::RelationNotFound(_)) => return Ok(()),
             result => result?,
         };
+        // The lock below checks the service again, so this is not the file of a later node.
+        self.stop_on_error(self.memory.overlay.open_file())?;
         let position = self.memory.header.replay_position.load(SeqCst);
         let inner = &self.manager.inner;
         // The cache handle has one write at a time.
@@ -280,7 +282,7 @@ impl ReadOnlyNode {
         page_count: usize,
     ) -> Result<CatalogIndex> {
         check_fork(fork)?;
-        self.manager.inner.node.check_not_stopped()?;
+        self.check_not_stopped()?;
         self.check_not_promoted()?;
         let catalog = &self.memory.catalog;
         let index = (catalog.find_relation(relation)).ok_or(Error::RelationNotFound(relation))?;
@@ -294,6 +296,15 @@ impl ReadOnlyNode {
             });
         }
         Ok(index)
+    }
+
+    /// Without its service, the node has no lease, and the host may have reset it (P5).
+    fn check_not_stopped(&self) -> Result<()> {
+        let node = &self.manager.inner.node;
+        if self.memory.service_exit.is_set() && !self.is_promoted() {
+            node.stop("its read-only service has ended");
+        }
+        node.check_not_stopped()
     }
 
     fn check_not_promoted(&self) -> Result<()> {
@@ -341,7 +352,7 @@ impl ReadOnlyNode {
                         .node
                         .stop("a process died while it accessed the overlay");
                 }
-                return inner.node.check_not_stopped().map(|()| guard);
+                return self.check_not_stopped().map(|()| guard);
             }
             inner.check_wait()?;
         }

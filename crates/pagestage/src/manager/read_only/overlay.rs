@@ -76,10 +76,28 @@ pub(super) struct Overlay {
 }
 
 impl Overlay {
-    /// Replaces the file of an earlier run, and frees the space of this one's.
+    /// Frees the file's space.
     pub fn reset_file(&self) -> Result<()> {
         let file = File::create(&self.path);
         (file.map(drop)).map_err(|error| Error::from_io("create", &self.path, &error))
+    }
+
+    /// Gives the name to a new file, because a process of an earlier node may write to the old one.
+    pub fn replace_file(&self) -> Result<()> {
+        self.reset_file()?;
+        std::fs::remove_file(&self.path)
+            .map_err(|error| Error::from_io("remove", &self.path, &error))?;
+        self.reset_file()
+    }
+
+    /// Opens the file on this attachment's first call.
+    pub fn open_file(&self) -> Result<&File> {
+        match self.file.get() {
+            Some(file) => Ok(file),
+            None => (File::options().read(true).write(true).open(&self.path))
+                .map(|file| self.file.get_or_init(|| file))
+                .map_err(|error| Error::from_io("open", &self.path, &error)),
+        }
     }
 
     pub fn count_pages(&self) -> u32 {
@@ -139,12 +157,7 @@ impl Overlay {
         operation: &str,
         access: impl FnOnce(&File) -> std::io::Result<()>,
     ) -> Result<()> {
-        let result = match self.file.get() {
-            Some(file) => access(file),
-            None => (File::options().read(true).write(true).open(&self.path))
-                .and_then(|file| access(self.file.get_or_init(|| file))),
-        };
-        result.map_err(|error| Error::from_io(operation, &self.path, &error))
+        access(self.open_file()?).map_err(|error| Error::from_io(operation, &self.path, &error))
     }
 }
 

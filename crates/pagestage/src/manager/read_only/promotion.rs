@@ -10,13 +10,13 @@ use pagestage_proto::{BlockNumber, Fork, Generation, PAGE_SIZE, RelationId, Rela
 
 use super::overlay::PageKey;
 use super::{ReadOnlyNode, Replayer};
-use crate::{RelationKind, Result};
+use crate::Result;
 
 /// The overlay has at most this many pages in the node's log, ahead of a commit.
 const DRAIN_BATCH_PAGES: usize = 128;
 
 impl Replayer {
-    /// Repeats the replayed creations, drops and size changes that the store lacks, and ends the
+    /// Repeats the replayed creations, exposes, drops and size changes that the store lacks, and ends the
     /// node's read-only life.
     ///
     /// The host has fenced the previous writer, replayed all its changes, and started the
@@ -44,6 +44,11 @@ impl Replayer {
                 .lookup_relation(number)?
                 .map(|stored| stored.relation)
             {
+                // A generation is never reused.
+                Some(stored) if replayed.has_predecessor(stored.generation) => {
+                    manager.drop_relation(stored)?;
+                    manager.create(number, replayed.kind)?
+                }
                 Some(stored)
                     if !replayed
                         .generation
@@ -51,9 +56,7 @@ impl Replayer {
                 {
                     stored
                 }
-                None if replayed.is_creation_pending() => {
-                    manager.create(number, RelationKind::Permanent)?
-                }
+                None if replayed.is_creation_pending() => manager.create(number, replayed.kind)?,
                 _ => {
                     removed_numbers.push(number);
                     continue;
@@ -73,6 +76,9 @@ impl Replayer {
             let sizes = memory.catalog.get_entry(replayed.index).get_fork_sizes();
             for (fork, size) in Fork::ALL.into_iter().zip(sizes) {
                 size.map_or(Ok(()), |size| manager.zero_extend(relation, fork, size))?;
+            }
+            if replayed.is_exposed {
+                manager.expose(relation)?;
             }
             let base = &memory.bases[replayed.index.0 as usize];
             (base.promoted_generation).store(relation.generation.0, SeqCst);

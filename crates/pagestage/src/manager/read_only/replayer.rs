@@ -14,7 +14,7 @@ use crate::catalog::CatalogIndex;
 use crate::manager::check_fork;
 use crate::node::WAIT_SLICE;
 use crate::page_cache::ForkId;
-use crate::{Error, MAX_BLOCK_COUNT, Persistence, RelationDescriptor, Result};
+use crate::{Error, MAX_BLOCK_COUNT, Persistence, RelationDescriptor, RelationKind, Result};
 
 /// The blocks of `fork` from `block_count` on are not the base's, unless that includes `position`.
 #[derive(Clone, Copy)]
@@ -57,12 +57,21 @@ pub(super) struct ReplayedRelation {
     pub generation: StoredGeneration,
     /// Those after the base position. A creation counts as one of each fork.
     pub truncations: Vec<Truncation>,
+    /// Applies if the promotion has to create the relation.
+    pub kind: RelationKind,
+    /// Whether an expose has been replayed.
+    pub is_exposed: bool,
 }
 
 impl ReplayedRelation {
     /// Returns whether the store may lack the relation, or have its predecessor.
     pub fn is_creation_pending(&self) -> bool {
         (self.truncations.iter()).any(|truncation| truncation.is_creation)
+    }
+
+    /// Returns whether the store's relation with `generation` is one that the creation has replaced.
+    pub fn has_predecessor(&self, generation: Generation) -> bool {
+        self.is_creation_pending() && generation <= self.generation.get_newest_known()
     }
 }
 
@@ -82,7 +91,7 @@ impl Replayer {
     /// The store is then as after a crash of the writer at that LSN. The host recovers from that
     /// state before it serves queries.
     pub fn start(node: ReadOnlyNode, is_replayed: impl Fn(RelationNumber) -> bool) -> Result<Self> {
-        while node.get_statistics().base_lsn == Lsn(0) {
+        while node.memory.header.has_lease.load(SeqCst) == 0 {
             node.manager.inner.check_wait()?;
             std::thread::sleep(WAIT_SLICE / 10);
         }
@@ -114,6 +123,15 @@ impl Replayer {
         header.replay_position.store(position, SeqCst);
     }
 
+    /// Returns the node's relation for the writer's `relation`, or `None` if the base has dropped
+    /// or replaced that generation. The host then skips the change, as the writer's recovery would.
+    pub fn find_replayed_relation(&self, relation: RelationId) -> Option<RelationId> {
+        match self.relations.get(&relation.number)?.generation {
+            StoredGeneration::Exact(generation) if generation > relation.generation => None,
+            _ => Some(self.node.lookup_relation(relation.number)?.relation),
+        }
+    }
+
     /// Creates a relation with an empty main fork. It replaces any that has `number`.
     pub fn create(&mut self, number: RelationNumber) -> Result<RelationId> {
         let mut fork_sizes = [None; FORK_COUNT];
@@ -125,6 +143,21 @@ impl Replayer {
         self.insert_relation(number, fork_sizes, Base::EMPTY, truncations.into())
     }
 
+    /// Like [`Self::create`], for a relation of [`RelationKind::Provisional`].
+    pub fn create_provisional(&mut self, number: RelationNumber) -> Result<RelationId> {
+        let relation = self.create(number)?;
+        (self.relations.entry(number))
+            .and_modify(|replayed| replayed.kind = RelationKind::Provisional);
+        Ok(relation)
+    }
+
+    /// Makes the promotion repeat [`crate::StorageManager::expose`], which the store may lack.
+    pub fn expose(&mut self, relation: RelationId) -> Result<()> {
+        self.find_relation(relation, Fork::MAIN)?;
+        (self.relations.entry(relation.number)).and_modify(|replayed| replayed.is_exposed = true);
+        Ok(())
+    }
+
     /// Makes a build of the writer the relation with its number, whose buffers the host discards.
     /// It reads no page, so it takes the same time for any size.
     pub fn adopt_build(
@@ -134,7 +167,16 @@ impl Replayer {
         fork_sizes: ForkSizes,
     ) -> Result<RelationId> {
         let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
-        let local = self.insert_stored(relation, fork_sizes, lsn)?;
+        // A base after the commit can have a truncation or a drop that the host has yet to replay.
+        let stored_sizes = if lsn > commit_lsn {
+            let infos = self.node.manager.inner.list_relations_at_lsn(lsn)?;
+            (infos.iter().find(|info| info.relation == relation))
+                .map_or([None; FORK_COUNT], |info| info.fork_sizes)
+        } else {
+            fork_sizes
+        };
+        let base = describe_base(relation, stored_sizes, lsn);
+        let local = self.insert_relation(relation.number, fork_sizes, base, Vec::new())?;
         let index = self.find_relation(local, Fork::MAIN)?;
         let memory = &self.node.memory;
         memory.bases[index.0 as usize]
@@ -340,6 +382,8 @@ impl Replayer {
                 _ => StoredGeneration::Exact(base.generation),
             },
             truncations,
+            kind: RelationKind::Permanent,
+            is_exposed: false,
         };
         self.relations.insert(number, replayed);
         Ok(descriptor.relation)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
 use pagestage_proto::StoreError;
-use pagestage_shmem::Event;
+use pagestage_shmem::{Event, ExitWatch};
 
 use super::{ReadOnlyConfig, ReadOnlyNode};
 use crate::page_cache::{ReclaimStep, Reclaimer};
@@ -69,9 +69,10 @@ impl Drop for ThreadGroup {
     }
 }
 
-/// Dropping it releases the lease.
+/// Dropping it releases the lease, and stops a node that has not been promoted.
 pub struct ReadOnlyService {
     node: ReadOnlyNode,
+    _exit_watch: ExitWatch,
     /// Their work is also that of the [`crate::Service`].
     common_threads: Option<ThreadGroup>,
     _lease_thread: ThreadGroup,
@@ -88,7 +89,7 @@ impl ReadOnlyService {
         shared.store_map.publish_value(&client.get_cluster_map()?);
         client.set_timeout(Some(REQUEST_TIMEOUT));
         directories.remove_segments()?;
-        node.memory.overlay.reset_file()?;
+        node.memory.overlay.replace_file()?;
         shared.page_cache.start_instance();
         update_cache_limit(&node, &directories);
         (node.memory.header.base_lsn).store(lease.get_lsn().0, SeqCst);
@@ -118,6 +119,12 @@ impl ReadOnlyService {
             cache.write_queued_fills(|| signal.is_set.load(SeqCst));
             Ok(())
         })?;
+        common_threads.spawn_thread("recovery", &node, |node, signal| {
+            while !signal.wait(CHECK_INTERVAL) {
+                release_dead_processes(node);
+            }
+            Ok(())
+        })?;
         if config.warms_builds {
             let signal = Arc::downgrade(&common_threads.signal);
             let is_stopping = move || {
@@ -129,8 +136,15 @@ impl ReadOnlyService {
             node.manager.inner.enable_read_pacing();
             common_threads.spawn_thread("warming", &node, warm_builds)?;
         }
+        let exit_watch = ExitWatch::start(node.memory.service_exit.clone()).map_err(|error| {
+            Error::NodeStopped {
+                detail: format!("cannot register the service's exit flag: {error}"),
+            }
+        })?;
+        node.memory.header.has_lease.store(1, SeqCst);
         Ok(Self {
             node,
+            _exit_watch: exit_watch,
             common_threads: Some(common_threads),
             _lease_thread: lease_thread,
         })
@@ -149,6 +163,15 @@ impl ReadOnlyService {
     /// Precedes [`crate::Service::start`]. The lease continues, and the page cache starts empty (L5).
     pub fn prepare_promotion(&mut self) {
         self.common_threads = None;
+    }
+}
+
+/// An overlay lock needs no recovery: its next user finds that the owner has died, and stops the node.
+fn release_dead_processes(node: &ReadOnlyNode) {
+    let shared = &node.manager.inner.node;
+    for process in shared.processes.find_dead() {
+        shared.page_cache.release_dead(process.id().slot_index());
+        shared.processes.release_dead(process);
     }
 }
 
