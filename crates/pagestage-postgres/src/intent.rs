@@ -4,7 +4,8 @@
 //! recreates the file, so the directory needs an fsync only at checkpoints.
 
 use std::fmt;
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -15,6 +16,9 @@ use pgrx::pg_sys::TransactionId;
 use crate::error::{Error, PathContext, Result};
 
 pub const DIRECTORY: &str = "pagestage/intents";
+
+/// The target of the intents that are links.
+const EMPTY_FILE: &str = "pagestage/empty";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum IntentKind {
@@ -70,13 +74,25 @@ impl Intent {
     }
 
     pub fn create_file(&self) -> Result<()> {
-        File::create(self.get_path()).with_path("create", self.get_path())?;
-        Ok(())
+        let path = self.get_path();
+        let result = match File::create(&path) {
+            // A link needs no inode, so a drop can still free space on a full file system.
+            Err(error) if error.kind() == ErrorKind::StorageFull => {
+                fs::hard_link(EMPTY_FILE, &path).or(Err(error))
+            }
+            result => result.map(drop),
+        };
+        Ok(result.with_path("create", &path)?)
     }
 
     pub fn remove_file(&self) -> Result<()> {
         Ok(state_file::remove_file(&self.get_path())?)
     }
+}
+
+/// Precedes the server's start, which a full disk must not prevent.
+pub fn create_empty_file() {
+    let _ = File::create(EMPTY_FILE);
 }
 
 pub fn list_intents() -> Result<Vec<Intent>> {

@@ -64,6 +64,8 @@ pgrx::pg_module_magic!();
 static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     smgr: smgr::CALLBACKS,
     owns_tablespace: Some(tablespace::is_owned),
+    is_number_used: Some(smgr::is_number_used),
+    is_storage_lost: Some(smgr::is_storage_lost),
     create_storage: Some(smgr::create_storage),
     prepare_full_truncation: Some(smgr::prepare_full_truncation),
     begin_index_copy: Some(build::begin_index_copy),
@@ -77,6 +79,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     read_backup_settings: Some(backup::read_settings),
     list_backup_forks: Some(backup::list_forks),
     read_backup_blocks: Some(backup::read_blocks),
+    prepare_commit: Some(transaction::prepare_commit),
     commit_prepared: Some(transaction::commit_prepared),
     begin_concurrent_index: Some(transaction::begin_concurrent_index),
     validate_concurrent_index: Some(transaction::validate_concurrent_index),

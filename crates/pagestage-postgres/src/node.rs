@@ -39,6 +39,8 @@ pub enum Flag {
     OverlayDrained = 1024,
     /// With the current settings, a standby could not start from the previous run's base copy.
     SettingsLowered = 2048,
+    /// A drop could not create the file that reserves its file number.
+    ReservationFailed = 1 << 20,
 }
 
 shared_struct! {
@@ -134,7 +136,7 @@ fn attach_manager() -> Result<StorageManager> {
         .with_path("attach to", &node.config.data_directory)?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
-    reserve_descriptors(node.config);
+    reserve_descriptors(node);
     raise_heap_trim_threshold();
     MANAGER.set(Some(manager.clone()));
     Ok(manager)
@@ -146,17 +148,17 @@ fn raise_heap_trim_threshold() {
     drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
 }
 
-/// Makes the server close its own files early enough for segments, store connections and the
-/// overlay (S2).
-fn reserve_descriptors(config: &NodeConfig) {
-    let descriptor_count =
-        config.limits.max_open_segments as usize + config.store.store_nodes.len() + 1;
-    // SAFETY: only updates the process's descriptor accounting. The server refuses other modules'
-    // requests once a third of its limit is reserved.
+/// Makes the server close its own files early enough for the cached files, the store connections
+/// and the overlay (S2). `ReserveExternalFD` would use up the third that other modules share.
+fn reserve_descriptors(node: &Node) {
+    let client_count = 1 + usize::from(node.read_only.is_some());
+    let descriptor_count = node.config.limits.max_open_segments as usize
+        + client_count * (node.config.store.store_nodes.len() + 1);
+    // SAFETY: only updates the process's descriptor accounting.
     unsafe {
-        for _ in 0..descriptor_count.min(pg_sys::max_safe_fds as usize / 4) {
-            pg_sys::ReserveExternalFD();
-        }
+        pg_sys::max_safe_fds -= (descriptor_count as i32).min(pg_sys::max_safe_fds / 2);
+        // The reservation closes the server's files beyond the new limit.
+        pg_sys::ReserveExternalFD();
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
+use pagestage_client::bulk::get_descriptor_limit;
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{layout, state_file};
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
@@ -279,7 +280,8 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
     config.limits.max_builds = get_integer(&MAX_BUILDS);
     // SAFETY: reads a setting that is fixed at server start.
-    config.limits.max_open_segments = unsafe { pg_sys::max_files_per_process } as u32 / 5;
+    let max_file_count = unsafe { pg_sys::max_files_per_process } as usize;
+    config.limits.max_open_segments = (max_file_count.min(get_descriptor_limit()) / 5) as u32;
     if let Some(directories) = get_text(&STAGING_DIRECTORIES) {
         config.staging.directories = directories
             .split(',')

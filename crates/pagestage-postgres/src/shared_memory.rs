@@ -42,6 +42,7 @@ pub fn install_hooks() {
 #[pg_guard]
 unsafe extern "C-unwind" fn request_memory() {
     lifecycle::prepare_data_directory().or_raise();
+    crate::intent::create_empty_file();
     // SAFETY: `MaxBackends` is final, and requests are allowed, when the server runs this hook.
     unsafe {
         if let Some(previous_hook) = PREVIOUS_REQUEST_HOOK {

@@ -13,9 +13,10 @@ use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, InvalidForkNumber, MAIN_FORKNUM, Ty
 use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation, WaitEventIO};
 use pgrx::prelude::*;
 
-use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::intent::IntentKind;
+use crate::error::{Error, OrRaise, Result};
+use crate::intent::{self, IntentKind};
 use crate::interrupt::{self, WaitEvent};
+use crate::node::Flag;
 use crate::standby::{self, replay};
 use crate::{admission, ffi, node, participant, readahead, relation, settings, transaction};
 
@@ -177,33 +178,66 @@ unsafe extern "C-unwind" fn unlink_fork(
     }
 }
 
+/// Creates an empty file, which `mdunlink` keeps until after the next checkpoint. It blocks reuse of
+/// the file number while an intent could repeat the drop. Returns whether the file exists.
+fn reserve_number(locator: pg_sys::RelFileLocator) -> bool {
+    let directory = relation::get_database_directory(locator.dbOid);
+    let is_created = File::create(directory.join(locator.relNumber.to_u32().to_string())).is_ok();
+    if !is_created && directory.exists() {
+        // A drop must free space on a full disk too.
+        node::get_node().set_flag(Flag::ReservationFailed);
+    }
+    is_created
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn is_number_used(locator: pg_sys::RelFileLocator) -> bool {
+    let number = relation::get_number(locator);
+    let manager = node::get_manager().or_raise();
+    manager.lookup_newest_relation(number).or_raise().is_some()
+        || node::get_node().has_flag(Flag::ReservationFailed)
+            && (intent::list_intents().or_raise().iter()).any(|intent| intent.number == number)
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn is_storage_lost(handle: SMgrRelation) -> bool {
+    let manager = node::get_manager().or_raise();
+    (manager.lookup_relation(get_number(handle)).or_raise()).is_none_or(|descriptor| {
+        let result = manager.check_readable(descriptor.relation);
+        matches!(result, Err(pagestage::Error::LocalRelationFailed { .. }))
+    })
+}
+
 /// Removes all forks of a relation, if it exists. Its buffers must have been discarded.
 pub fn remove_storage(
     locator: RelFileLocatorBackend,
     is_recovery: bool,
     timeout: Option<Duration>,
 ) -> Result<()> {
-    if locator.backend == pg_sys::INVALID_PROC_NUMBER {
+    let is_temporary = locator.backend != pg_sys::INVALID_PROC_NUMBER;
+    if !is_temporary {
         if !is_recovery {
             // SAFETY: the position is the end of a record. The drop must follow all WAL about the
             // relation (W1), and an abort record is not flushed by itself.
             unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
-            // `mdunlink` keeps this empty file until after the next checkpoint. It blocks reuse of
-            // the file number while an intent could repeat the drop.
-            let path = relation::get_database_directory(locator.locator.dbOid)
-                .join(locator.locator.relNumber.to_u32().to_string());
-            if path.parent().is_some_and(std::path::Path::exists) {
-                File::create(&path).with_path("create", &path)?;
-            }
         }
+        let is_reserved = !is_recovery && reserve_number(locator.locator);
         // SAFETY: has no preconditions, and tolerates missing files.
-        unsafe { ffi::mdunlink(locator, InvalidForkNumber, is_recovery) };
+        unsafe { ffi::mdunlink(locator, InvalidForkNumber, !is_reserved) };
     }
     pagestage_fault::hit("postgres.unlink.started");
     let manager = node::get_manager()?;
     let Some(descriptor) = manager.lookup_relation(relation::get_number(locator.locator))? else {
         return Ok(());
     };
+    // Release d935cb3 could give the number of an orphaned temporary relation to another relation.
+    if is_temporary
+        && (descriptor.persistence == Persistence::Permanent
+            // SAFETY: the handle is valid.
+            || unsafe { ffi::mdexists(relation::open_handle(descriptor.relation.number), INIT_FORKNUM) })
+    {
+        return Ok(());
+    }
     let drop_relation = || {
         if descriptor.persistence == Persistence::Permanent {
             admission::prepare_drop(&manager)?;

@@ -101,9 +101,6 @@ fn record_intents(kind: IntentKind, numbers: &[RelationNumber]) -> Result<()> {
 #[pg_guard]
 unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut c_void) {
     match event {
-        XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE => {
-            prepare_commit().or_raise()
-        }
         XactEvent::XACT_EVENT_COMMIT => {
             TRUNCATED.take();
             let numbers = PROVISIONAL.take().into_iter().map(|(number, _)| number);
@@ -124,13 +121,15 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
     }
 }
 
-fn prepare_commit() -> Result<()> {
+/// Follows the `ON COMMIT` actions, which can drop further relations.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn prepare_commit() {
     // During an outage, a relation can outlive the subtransaction that was rolled back.
     PROVISIONAL.with_borrow_mut(|relations| {
         // SAFETY: the transaction is still in progress.
         relations.retain(|&(_, xid)| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) });
     });
-    record_intents(IntentKind::Drop, &list_pending_drops())
+    record_intents(IntentKind::Drop, &list_pending_drops()).or_raise();
 }
 
 /// Returns the relations that the current transaction drops if it commits.

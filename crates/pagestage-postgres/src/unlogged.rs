@@ -8,69 +8,121 @@
 //! A failed shutdown counts as a crash, and so does a start that fails after it has changed the
 //! control file. Either would empty the unlogged relations of all tablespaces.
 
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
 use pagestage_pgdata::state_file;
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, Page, RelationNumber};
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
-use pgrx::pg_sys::{Oid, RelFileLocator, SMgrRelation};
+use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
-use crate::error::{OrRaise, Result};
+use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::{ffi, node, relation, tablespace};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// `md` requires this alignment for direct I/O.
 #[repr(align(4096))]
 struct AlignedPage(Page);
 
+/// Waits for as long as a relation's files cannot be written, as on a full file system.
 pub fn save_relations() -> Result<()> {
     let manager = node::get_manager()?;
-    for descriptor in tablespace::list_relations(Oid::INVALID)? {
-        if descriptor.persistence != Persistence::LocalOnly {
-            continue;
+    let mut descriptors = tablespace::list_relations(Oid::INVALID)?;
+    descriptors.retain(|descriptor| descriptor.persistence == Persistence::LocalOnly);
+    let mut next_warning_time = Instant::now();
+    while !descriptors.is_empty() {
+        let start_time = Instant::now();
+        let mut errors = Vec::new();
+        for descriptor in std::mem::take(&mut descriptors) {
+            if let Err(error) = save_or_discard_relation(&manager, &descriptor)? {
+                descriptors.push(descriptor);
+                errors.push(error);
+            }
         }
-        let handle = relation::open_handle(descriptor.relation.number);
-        // SAFETY: the handle is valid. A leftover temporary relation has no init fork.
-        if !unsafe { ffi::mdexists(handle, INIT_FORKNUM) } {
-            continue;
+        if errors.is_empty() {
+            break;
         }
-        let result = save_relation(&manager, handle, &descriptor);
-        if result.is_err() {
-            // A stopped node has lost no page, so the shutdown must fail.
-            manager.check_health()?;
-            // The relation will have no storage. An empty one would contradict its indexes.
-            remove_files(handle);
-            // Power loss must not bring back a partial file that startup would trust.
-            let database = relation::get_locator(descriptor.relation.number).dbOid;
-            state_file::sync_directory(relation::get_database_directory(database))?;
+        if start_time >= next_warning_time {
+            next_warning_time = start_time + WARNING_INTERVAL;
+            for error in errors {
+                Err::<(), _>(error).or_warn(
+                    "The shutdown waits until the file can be written. To discard this unlogged \
+                     relation instead, remove the file with its number and the suffix \"_init\".",
+                );
+            }
         }
-        result.or_warn("The unlogged relation stays unreadable until TRUNCATE or REINDEX.");
+        std::thread::sleep(start_time.elapsed().max(MIN_RETRY_DELAY));
     }
     Ok(())
 }
 
+/// The inner error is one of the files, after which the staged relation is unchanged.
+fn save_or_discard_relation(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+) -> Result<Result<()>> {
+    let handle = relation::open_handle(descriptor.relation.number);
+    // SAFETY: the handle is valid. A leftover temporary relation has no init fork.
+    if !unsafe { ffi::mdexists(handle, INIT_FORKNUM) } {
+        return Ok(Ok(()));
+    }
+    let locator = relation::get_locator(descriptor.relation.number);
+    let directory = relation::get_database_directory(locator.dbOid);
+    let path = directory.join(locator.relNumber.to_u32().to_string());
+    let result = save_relation(manager, descriptor, &path);
+    if result.is_err() {
+        // A stopped node has lost no page, so the shutdown must fail.
+        manager.check_health()?;
+        // The relation will have no storage. An empty one would contradict its indexes.
+        remove_files(handle);
+    }
+    // Power loss must neither remove a saved file nor bring back a partial one.
+    state_file::sync_directory(directory)?;
+    if let Err(Error::DataDirectory(_)) = result {
+        return Ok(result);
+    }
+    result.or_warn("The unlogged relation stays unreadable until TRUNCATE, REINDEX or RESTART.");
+    // Staging can be on the tablespace's file system, where the next relation needs the space.
+    manager.drop_relation(descriptor.relation)?;
+    Ok(Ok(()))
+}
+
+/// Writes the files whose names start with `main_path`. It does not use `md`, whose errors are
+/// fatal during a shutdown.
 fn save_relation(
     manager: &StorageManager,
-    handle: SMgrRelation,
     descriptor: &RelationDescriptor,
-) -> pagestage::Result<()> {
-    let mut page = AlignedPage([0; PAGE_SIZE]);
-    for (fork, block_count) in (MAIN_FORKNUM..).zip(descriptor.fork_sizes) {
+    main_path: &Path,
+) -> Result<()> {
+    let mut page = [0; PAGE_SIZE];
+    let forks = Fork::ALL.into_iter().zip(["", "_fsm", "_vm"]);
+    for ((fork, suffix), block_count) in forks.zip(descriptor.fork_sizes) {
         let Some(block_count) = block_count else {
             continue;
         };
-        // SAFETY: the handle is valid, and the buffer is a whole page.
-        unsafe {
-            ffi::mdcreate(handle, fork, false);
-            for block in 0..block_count {
+        for segment in 0..block_count.div_ceil(pg_sys::RELSEG_SIZE).max(1) {
+            let path = match segment {
+                0 => format!("{}{suffix}", main_path.display()),
+                _ => format!("{}{suffix}.{segment}", main_path.display()),
+            };
+            let mut file = File::create(&path).with_path("create", &path)?;
+            let blocks = segment * pg_sys::RELSEG_SIZE..block_count;
+            for block in blocks.take(pg_sys::RELSEG_SIZE as usize) {
                 manager.read(
                     descriptor.relation,
-                    Fork(fork as u8),
+                    fork,
                     BlockNumber(block),
-                    &mut [&mut page.0],
+                    &mut [&mut page],
                 )?;
-                ffi::mdextend(handle, fork, block, page.0.as_ptr().cast(), true);
+                file.write_all(&page).with_path("write", &path)?;
             }
             // Power loss after the shutdown must not leave a partial file that startup would trust.
-            ffi::mdimmedsync(handle, fork);
+            file.sync_all().with_path("fsync", &path)?;
         }
     }
     Ok(())

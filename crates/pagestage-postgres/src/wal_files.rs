@@ -4,10 +4,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use pagestage_pgdata::{PathContext, state_file};
 
 pub const DIRECTORY: &str = "pg_wal";
+
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Makes all segments durable, except those that a restartpoint removes meanwhile.
 pub fn sync_segments() -> pagestage_pgdata::Result<()> {
@@ -19,6 +22,18 @@ pub fn sync_segments() -> pagestage_pgdata::Result<()> {
         }
     }
     state_file::sync_directory(DIRECTORY)
+}
+
+/// Waits at the descriptor limit, because a failure of the WAL shipper resets the server.
+fn open_segment(path: &str) -> io::Result<File> {
+    loop {
+        match File::open(path) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                std::thread::sleep(OPEN_RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
 }
 
 pub struct WalFiles {
@@ -56,7 +71,8 @@ impl WalFiles {
         let (_, file) = match &self.open_segment {
             Some(segment) if segment.0 == number => segment,
             _ => {
-                let file = File::open(self.get_path(position))?;
+                self.open_segment = None;
+                let file = open_segment(&self.get_path(position))?;
                 self.open_segment.insert((number, file))
             }
         };

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{self, Signal};
 use nix::unistd::Pid;
 use pagestage_fault::FaultController;
@@ -17,6 +18,7 @@ use crate::{Session, create_command, retry_until_ok, run_command};
 pub struct Server {
     directory: PathBuf,
     program: PathBuf,
+    descriptor_limit: Option<u64>,
     postmaster: Option<Child>,
 }
 
@@ -27,6 +29,7 @@ impl Server {
         Ok(Self {
             directory,
             program: "postgres".into(),
+            descriptor_limit: None,
             postmaster: None,
         })
     }
@@ -34,6 +37,11 @@ impl Server {
     /// Selects conda-forge's unpatched server for the next start.
     pub fn use_unpatched_program(&mut self) {
         self.program = crate::get_build_directory().join("packages/bin/postgres");
+    }
+
+    /// Sets `RLIMIT_NOFILE` for the next start.
+    pub fn set_descriptor_limit(&mut self, descriptor_count: u64) {
+        self.descriptor_limit = Some(descriptor_count);
     }
 
     /// Returns a stopped server with a new data directory.
@@ -120,6 +128,11 @@ impl Server {
                 pagestage_fault::DIRECTORY_VARIABLE,
                 self.directory.join("faults"),
             );
+        }
+        if let Some(limit) = self.descriptor_limit {
+            let set_limit = move || Ok(setrlimit(Resource::RLIMIT_NOFILE, limit, limit)?);
+            // SAFETY: `setrlimit` is async-signal-safe.
+            unsafe { command.pre_exec(set_limit) };
         }
         self.postmaster = Some(
             command

@@ -1,5 +1,7 @@
 //! Unlogged tables survive a clean stop, whatever happens to other tables or to a start.
 
+use std::path::PathBuf;
+
 use pagestage_fault::Action;
 
 use super::*;
@@ -99,4 +101,72 @@ fn unlogged_table_that_lost_a_write_does_not_fail_the_shutdown() -> Result<()> {
     session.run_script("TRUNCATE damaged; INSERT INTO damaged VALUES (1, '')")?;
     assert_eq!(session.count_rows("damaged")?, 1);
     Ok(())
+}
+
+/// Returns the path of the file to which a shutdown copies `table`.
+fn get_file_path(testbed: &Testbed, session: &mut Session, table: &str) -> Result<PathBuf> {
+    let path: String = session.query_value(&format!("SELECT pg_relation_filepath('{table}')"))?;
+    Ok(testbed.server.get_data_directory().join(path))
+}
+
+#[test]
+fn shutdown_waits_for_space_in_the_tablespace() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+    // The first attempt gets ENOSPC, and removes the link.
+    std::os::unix::fs::symlink(
+        "/dev/full",
+        get_file_path(&testbed, &mut session, "stored")?,
+    )?;
+    testbed.server.stop()?;
+    assert!(testbed.server.read_log().contains("No space left"));
+    testbed.server.start()?;
+    check_unlogged_tables(&mut testbed.connect()?)
+}
+
+#[test]
+fn restart_replaces_a_lost_unlogged_sequence() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    testbed
+        .connect()?
+        .run_statement("CREATE DATABASE maps TABLESPACE pagestage")?;
+    let mut session = testbed.server.connect_to("maps")?;
+    session
+        .run_script("CREATE UNLOGGED TABLE events (id serial); CREATE UNLOGGED SEQUENCE counter")?;
+    let paths =
+        ["events_id_seq", "counter"].map(|name| get_file_path(&testbed, &mut session, name));
+    testbed.server.stop()?;
+    for path in paths {
+        std::fs::remove_file(path?)?;
+    }
+    testbed.server.start()?;
+    session = testbed.server.connect_to("maps")?;
+    // Only an explicit restart may repeat values.
+    session.expect_error("SELECT nextval('counter')")?;
+    session.expect_error("ALTER SEQUENCE counter INCREMENT 2")?;
+    session.run_script("TRUNCATE events RESTART IDENTITY; ALTER SEQUENCE counter RESTART 7")?;
+    assert_eq!(
+        session.query_value::<i64>("SELECT nextval('events_id_seq')")?,
+        1
+    );
+    assert_eq!(session.query_value::<i64>("SELECT nextval('counter')")?, 7);
+    Ok(())
+}
+
+#[test]
+fn invalid_unlogged_index_has_storage_after_a_stop_or_crash() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+    for name in ["stopped", "crashed"] {
+        session.expect_error(&format!(
+            "CREATE UNIQUE INDEX CONCURRENTLY {name} ON stored ((id % 2))"
+        ))?;
+    }
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    testbed
+        .connect()?
+        .run_statement("ALTER INDEX stopped SET TABLESPACE pg_default")?;
+    testbed.server.kill_and_restart()?;
+    testbed
+        .connect()?
+        .run_statement("ALTER INDEX crashed SET TABLESPACE pg_default")
 }
