@@ -15,6 +15,7 @@ use crate::{ClientError, Route, StoreClient};
 const MIN_LEASE_TIMEOUT: Duration = Duration::from_secs(25);
 const LEASE_TIMEOUT_FACTOR: f64 = 2.5;
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const READ_LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One attach. However often it is sent, it starts at most one epoch.
 pub struct AttachRequest {
@@ -59,8 +60,37 @@ impl StoreClient {
 
     /// Becomes the writer of the database, creating it if needed. Returns the new epoch and the
     /// last LSN of the log. After a timeout, it can be called again with the same `attach`.
+    ///
+    /// It also waits, up to [`pagestage_proto::READ_LEASE_WAIT`], until the previous writer has
+    /// stopped answering reads. That wait does not count towards the client's timeout.
     pub fn send_attach(&mut self, attach: &AttachRequest) -> Result<(Epoch, Lsn), ClientError> {
-        call_expecting!(self, Route::Leader(attach.database), attach.request, Response::Attached { epoch, last_lsn } => (epoch, last_lsn))
+        loop {
+            match self.send_request(Route::Leader(attach.database), &attach.request) {
+                Ok(Response::Attached { epoch, last_lsn }) => return Ok((epoch, last_lsn)),
+                Ok(_) => return Err(ClientError::UnexpectedResponse),
+                Err(ClientError::Store(StoreError::ReadLeaseLive(_))) => {}
+                Err(error) => return Err(error),
+            }
+            self.check_interrupt()?;
+            std::thread::sleep(READ_LEASE_CHECK_INTERVAL);
+        }
+    }
+
+    /// Lets the next writer start at once. The node of `epoch` must have stopped answering.
+    pub fn release_read_lease(
+        &mut self,
+        database: DatabaseId,
+        epoch: Epoch,
+    ) -> Result<(), ClientError> {
+        let request = Request::ReleaseReadLease { database, epoch };
+        call_expecting!(self, Route::Leader(database), request, Response::Done => ())
+    }
+
+    fn check_interrupt(&self) -> Result<(), ClientError> {
+        if (self.interrupt_check.as_ref()).is_some_and(|is_interrupted| is_interrupted()) {
+            return Err(ClientError::Interrupted);
+        }
+        Ok(())
     }
 
     /// Calls [`Self::prepare_attach`] and [`Self::send_attach`].
@@ -103,9 +133,7 @@ impl StoreClient {
                 }
                 result => return Ok(result?),
             }
-            if (self.interrupt_check.as_ref()).is_some_and(|is_interrupted| is_interrupted()) {
-                return Err(ClientError::Interrupted.into());
-            }
+            self.check_interrupt()?;
         }
     }
 }

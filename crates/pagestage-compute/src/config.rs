@@ -91,6 +91,7 @@ impl ComputeConfig {
             upload: self.upload.clone(),
             pacing: self.pacing,
             log: self.log.clone(),
+            host_checks_read_lease: false,
         }
     }
 

@@ -14,6 +14,7 @@
 //! | `backup` | base backups for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
+//! | `read_lease` | a replaced primary answers no query |
 //! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
 //!
 //! # Safety
@@ -35,6 +36,7 @@ mod lifecycle;
 mod monitoring;
 mod node;
 mod participant;
+mod read_lease;
 mod readahead;
 mod redo;
 mod relation;
@@ -109,6 +111,7 @@ pub extern "C-unwind" fn _PG_init() {
     settings::raise_wal_level();
     settings::raise_io_concurrency();
     admission::install_hook();
+    read_lease::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();
     standby::install_hook();

@@ -275,6 +275,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         directory,
         load_client_config()?,
     );
+    config.host_checks_read_lease = true;
     config.limits.max_processes = max_processes;
     config.limits.max_relations = get_max_relations() + base_copy::RESERVED_RELATION_COUNT;
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);

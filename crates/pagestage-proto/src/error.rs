@@ -82,6 +82,9 @@ pub enum StoreError {
         expected_epoch: Epoch,
         epoch: Epoch,
     },
+    /// The attach must be repeated. With `force`, it has already fenced the previous writer.
+    #[error("the previous writer of database {0} can still answer reads")]
+    ReadLeaseLive(DatabaseId),
 }
 
 impl StoreError {

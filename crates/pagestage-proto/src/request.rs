@@ -6,6 +6,7 @@
 //! request is idempotent.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,15 @@ use crate::{
 pub const MAX_READ_BLOCKS: u32 = 256;
 
 /// Longest wait of a node between two responses on a connection whose reads are paced.
-pub const MAX_READ_PACING_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+pub const MAX_READ_PACING_DELAY: Duration = Duration::from_millis(500);
+
+/// How long after it has sent a confirmed [`Request::Heartbeat`] a compute node may answer from its
+/// own state. It is not a setting, because all nodes must agree on it.
+pub const READ_LEASE_DURATION: Duration = Duration::from_secs(9);
+
+/// How long after a heartbeat the store lets no other writer start. The margin over
+/// [`READ_LEASE_DURATION`] covers clocks whose rates differ by 10%.
+pub const READ_LEASE_WAIT: Duration = Duration::from_secs(10);
 
 /// Most relations in one [`Response::Relations`].
 pub const MAX_LISTED_RELATIONS: usize = 16_384;
@@ -159,6 +168,7 @@ pub enum Request {
     /// answers with a retryable error meanwhile. A repeat of the current epoch's `token` returns
     /// that epoch. Another `writer` is refused while the lease is live, unless `force` is set.
     /// If the last epoch is not `expected_epoch`, the answer is [`StoreError::EpochChanged`].
+    /// While an earlier writer can still answer reads, it is [`StoreError::ReadLeaseLive`].
     Attach {
         database: DatabaseId,
         writer: WriterId,
@@ -243,6 +253,9 @@ pub enum Request {
     },
     /// Linearizable; answers [`Response::Epoch`] with the last epoch, or `Epoch(0)` before the first.
     GetEpoch { database: DatabaseId },
+    /// Confirms that the node of `epoch` has stopped, so that its successor need not wait for
+    /// [`READ_LEASE_DURATION`]; answers [`Response::Done`].
+    ReleaseReadLease { database: DatabaseId, epoch: Epoch },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.

@@ -2,18 +2,21 @@
 //!
 //! The lease is not replicated. It only protects a live writer from an accidental second one; the
 //! epoch in the log does the fencing. A new leader therefore starts with a full lease.
+//!
+//! A heartbeat also grants a read lease, during which the writer answers from its own state (P5).
+//! No attach of another writer completes before that lease has expired or was released.
 
 use std::collections::HashMap;
 use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, Response, StoreError,
-    WriterId,
+    BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, READ_LEASE_WAIT,
+    Response, StoreError, WriterId,
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
-use crate::database::{Command, Reply};
+use crate::database::{Command, Reply, WriterInfo};
 use crate::database_replica::DatabaseReplica;
 
 /// Soft state that is valid for one leader term and one writer epoch.
@@ -24,19 +27,39 @@ pub(crate) struct WriterLease {
     progress: HashMap<BuildId, BuildProgress>,
     /// The latest control of each kind for each running build.
     controls: Vec<(BuildId, BuildControl)>,
+    /// Outlasts `epoch`, but not `term`.
+    read_lease: ReadLease,
+}
+
+#[derive(Clone, Copy)]
+struct ReadLease {
+    end_time: Instant,
+    /// `None` if an earlier leader may have granted it.
+    holder: Option<WriterInfo>,
+}
+
+impl ReadLease {
+    fn new(holder: Option<WriterInfo>) -> Self {
+        Self {
+            end_time: Instant::now() + READ_LEASE_WAIT,
+            holder,
+        }
+    }
 }
 
 impl DatabaseReplica {
     fn lock_lease(&self, epoch: Epoch) -> Result<MappedMutexGuard<'_, WriterLease>, StoreError> {
         let term = self.group.check_leadership()?;
         Ok(MutexGuard::map(self.lease.lock(), |lease| {
-            lease.take_if(|lease| (lease.term, lease.epoch) < (term, epoch));
+            let previous = lease.take_if(|lease| (lease.term, lease.epoch) < (term, epoch));
             lease.get_or_insert_with(|| WriterLease {
                 term,
                 epoch,
                 renewal_time: Instant::now(),
                 progress: HashMap::new(),
                 controls: Vec::new(),
+                read_lease: (previous.filter(|previous| previous.term == term))
+                    .map_or_else(|| ReadLease::new(None), |previous| previous.read_lease),
             })
         }))
     }
@@ -57,8 +80,36 @@ impl DatabaseReplica {
         Ok((self.database.get_writer()).map_or(Epoch(0), |writer| writer.epoch))
     }
 
+    /// Returns the lease of the last epoch, in a term in which this leader has applied every attach.
+    fn lock_latest_lease(
+        &self,
+        deadline: Instant,
+    ) -> Result<MappedMutexGuard<'_, WriterLease>, StoreError> {
+        let term = self.group.check_leadership()?;
+        let lease = self.lock_lease(self.get_epoch(deadline)?)?;
+        if lease.term != term {
+            let detail = format!("the leader's term changed from {term} to {}", lease.term);
+            return Err(StoreError::Unavailable { detail });
+        }
+        Ok(lease)
+    }
+
+    /// Ends the read lease if the stopped node of `epoch` was the last to hold it.
+    pub(crate) fn release_read_lease(
+        &self,
+        epoch: Epoch,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        let mut lease = self.lock_latest_lease(deadline)?;
+        if (lease.read_lease.holder).map_or(lease.epoch, |holder| holder.epoch) == epoch {
+            lease.read_lease.end_time = Instant::now();
+        }
+        Ok(())
+    }
+
     /// Starts the epoch after `expected_epoch`, unless another writer's lease is live and `force`
-    /// is false.
+    /// is false. Without `force`, the wait for the read lease precedes the new epoch, so that a
+    /// writer that crashes during the wait does not pass for the lease's holder after an election.
     pub(crate) fn attach_writer(
         &self,
         writer: WriterId,
@@ -67,7 +118,12 @@ impl DatabaseReplica {
         expected_epoch: Epoch,
         deadline: Instant,
     ) -> Result<Response, StoreError> {
-        self.group.wait_for_read_barrier(deadline)?;
+        {
+            let mut lease = self.lock_latest_lease(deadline)?;
+            if lease.epoch == Epoch(0) {
+                lease.read_lease.end_time = Instant::now();
+            }
+        }
         let current = self.database.get_writer();
         if let Some(current) =
             current.filter(|current| current.is_open && current.writer != writer && !force)
@@ -80,17 +136,40 @@ impl DatabaseReplica {
                 lease_ms: (self.lease_duration.as_millis().try_into()).unwrap_or(u64::MAX),
             });
         }
-        match self.group.execute_command(
-            &Command::Attach {
-                writer,
-                token,
-                expected_epoch,
-            },
-            deadline,
-        )? {
-            Reply::Attached { epoch, last_lsn } => Ok(Response::Attached { epoch, last_lsn }),
-            reply => unreachable!("an attach command returned {reply:?}"),
+        let is_repeat =
+            current.is_some_and(|current| (current.writer, current.token) == (writer, token));
+        // A writer's earlier processes have stopped. After an election, the last writer is known to
+        // be the only holder unless it is this attach that has made it the last writer.
+        let check_read_lease = |lease: &WriterLease| {
+            let holder = lease.read_lease.holder.or(current.filter(|_| !is_repeat));
+            let is_own_lease = !force && holder.is_some_and(|holder| holder.writer == writer);
+            if !is_own_lease && Instant::now() < lease.read_lease.end_time {
+                return Err(StoreError::ReadLeaseLive(self.id));
+            }
+            Ok(())
+        };
+        if let Some(current) = current {
+            let mut lease = self.lock_lease(current.epoch)?;
+            if is_repeat {
+                // The writer sends no heartbeats while it waits.
+                lease.renewal_time = Instant::now();
+                check_read_lease(&lease)?;
+            } else if !force && current.epoch == expected_epoch {
+                check_read_lease(&lease)?;
+            }
         }
+        let command = Command::Attach {
+            writer,
+            token,
+            expected_epoch,
+        };
+        let (epoch, last_lsn) = match self.group.execute_command(&command, deadline)? {
+            Reply::Attached { epoch, last_lsn } => (epoch, last_lsn),
+            reply => unreachable!("an attach command returned {reply:?}"),
+        };
+        // Only now can the previous writer renew its lease no more.
+        check_read_lease(&*self.lock_lease(epoch)?)?;
+        Ok(Response::Attached { epoch, last_lsn })
     }
 
     /// Renews the lease, records `builds`, and returns the controls of the running builds.
@@ -101,15 +180,17 @@ impl DatabaseReplica {
         deadline: Instant,
     ) -> Result<Vec<(BuildId, BuildControl)>, StoreError> {
         // A new leader may not have applied the attach yet, and would wrongly report its end.
-        self.group.wait_for_read_barrier(deadline)?;
-        if self.get_open_epoch() != Some(epoch) {
+        let mut lease = self.lock_latest_lease(deadline)?;
+        // Checked under the lock, so an attach that ends the epoch afterwards sees this renewal.
+        let current = self.database.get_writer();
+        if !current.is_some_and(|current| current.is_open && current.epoch == epoch) {
             return Err(StoreError::EpochEnded {
                 database: self.id,
                 epoch,
             });
         }
-        let mut lease = self.lock_lease(epoch)?;
         lease.renewal_time = Instant::now();
+        lease.read_lease = ReadLease::new(current);
         lease.progress = builds
             .into_iter()
             .map(|progress| (progress.build, progress))

@@ -38,6 +38,10 @@ pub struct NodeConfig {
     pub pacing: PacingConfig,
     #[serde(default)]
     pub log: LogConfig,
+    /// Set by a host that calls [`crate::StorageManager::wait_for_read_lease`] for each request of
+    /// its clients. No other call then waits for the lease.
+    #[serde(skip)]
+    pub host_checks_read_lease: bool,
 }
 
 /// Capacities of the node's shared and per-process tables.
@@ -210,6 +214,7 @@ impl NodeConfig {
             upload: UploadConfig::default(),
             pacing: PacingConfig::default(),
             log: LogConfig::default(),
+            host_checks_read_lease: false,
         }
     }
 

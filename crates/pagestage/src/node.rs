@@ -109,7 +109,10 @@ shared_struct! {
         stop_detail_size: AtomicU32,
         epoch: AtomicU32,
         service_identity: AtomicU64,
-        lifecycle_changed: CacheAligned<Event>,
+        /// On `CLOCK_BOOTTIME`.
+        pub read_lease_end_ms: AtomicU64,
+        /// Also notified by each renewal of the read lease.
+        pub lifecycle_changed: CacheAligned<Event>,
         /// The newest generation that the service has allocated.
         pub last_generation: AtomicU64,
         /// Relations whose segment files have been deleted.

@@ -38,8 +38,10 @@ const TAKEOVER_POINTS: [&str; 3] = [
 ];
 pub(super) const HEARTBEAT_POINT: &str = "manager.heartbeat.before_send";
 
-/// How long a spare node may take to become the writer. A store outage can prevent it.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a spare node may take to become the writer, after the paused writer's read lease. A
+/// store outage can prevent it.
+const TAKEOVER_TIMEOUT: Duration =
+    pagestage_proto::READ_LEASE_WAIT.saturating_add(Duration::from_secs(5));
 /// How long a replaced writer runs beside its successor.
 const OVERLAP_DURATION: Duration = Duration::from_millis(400);
 

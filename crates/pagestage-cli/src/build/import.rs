@@ -120,7 +120,10 @@ fn begin_build(
         publish_mode: arguments.publish_mode,
         ..BuildOptions::default()
     };
-    node.storage().begin_build(relation, options).map_err(|error| match error {
+    let result = node.storage().begin_build(relation, options);
+    // The store must know the build's id, or the relation that a refusal names, before they are reported.
+    node.storage().flush_log()?;
+    result.map_err(|error| match error {
         pagestage::Error::RelationExists(_) => anyhow!("relation {relation} already exists in database {database}; pass --replace to replace it"),
         pagestage::Error::RelationBuilding(RelationId { generation, .. }) => {
             anyhow!("relation {relation} is already being built, by build {}", BuildId { database, generation })

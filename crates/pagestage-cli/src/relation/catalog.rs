@@ -89,16 +89,15 @@ pub fn drop_relation(selector: &RelationSelector) -> Result<Report> {
         relation,
     } = *selector;
     let node = cluster.attach_compute_node(database)?;
-    let descriptor = node
-        .storage()
-        .lookup_relation(relation)?
-        .ok_or(RelationNotFound {
-            database,
-            relation,
-            detail: String::new(),
-        })?;
-    node.pool().drop_relation(descriptor.relation)?;
+    let result = (node.storage().lookup_relation(relation)?)
+        .map(|descriptor| node.pool().drop_relation(descriptor.relation));
+    // Also before an error: the drop of another command may not be durable yet.
     let lsn = node.storage().flush_log()?;
+    result.ok_or(RelationNotFound {
+        database,
+        relation,
+        detail: String::new(),
+    })??;
     let text =
         format!("Dropped relation {relation} of database {database}; it is gone at LSN {lsn}");
     Ok(Report::new(

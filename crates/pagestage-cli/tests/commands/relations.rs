@@ -4,9 +4,11 @@ use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
+use pagestage::RelationKind;
+use pagestage_buffer::PageId;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, FaultController, Rule};
-use pagestage_proto::PAGE_SIZE;
+use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationNumber, WriterId};
 use rustix::process::Signal;
 
 use crate::harness::{TestCluster, create_command, generate_pages, list_paths};
@@ -289,4 +291,78 @@ fn drop_and_import_refuse_the_compute_node_of_another_cluster() {
         (other_cluster.run_command(command)).assert_error(1, "belongs to cluster");
     }
     cluster.assert_contents(7, &pages);
+}
+
+/// Pauses the compute node's thread that next reaches `point`.
+fn pause_compute_node(cluster: &TestCluster, point: &str) -> pagestage_fault::ArmedFault {
+    FaultController::new(cluster.get_fault_directory(Node::Compute(0)))
+        .and_then(|faults| faults.arm_point(point, Rule::always(Action::Pause)))
+        .unwrap()
+}
+
+#[test]
+fn commands_report_nothing_that_the_store_lacks() {
+    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
+    cluster.import_pages(7, &generate_pages(1, 1));
+    let node = pagestage_compute::attach(cluster.get_node_directory(Node::Compute(0))).unwrap();
+    let _pause = pause_compute_node(&cluster, "log.writer.before_submit");
+    let lookup = |number| {
+        node.storage()
+            .lookup_newest_relation(RelationNumber(number))
+    };
+    let dropped = lookup(7).unwrap().unwrap().relation;
+    node.storage().drop_relation(dropped).unwrap();
+    (node
+        .storage()
+        .create(RelationNumber(8), RelationKind::Permanent))
+    .unwrap();
+
+    let commands = [
+        ("relation drop --database 0 --relation 7", "does not exist"),
+        (
+            "build import --database 0 --relation 8 input",
+            "already exists",
+        ),
+        (
+            "build import --database 0 --relation 9 input",
+            "Started build",
+        ),
+    ]
+    .map(|(arguments, report)| (cluster.spawn_command(arguments), report));
+    crate::harness::wait_until("the build has begun", || lookup(9).unwrap().is_some());
+    // A longer delay could only give a faulty command more time for its report.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.kill_node(Node::Compute(0)).unwrap();
+    for (command, report) in commands {
+        let output = command.wait_for_exit().assert_exit_code(1);
+        assert!(!output.stderr.contains(report), "{}", output.stderr);
+    }
+}
+
+#[test]
+fn replaced_compute_node_gives_no_answer_from_its_own_state() {
+    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
+    cluster.import_pages(7, &generate_pages(1, 1));
+    let node = pagestage_compute::attach(cluster.get_node_directory(Node::Compute(0))).unwrap();
+    let (storage, number) = (node.storage(), RelationNumber(7));
+    let relation = storage.lookup_relation(number).unwrap().unwrap().relation;
+    let page_id = PageId::new(relation, Fork::MAIN, BlockNumber(0));
+    let mut page = [0; PAGE_SIZE];
+    node.pool().read_page(page_id, &mut page).unwrap();
+    let pause = pause_compute_node(&cluster, "manager.heartbeat.before_send");
+    pause.wait_for_hit(Duration::from_secs(120)).unwrap();
+    let mut client = cluster.create_client().unwrap();
+    (client.attach_writer(node.database(), WriterId(1), true)).unwrap();
+
+    storage.set_interrupt_callback(|| true);
+    let results = [
+        node.pool().read_page(page_id, &mut page),
+        storage.read(relation, Fork::MAIN, BlockNumber(0), &mut [&mut page]),
+        storage.get_block_count(relation, Fork::MAIN).map(drop),
+        storage.lookup_relation(number).map(drop),
+        storage.lookup_relation(RelationNumber(8)).map(drop),
+        storage.list_relations().map(drop),
+        storage.create(number, RelationKind::Permanent).map(drop),
+    ];
+    assert_eq!(results, [const { Err(pagestage::Error::Interrupted) }; 7]);
 }

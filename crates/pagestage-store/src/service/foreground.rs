@@ -34,6 +34,7 @@ fn is_urgent(request: &Request) -> bool {
             | Request::GetBuildStatus { .. }
             | Request::ControlBuild { .. }
             | Request::Heartbeat { .. }
+            | Request::ReleaseReadLease { .. }
             | Request::RenewReaderLease(_)
     )
 }
@@ -141,6 +142,12 @@ impl Service {
                 find_replica(database)?
                     .renew_lease(epoch, builds, deadline)
                     .map(Response::Controls)
+            }
+            Request::ReleaseReadLease { database, epoch } => {
+                check_write_permission(role, database)?;
+                find_replica(database)?
+                    .release_read_lease(epoch, deadline)
+                    .map(|()| Response::Done)
             }
             Request::RecordBuildHistories {
                 database,

@@ -376,3 +376,26 @@ fn an_operator_aborts_the_build_of_a_dead_writer() {
     });
     assert_eq!(outcome, BuildOutcome::Aborted(AbortReason::EpochEnded));
 }
+
+#[test]
+fn attach_waits_for_the_read_lease_also_after_an_election() {
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        config.replication.writer_lease = Duration::from_millis(100)
+    });
+    let mut client = create_client(&cluster);
+    let mut epoch = Writer::attach(&cluster, DATABASE).epoch;
+    for (writer, force) in [(WriterId(2), true), (WriterId(3), false)] {
+        let send_time = Instant::now();
+        client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+        // Only the holder can release the lease.
+        client
+            .release_read_lease(DATABASE, Epoch(epoch.0 - 1))
+            .unwrap();
+        if force {
+            (0..3).for_each(|index| cluster.stop_node(index));
+            (0..3).for_each(|index| cluster.start_node(index));
+        }
+        epoch = wait_until(|| client.attach_writer(DATABASE, writer, force)).0;
+        assert!(send_time.elapsed() >= READ_LEASE_WAIT, "force = {force}");
+    }
+}

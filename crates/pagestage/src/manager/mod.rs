@@ -138,6 +138,13 @@ impl StorageManager {
         self.inner.check_wait()
     }
 
+    /// Waits until no other writer can have replaced this node, which takes a heartbeat only after
+    /// a store outage. The calls that answer from the node's own state do this themselves; a host
+    /// calls it before it answers from a cache of its own.
+    pub fn wait_for_read_lease(&self) -> Result<()> {
+        self.inner.wait_for_read_lease()
+    }
+
     /// Waits until every record that any process has appended so far is durable, and returns the
     /// LSN of the last.
     pub fn flush_log(&self) -> Result<Lsn> {
@@ -243,6 +250,37 @@ impl Attachment {
         Ok(())
     }
 
+    #[inline]
+    fn wait_for_read_lease(&self) -> Result<()> {
+        while !self.node.has_read_lease() && !self.node.wait_for_read_lease(WAIT_SLICE) {
+            self.check_wait()?;
+        }
+        Ok(())
+    }
+
+    /// Returns `result` once it cannot be stale (P5). A successor can have changed what is in the
+    /// store or missing from it, but no build or local-only relation.
+    #[inline]
+    fn confirm_result<T>(
+        &self,
+        result: Result<T>,
+        is_about_store: impl FnOnce(&T) -> bool,
+    ) -> Result<T> {
+        let can_be_stale = match &result {
+            Ok(value) => is_about_store(value),
+            Err(error) => matches!(
+                error,
+                Error::RelationNotFound(_)
+                    | Error::RelationExists(_)
+                    | Error::BlockOutOfRange { .. }
+            ),
+        };
+        if can_be_stale && !self.node.config.host_checks_read_lease {
+            self.wait_for_read_lease()?;
+        }
+        result
+    }
+
     fn wait_until_durable(&self, lsn: Lsn) -> Result<()> {
         self.node.wait_for_log(
             || self.check_wait(),
@@ -264,7 +302,7 @@ impl Attachment {
         pagestage_fault::hit("manager.request.sent");
         loop {
             if let Some(response) = mailbox.wait_for_response(WAIT_SLICE) {
-                return response;
+                return self.confirm_result(response, |_| false);
             }
             match self.check_wait() {
                 Err(Error::Interrupted) => mailbox.cancel_request(),

@@ -82,7 +82,8 @@ impl StorageManager {
                 &mut pages[run.get_indexes(first_block.0)],
             )
         };
-        match inner.route_read(relation, fork, first_block, page_count, read_staged)? {
+        let route = inner.route_read(relation, fork, first_block, page_count, read_staged);
+        match inner.confirm_result(route, Option::is_some)? {
             Some(_) => inner.read_through_cache(ForkId { relation, fork }, first_block.0, pages),
             None => Ok(()),
         }

@@ -74,7 +74,7 @@ impl StorageManager {
         }
         let mut descriptors: Vec<_> = entries.filter_map(|entry| entry.get_descriptor()).collect();
         descriptors.sort_unstable_by_key(|descriptor| descriptor.relation);
-        Ok(descriptors)
+        self.inner.confirm_result(Ok(descriptors), |_| true)
     }
 
     /// Consults the persistence cache, and the catalog on a miss.
@@ -147,6 +147,16 @@ impl Attachment {
         number: RelationNumber,
         is_match: impl Fn(Persistence) -> bool,
     ) -> Result<Option<RelationDescriptor>> {
+        self.confirm_result(self.find_in_catalog(number, is_match), |found| {
+            found.is_none_or(|descriptor| descriptor.persistence == Persistence::Permanent)
+        })
+    }
+
+    fn find_in_catalog(
+        &self,
+        number: RelationNumber,
+        is_match: impl Fn(Persistence) -> bool,
+    ) -> Result<Option<RelationDescriptor>> {
         self.wait_for_admission()?;
         let catalog = &self.node.catalog;
         let Some((index, descriptor)) = catalog.find_number(number, &is_match) else {
@@ -165,11 +175,9 @@ impl Attachment {
 
     #[inline]
     fn get_state(&self, relation: RelationId) -> Result<State> {
-        Ok(self
-            .node
-            .catalog
-            .get_entry(self.resolve_relation(relation)?.index)
-            .get_state_of(relation))
+        let state = (self.resolve_relation(relation))
+            .map(|cached| (self.node.catalog.get_entry(cached.index)).get_state_of(relation));
+        self.confirm_result(state, |state| *state == State::Permanent)
     }
 
     fn get_size(&self, relation: RelationId, fork: Fork) -> Result<Option<u32>> {
@@ -179,8 +187,10 @@ impl Attachment {
         let entry = self.node.catalog.get_entry(index);
         let size = entry.get_size(fork);
         // No fence is held, so `size` counts only if the entry has not been reused since.
-        self.node
-            .check_live(relation, entry.get_state_of(relation))
-            .map(|_| size)
+        let persistence = self.node.check_live(relation, entry.get_state_of(relation));
+        self.confirm_result(persistence, |&persistence| {
+            persistence == Persistence::Permanent
+        })
+        .map(|_| size)
     }
 }

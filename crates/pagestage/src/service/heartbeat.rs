@@ -7,6 +7,7 @@ use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::StoreError;
 
 use super::Core;
+use super::lease::get_boot_time;
 use crate::Result;
 
 /// Also the longest delay of an operator's control.
@@ -15,18 +16,38 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// After this long a heartbeat's progress report is stale, and a new one replaces it.
 pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Bounds the delay of a stop during a store outage.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Tells the store, once, that the stopped node answers no more reads. A concurrent call waits for
+/// that, because its caller may then end the process.
+pub(super) fn release_read_lease(core: &Core) {
+    core.read_lease_release.call_once(|| {
+        let mut client = core.create_client();
+        client.set_timeout(Some(RELEASE_TIMEOUT));
+        // After an error, the lease expires by itself.
+        let _ = client.release_read_lease(core.node.config.database, core.node.get_epoch());
+    });
+}
+
 pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     let node = &core.node;
     let mut client = core.create_client();
     client.set_timeout(Some(HEARTBEAT_TIMEOUT));
     let log = node.log.clone();
     client.set_interrupt_check(move || log.is_closed());
-    while !node.wait_for_stop(HEARTBEAT_INTERVAL) {
+    // Reads wait for the first heartbeat.
+    let mut delay = Duration::ZERO;
+    while !node.wait_for_stop(std::mem::replace(&mut delay, HEARTBEAT_INTERVAL)) {
         pagestage_fault::hit("manager.heartbeat.before_send");
+        let send_time = get_boot_time();
         match client.send_heartbeat(node.config.database, node.get_epoch(), core.list_builds()) {
-            Ok(controls) => controls
-                .into_iter()
-                .for_each(|(build, control)| core.apply_control(build, control)),
+            Ok(controls) => {
+                node.renew_read_lease(send_time);
+                for (build, control) in controls {
+                    core.apply_control(build, control);
+                }
+            }
             Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
                 return Err(error.into());
             }

@@ -10,6 +10,7 @@ mod early_upload;
 mod heartbeat;
 mod history;
 mod late_records;
+mod lease;
 mod metrics;
 mod names;
 mod pacing;
@@ -36,7 +37,7 @@ use pagestage_fault::hit;
 use pagestage_proto::{AbortReason, BuildControl, Epoch, Lsn, ReadPoint, WriterId};
 use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, Once};
 
 pub(crate) use self::context::BuildContext;
 pub(crate) use self::deletion::truncate_segment;
@@ -76,6 +77,7 @@ pub(crate) struct Core {
     log_writer: LogWriter,
     /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
     client: Mutex<StoreClient>,
+    read_lease_release: Once,
 }
 
 impl Service {
@@ -142,7 +144,11 @@ impl Service {
         })?;
         service.spawn_thread("requests", requests::serve_requests)?;
         service.spawn_thread("recovery", recovery::watch_processes)?;
-        service.spawn_thread("heartbeat", heartbeat::send_heartbeats)?;
+        service.spawn_thread("heartbeat", |core| {
+            core.run_or_stop(|| heartbeat::send_heartbeats(core));
+            heartbeat::release_read_lease(core);
+            Ok(())
+        })?;
         service.spawn_thread("deletion", deletion::delete_segments)?;
         service.spawn_thread("cache-fill", page_cache::write_queued_fills)?;
         service.spawn_thread("page-cache", page_cache::reclaim_pages)?;
@@ -154,7 +160,8 @@ impl Service {
 
     /// Fails with [`Error::NodeStopped`] once the node must be reset.
     pub fn check_health(&self) -> Result<()> {
-        self.core.node.check_not_stopped()
+        (self.core.node.check_not_stopped())
+            .inspect_err(|_| heartbeat::release_read_lease(&self.core))
     }
 
     /// Replaces `pacing` and `publish.rate_cap` of the running node. A changed cap also applies to
@@ -297,6 +304,7 @@ impl Core {
                 directories,
                 log_writer,
                 client: Mutex::new(client.clone()),
+                read_lease_release: Once::new(),
             },
             epoch,
         ))

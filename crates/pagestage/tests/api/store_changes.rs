@@ -120,6 +120,20 @@ fn an_idle_node_stops_after_another_writer_has_replaced_it() {
 }
 
 #[test]
+fn successor_does_not_wait_for_the_read_lease_of_a_node_that_stops() {
+    let node = TestNode::start(|_| {});
+    node.manager.wait_for_read_lease().unwrap();
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    let start_time = std::time::Instant::now();
+    (client.attach_writer(node.config.database, WriterId(1), true)).unwrap();
+    assert!(start_time.elapsed() < pagestage_proto::READ_LEASE_DURATION);
+    assert_error!(
+        node.manager.wait_for_read_lease(),
+        Error::NodeStopped { .. }
+    );
+}
+
+#[test]
 fn reads_go_to_the_leader_that_acknowledged_the_log() {
     // The preferred leader serves reads, and gives up its leadership because it is low on space.
     let mut cluster = TestCluster::start(3);

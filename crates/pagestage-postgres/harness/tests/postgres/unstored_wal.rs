@@ -341,3 +341,54 @@ fn archiving_continues_after_a_restore() -> Result<()> {
         "NOT EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready')",
     )
 }
+
+/// The server then behaves as if it were cut off from the store, until it writes WAL.
+fn pause_heartbeats(testbed: &Testbed) -> Result<pagestage_fault::ArmedFault> {
+    let pause = testbed.arm_point("manager.heartbeat.before_send", Action::Pause)?;
+    pause.wait_for_hit(TIMEOUT)?;
+    Ok(pause)
+}
+
+#[test]
+fn replaced_primary_returns_no_stale_row() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script("CREATE TABLE prices AS SELECT 1 AS price; TABLE prices")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let _pause = pause_heartbeats(&testbed)?;
+    standby.promote()?;
+    standby
+        .connect()?
+        .run_statement("UPDATE prices SET price = 2")?;
+    session.run_statement("SET statement_timeout = '1s'").ok();
+    // The server is reset instead if it has tried to ship WAL meanwhile.
+    let result = session.query_value::<i32>("TABLE prices");
+    assert!(result.is_err(), "the replaced primary returned {result:?}");
+    Ok(())
+}
+
+#[test]
+fn queries_wait_for_the_read_lease_except_those_of_catalogs() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "{LOCAL_TABLE}; CREATE VIEW rows AS TABLE local; SET statement_timeout = '1s'"
+    ))?;
+    let pause = pause_heartbeats(&testbed)?;
+    thread::sleep(pagestage_proto::READ_LEASE_DURATION);
+    for statement in ["TABLE local", "TABLE rows", "COPY local TO '/dev/null'"] {
+        let error = session.expect_error(statement)?;
+        assert_eq!(*error.code(), SqlState::QUERY_CANCELED, "{statement}");
+    }
+    session.run_script("RESET statement_timeout; TABLE pagestage_statistics")?;
+    let query = BackgroundScript::start(&testbed, "TABLE local")?;
+    wait_for_event(
+        &mut session,
+        &format!("pid = {}", query.pid),
+        "DataFileRead",
+    )?;
+    drop(pause);
+    query.join()?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}

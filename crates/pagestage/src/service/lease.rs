@@ -1,0 +1,40 @@
+//! The node's read lease, without which it gives no answer from its own state (P5).
+//!
+//! The store lets no other writer start before the lease has expired. All processes share its
+//! end, because the service can be paused.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagestage_proto::READ_LEASE_DURATION;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::node::Node;
+
+/// Returns a time that all processes share, and that includes a suspension of the machine.
+#[inline]
+pub(crate) fn get_boot_time() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+impl Node {
+    /// Records that the store has confirmed a heartbeat that was sent at `send_time`.
+    pub fn renew_read_lease(&self, send_time: Duration) {
+        let end_ms = (send_time + READ_LEASE_DURATION).as_millis() as u64;
+        self.header.read_lease_end_ms.store(end_ms, SeqCst);
+        self.header.lifecycle_changed.notify_all();
+    }
+
+    /// A stopped node may have released its lease.
+    #[inline]
+    pub fn has_read_lease(&self) -> bool {
+        (get_boot_time().as_millis() as u64) < self.header.read_lease_end_ms.load(SeqCst)
+            && self.is_running()
+    }
+
+    pub fn wait_for_read_lease(&self, timeout: Duration) -> bool {
+        let has_ended = || self.has_read_lease() || self.is_stopped();
+        self.header.lifecycle_changed.wait_until(timeout, has_ended) && self.has_read_lease()
+    }
+}
