@@ -27,6 +27,7 @@ const CONDITIONAL_POINTS: &[&str] = &[
     "manager.fence.timed_out",
     "manager.finish.pass_logged",
     "manager.finish.write_incomplete",
+    "manager.request.admitted",
     "manager.truncate.revoked",
     "manager.heartbeat.before_send",
 ];
