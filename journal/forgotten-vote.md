@@ -12,6 +12,11 @@ voters, an admission carries the next term, in which the replica does not vote.
 Abstaining without taking that term is insufficient: the replica would acknowledge entries that the candidate lacks. Requiring the answers of all
 voters would leave no voter after a rolling restart beside a dead node.
 
-**Tests.** `one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable`, and `quarantine_membership_model.rs`.
+The model then found the same loss with three voters: a removed voter that missed the commit of its removal campaigns outside every quorum that the
+restarted replica asks. The leader now appends an entry after each removal, which that candidate lacks. Until all peers have it, a restarted replica also takes the next term.
+That position is kept in memory only, so the case remains if all other voters restart during the candidacy.
+
+**Tests.** `one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable`, two tests in `consensus/ready.rs`, and `quarantine_membership_model.rs`. The
+model has one restored node, and no loss with five voters (0.3 million states), one move (0.1 million) and two moves (6.8 million). It finds each of five seeded departures.
 
 **Cost.** While one of five metadata voters is unreachable, each restart of another takes one election timeout longer and causes a metadata election.

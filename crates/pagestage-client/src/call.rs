@@ -157,7 +157,7 @@ impl<'a> Call<'a> {
         while now >= self.next_hedge_time {
             let mut nodes = self.pool.routing.list_candidates(self.route);
             if now - self.start_time >= FALLBACK_DELAY && !matches!(self.route, Route::Nodes(_)) {
-                nodes.extend(self.pool.routing.list_candidates(Route::AnyNode));
+                nodes.extend(self.pool.routing.list_known_nodes());
             }
             nodes.retain(|node| {
                 self.attempts

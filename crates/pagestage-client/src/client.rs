@@ -127,6 +127,13 @@ impl StoreClient {
         request: &Request,
         timeout: Option<Duration>,
     ) -> Result<Response, ClientError> {
+        // This route asks no other node, so nothing else would fetch the missing addresses.
+        if let Route::Nodes(nodes) = route
+            && (nodes.iter()).all(|node| self.pool.routing.get_address(*node).is_none())
+        {
+            self.pool.routing.is_stale = false;
+            self.send_with_timeout(Route::AnyNode, &Request::GetClusterMap, timeout)?;
+        }
         Call::new(&mut self.pool, route, request).run(timeout, self.interrupt_check.as_deref())
     }
 

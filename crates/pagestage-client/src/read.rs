@@ -152,14 +152,19 @@ impl StoreClient {
         loop {
             let (lsn, runs) = if failed_runs.is_some() && matches!(route, Route::Replica(_)) {
                 match self.resolve_on_leader(range, at) {
-                    Err(ClientError::Timeout { .. }) if can_retry() => continue,
+                    // Without a leader, the replica's holders may still answer.
+                    Err(ClientError::Timeout { .. }) if can_retry() => {
+                        failed_runs = None;
+                        continue;
+                    }
                     result => result?,
                 }
             } else {
                 call_expecting!(self, route, request, Response::Pages { lsn, runs } => (lsn, runs))?
             };
             match self.copy_runs(range, &runs, output) {
-                Err(ClientError::Timeout { .. }) if can_retry() => {}
+                // A former holder may have been stopped.
+                Err(ClientError::Timeout { .. }) if can_retry() => failed_runs = Some(runs),
                 // Every holder failed. That is final once the same holders are named again.
                 Err(ClientError::Store(_)) if failed_runs.as_ref() != Some(&runs) => {
                     failed_runs = Some(runs)
@@ -178,7 +183,10 @@ impl StoreClient {
         at: ReadPoint,
     ) -> Result<(Lsn, Vec<PageRun>), ClientError> {
         // The leader answers this only after a read barrier.
-        let nodes = [self.find_leader(range.database)?];
+        let timeout = self.timeout.replace(self.get_holder_timeout());
+        let leader = self.find_leader(range.database);
+        self.timeout = timeout;
+        let nodes = [leader?];
         let request = Request::ReadPages { range, at };
         match self.send_to_nodes(&nodes, &request)? {
             Response::Pages { lsn, runs } => Ok((lsn, runs)),
@@ -192,10 +200,16 @@ impl StoreClient {
         nodes: &[StoreNodeId],
         request: &Request,
     ) -> Result<Response, ClientError> {
-        let timeout = self
-            .timeout
-            .map_or(HOLDER_TIMEOUT, |timeout| timeout.min(HOLDER_TIMEOUT));
-        self.send_with_timeout(Route::Nodes(nodes), request, Some(timeout))
+        self.send_with_timeout(
+            Route::Nodes(nodes),
+            request,
+            Some(self.get_holder_timeout()),
+        )
+    }
+
+    fn get_holder_timeout(&self) -> Duration {
+        self.timeout
+            .map_or(HOLDER_TIMEOUT, |timeout| timeout.min(HOLDER_TIMEOUT))
     }
 
     /// Asks the holders for the parts of `range` that the replica is not expected to have.
@@ -296,13 +310,6 @@ impl StoreClient {
         extent: &ExtentDescriptor,
         range: PageRange,
     ) -> Result<Vec<PageImage>, ClientError> {
-        if extent
-            .holders
-            .iter()
-            .all(|holder| self.pool.routing.get_address(*holder).is_none())
-        {
-            self.get_cluster_map()?;
-        }
         let request = create_read_request(extent.id, range);
         match self.send_to_nodes(&extent.holders, &request)? {
             Response::ExtentPages(images) => Ok(images),

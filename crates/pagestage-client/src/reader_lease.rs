@@ -118,6 +118,8 @@ impl LeaseKeeper {
                 == Err(mpsc::RecvTimeoutError::Timeout)
             {
                 let lease = shared.lock().lease;
+                // The renewal then fetches the members, for all clones of the client.
+                client.poll_cluster_map();
                 match client.renew_reader_lease(lease) {
                     Ok(_) => shared.lock().status = Ok(()),
                     Err(ClientError::Store(error)) => shared.lock().status = Err(error),

@@ -33,6 +33,8 @@ impl Route<'_> {
 #[derive(Debug, Clone)]
 pub(crate) struct RoutingTable {
     pub(crate) map: ClusterMap,
+    /// The configured nodes. A map can omit them all, if a node that was removed long ago sent it.
+    seeds: Arc<[StoreAddress]>,
     /// The newest map that any clone has received. An idle clone's own may name only retired nodes.
     shared_map: Arc<Mutex<ClusterMap>>,
     pub(crate) leaders: HashMap<DatabaseId, StoreNodeId>,
@@ -58,6 +60,7 @@ impl RoutingTable {
                 members,
                 ..ClusterMap::default()
             },
+            seeds: seeds.into(),
             shared_map: Arc::default(),
             leaders: HashMap::new(),
             is_stale: true,
@@ -87,7 +90,16 @@ impl RoutingTable {
             .members
             .iter()
             .find(|member| member.id == node)
-            .map(|member| member.address.as_str())
+            .map(|member| &member.address)
+            .or_else(|| Some(&self.seeds.iter().find(|seed| seed.id == node)?.address))
+            .map(String::as_str)
+    }
+
+    /// Lists the members, and then the configured nodes.
+    pub(crate) fn list_known_nodes(&self) -> Vec<StoreNodeId> {
+        let mut nodes = self.list_candidates(Route::AnyNode);
+        nodes.extend(self.seeds.iter().map(|seed| seed.id));
+        nodes
     }
 
     /// Returns the nodes that are expected to answer `route`, best first. The leader is best for

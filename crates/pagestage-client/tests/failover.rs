@@ -421,3 +421,34 @@ fn client_announces_each_change_of_read_pacing_once() {
     }
     assert_eq!(*changes.lock(), [true, false]);
 }
+
+#[test]
+fn stopped_former_holder_named_by_a_lagging_replica_does_not_fail_the_read() {
+    const LEADER: u32 = 2;
+    let extent = ExtentDescriptor {
+        holders: vec![StoreNodeId(0), StoreNodeId(1)],
+        ..create_extent()
+    };
+    let (mut servers, mut client) = start_nodes(move |node, _, connection| {
+        serve_requests(connection, |request| match (request, node) {
+            (request @ Request::ReadPages { .. }, LEADER) => answer_read(request),
+            (Request::ReadPages { range, .. }, _) => Ok(Response::Pages {
+                lsn: Lsn(5),
+                runs: vec![PageRun::InExtent {
+                    extent: extent.clone(),
+                    block_count: range.block_count,
+                }],
+            }),
+            (Request::LookupRelation { .. }, LEADER) => Ok(Response::Relation {
+                lsn: Lsn(9),
+                info: None,
+            }),
+            (Request::LookupRelation { .. }, _) => Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(LEADER)),
+            }),
+            _ => Err(StoreError::ExtentNotFound(extent.id)),
+        });
+    });
+    servers.remove(1);
+    check_read(&mut client, 4, 1).unwrap();
+}

@@ -92,7 +92,8 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
 }
 
 /// Lists the other members, from the configuration until the metadata is known. Retired founders are
-/// included, because reports keep them from founding a second cluster with empty disks (R7).
+/// included, because reports keep them from founding a second cluster with empty disks (R7). So are
+/// removed voters that a replica waits for, which may need this node's address to answer.
 fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
     let mut nodes: Vec<_> = groups
         .metadata
@@ -105,6 +106,12 @@ fn list_peers(groups: &Groups) -> Vec<StoreNodeId> {
         nodes.extend(groups.config.members.iter().map(|member| member.id));
     }
     nodes.extend(list_founders(&groups.config));
+    nodes.extend(
+        groups
+            .list_groups()
+            .iter()
+            .flat_map(|group| group.get_status().missing_peers),
+    );
     nodes.sort();
     nodes.dedup();
     nodes.retain(|node| *node != groups.config.node_id);
@@ -155,11 +162,10 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
 
 fn run_placement(groups: &Groups, wakeups: &Receiver<()>) {
     while groups.context.lifecycle.receive_item(wakeups).is_some() {
-        for member in groups.metadata.get_state().members.values() {
-            groups
-                .context
-                .network
-                .set_address(member.id, member.address.clone());
+        let state = groups.metadata.get_state();
+        let member_addresses = (state.members.iter()).map(|(node, member)| (node, &member.address));
+        for (node, address) in member_addresses.chain(&state.former_addresses) {
+            groups.context.network.set_address(*node, address.clone());
         }
         groups.reconcile_replicas();
         if groups.metadata_group.check_leadership().is_ok()

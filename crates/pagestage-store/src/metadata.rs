@@ -60,7 +60,7 @@ pub(crate) enum MetadataCommand {
 pub(crate) struct Placement {
     /// The preferred leader is first.
     pub(crate) replicas: Vec<StoreNodeId>,
-    /// Present while `replicas` is the original list: the process incarnations that were running
+    /// Present until every original replica has a log: the process incarnations that were running
     /// before the group existed. Such a process knows that it has forgotten nothing about it (R7).
     pub(crate) founders: Option<BTreeMap<StoreNodeId, u64>>,
 }
@@ -73,6 +73,19 @@ pub(crate) struct ClusterState {
     pub(crate) placements: BTreeMap<GroupId, Placement>,
     /// Nodes that have been removed. A repeated removal of one succeeds.
     former_members: BTreeSet<StoreNodeId>,
+    /// Their last addresses. A removed node remains a voter until its groups have replaced it.
+    pub(crate) former_addresses: BTreeMap<StoreNodeId, String>,
+}
+
+fn decode_version_2(body: &[u8]) -> Result<ClusterState, NodeError> {
+    let (applied_index, members, placements, former_members) = decode(body)?;
+    Ok(ClusterState {
+        applied_index,
+        members,
+        placements,
+        former_members,
+        ..ClusterState::default()
+    })
 }
 
 /// Decodes the state of format version 1, which had no zones and no former members.
@@ -94,7 +107,7 @@ fn decode_version_1(body: &[u8]) -> Result<ClusterState, NodeError> {
         applied_index,
         members: members.into_values().map(to_member).collect(),
         placements,
-        former_members: BTreeSet::new(),
+        ..ClusterState::default()
     })
 }
 
@@ -128,7 +141,11 @@ impl ClusterState {
                 if self.former_members.contains(&node) && !self.members.contains_key(&node) => {}
             MetadataCommand::RemoveNode(node) => {
                 self.check_departure(node)?;
-                self.members.remove(&node);
+                let address = self
+                    .members
+                    .remove(&node)
+                    .map(|member| (node, member.address));
+                self.former_addresses.extend(address);
                 self.former_members.insert(node);
             }
             MetadataCommand::SetZones(zones) => {
@@ -161,6 +178,7 @@ impl ClusterState {
     }
 
     fn insert_member(&mut self, StoreAddress { id, address }: StoreAddress) {
+        self.former_addresses.remove(&id);
         let zone = self.members.remove(&id).and_then(|member| member.zone);
         self.members.insert(
             id,
@@ -276,6 +294,7 @@ impl Metadata {
         let stored_state = match stored_file {
             None => Ok(ClusterState::default()),
             Some((1, body)) => decode_version_1(&body),
+            Some((2, body)) => decode_version_2(&body),
             Some((_, body)) => decode(&body).map_err(NodeError::from),
         };
         // The checksum covers the body, so it is the version field that is damaged.

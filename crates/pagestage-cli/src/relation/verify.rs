@@ -1,9 +1,10 @@
 //! `relation verify`.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use pagestage_client::StoreClient;
+use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{Digest, Fork, PAGE_SIZE, PageRange, ReadPoint, StoreNodeId, hash_page};
 use serde_json::json;
 
@@ -31,6 +32,8 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
             .remove(&database)
             .with_context(|| format!("database {database} has no replicas"))?;
     }
+    // A replica that moves during the scan is removed, so those that remain were compared in full.
+    let replicas = Mutex::new(replicas);
     let ranges = Fork::ALL.map(|fork| snapshot.list_ranges(fork)).concat();
     // The digest of a relation is the wrapping sum of the digests of its ranges.
     let digest = AtomicU64::new(0);
@@ -53,6 +56,11 @@ pub fn verify_relation(arguments: &VerifyArguments) -> Result<Report> {
         },
     )?;
 
+    let replicas = replicas.into_inner().expect("no thread panicked");
+    ensure!(
+        !arguments.all_replicas || !replicas.is_empty(),
+        "all replicas of database {database} moved during the comparison; repeat it"
+    );
     let (page_count, digest) = (
         count_pages(&snapshot.info),
         format!("{:016x}", digest.into_inner()),
@@ -75,7 +83,7 @@ fn verify_range(
     client: &mut StoreClient,
     range: PageRange,
     at: ReadPoint,
-    replicas: &[StoreNodeId],
+    replicas: &Mutex<Vec<StoreNodeId>>,
     buffer: &mut [u8],
 ) -> Result<Digest> {
     let compute_digest = |pages: &[u8]| {
@@ -87,10 +95,21 @@ fn verify_range(
     };
     client.read_pages(range, at, buffer)?;
     let digest = compute_digest(buffer);
-    for &replica in replicas {
-        client
-            .read_from_replica(replica, range, at, buffer)
-            .with_context(|| format!("cannot read from store-{replica}"))?;
+    let lock_replicas = || replicas.lock().expect("no thread panicked");
+    let current_replicas = lock_replicas().clone();
+    for replica in current_replicas {
+        let result = client.read_from_replica(replica, range, at, buffer);
+        if let Err(ClientError::Timeout { .. }) = result
+            && (client
+                .fetch_current_cluster_map()?
+                .placements
+                .get(&range.database))
+            .is_some_and(|placement| !placement.contains(&replica))
+        {
+            lock_replicas().retain(|node| *node != replica);
+            continue;
+        }
+        result.with_context(|| format!("cannot read from store-{replica}"))?;
         ensure!(
             compute_digest(buffer) == digest,
             "store-{replica} returned pages that differ from those of another replica"

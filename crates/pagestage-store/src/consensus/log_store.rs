@@ -173,6 +173,7 @@ impl LogStore {
             writes: write_receiver,
             batch: LogBatch::default(),
             has_foreground_entry: false,
+            has_database_command: false,
         };
         let latency = writer.latency.clone();
         lifecycle.spawn_thread("raft-log-write", || writer.run())?;
@@ -287,6 +288,8 @@ struct LogWriter {
     writes: Receiver<LogWrite>,
     batch: LogBatch,
     has_foreground_entry: bool,
+    /// The mutation skips syncs only from then on. A cluster without any log would not start.
+    has_database_command: bool,
 }
 
 impl LogWriter {
@@ -309,7 +312,8 @@ impl LogWriter {
         let start = Instant::now();
         self.latency.lock().write_start = Some(start);
         // This fsync precedes every acknowledgement and vote, so that they survive power loss (P5).
-        let must_sync = !is_mutated(Mutation::AcknowledgeBeforeFsync);
+        let must_sync =
+            !(self.has_database_command && is_mutated(Mutation::AcknowledgeBeforeFsync));
         let written_bytes = call_engine(&self.lifecycle, || {
             self.engine.write(&mut self.batch, must_sync)
         })?;
@@ -323,6 +327,8 @@ impl LogWriter {
 
     fn add_write(&mut self, write: LogWrite) -> Result<Job, NodeError> {
         let region = to_region_id(write.group);
+        self.has_database_command |= write.group != GroupId::Metadata
+            && (write.entries.iter()).any(|entry| !entry.data.is_empty());
         self.has_foreground_entry |=
             (write.entries.iter()).any(|entry| FOREGROUND_ENTRY_BYTES.contains(&entry.data.len()));
         match write.removal {

@@ -171,6 +171,11 @@ impl Replica {
         if is_first_target && self.get_leader().is_none() {
             self.search_for_leader();
         }
+        self.advance_membership();
+    }
+
+    /// Takes the next step towards the target, if this replica leads.
+    pub(super) fn advance_membership(&mut self) {
         if !self.is_leader() || self.target.voters.is_empty() || self.node.raft.has_pending_conf() {
             return;
         }

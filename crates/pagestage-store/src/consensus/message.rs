@@ -75,6 +75,8 @@ pub(super) enum Body {
         summary: LogSummary,
         /// The sender knows that the group has committed an entry.
         is_established: bool,
+        /// The greatest position that the log of a removed voter may have.
+        removal_position: LogPosition,
     },
     /// Sent after a quorum without the receiver confirmed the sender as leader.
     Admission {
@@ -144,6 +146,7 @@ impl GroupMessage {
                 body: Body::Summary {
                     summary,
                     is_established: false,
+                    removal_position: LogPosition::default(),
                 },
             })
         })

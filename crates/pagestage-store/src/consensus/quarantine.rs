@@ -43,6 +43,9 @@ pub(super) struct GroupEvidence {
     /// The group has committed an entry.
     pub(super) is_established: bool,
     newest_configuration: Configuration,
+    /// A removed voter that missed the commit of its removal can campaign with a log up to this
+    /// position. It is outside every quorum that a restarted replica asks.
+    removal_position: LogPosition,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -150,8 +153,13 @@ impl Replica {
         let body = Body::Summary {
             summary: self.summarize_log(),
             is_established: self.is_established(),
+            removal_position: self.evidence.removal_position,
         };
         self.send_body(receiver, body);
+    }
+
+    pub(super) fn record_removal_position(&mut self, position: LogPosition) {
+        self.evidence.removal_position = position.max(self.evidence.removal_position);
     }
 
     pub(super) fn handle_probe(
@@ -179,9 +187,15 @@ impl Replica {
     /// Admits `peer`, after a quorum without it has confirmed this leader.
     pub(super) fn send_admission(&self, peer: StoreNodeId) {
         let voters = &self.get_configuration().voters;
+        let can_elect_removed_voter = |voter: &StoreNodeId| {
+            (self.node.raft.prs().get(to_raft_id(*voter))).is_some_and(|progress| {
+                *voter != peer && progress.matched <= self.evidence.removal_position.index
+            })
+        };
         // That candidate's term is at most one higher; see `adopt_candidate_term`.
-        let can_miss_candidate =
-            voters.len() > MAX_FULLY_CONFIRMING_VOTERS && voters.contains(&peer);
+        let can_miss_candidate = voters.contains(&peer)
+            && (voters.len() > MAX_FULLY_CONFIRMING_VOTERS
+                || (self.has_removed_voter() && voters.iter().any(can_elect_removed_voter)));
         let body = Body::Admission {
             term: self.node.raft.term + u64::from(can_miss_candidate),
             // The commit index would not suffice: a delayed acknowledgement of the peer's previous
@@ -282,7 +296,16 @@ impl Replica {
 
     fn require_reported_position(&mut self) {
         let term = self.iterate_summaries().map(|summary| summary.term).max();
-        self.require_position(term.unwrap_or(0), self.find_reported_position());
+        let can_miss_candidate = self.has_removed_voter()
+            && (self.list_required_peers().into_iter())
+                .filter_map(|peer| self.get_summary(peer))
+                .any(|summary| summary.last_position <= self.evidence.removal_position);
+        let term = term.unwrap_or(0) + u64::from(can_miss_candidate);
+        self.require_position(term, self.find_reported_position());
+    }
+
+    fn has_removed_voter(&self) -> bool {
+        self.evidence.removal_position != LogPosition::default()
     }
 
     fn find_reported_position(&self) -> LogPosition {

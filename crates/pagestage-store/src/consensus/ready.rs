@@ -278,6 +278,14 @@ impl Replica {
                 .apply_conf_change(&ConfChange::parse_from_bytes(&entry.data)?)?;
             let configuration = Configuration::from_conf_state(entry.index, &state);
             tracing::info!(group = %self.id, ?configuration, "the group's members changed");
+            if configuration.voters.len() < self.get_configuration().voters.len() {
+                self.record_removal_position(self.get_last_position());
+                // No replica with this entry votes for the removed voter. A leader that refuses it
+                // is transferring, and its successor appends one.
+                if self.is_leader() && self.node.raft.promotable() {
+                    let _ = self.node.propose(Vec::new(), Vec::new());
+                }
+            }
             self.node.mut_store().state.configuration = configuration;
             // A leader can commit its own removal if its predecessor proposed it. Raft would keep it
             // as the leader, and panic at the next commit.
@@ -328,9 +336,10 @@ mod tests {
     use raft::eraftpb::ConfChangeType;
 
     use super::*;
+    use crate::consensus::message::{Body, LogSummary};
     use crate::consensus::quarantine::{PeerState, Quarantine};
     use crate::consensus::storage::ReplicaStorage;
-    use crate::consensus::{Context, to_raft_id};
+    use crate::consensus::{Context, Target, to_raft_id};
     use crate::lifecycle::Lifecycle;
     use crate::testing::TestCluster;
 
@@ -416,6 +425,120 @@ mod tests {
         assert_eq!(replica.get_configuration().voters, PEERS);
         assert!(!replica.is_leader());
         assert_eq!(outcomes.try_recv(), Ok(false));
+    }
+
+    fn step_response(
+        replica: &mut Replica,
+        sender: StoreNodeId,
+        msg_type: MessageType,
+        index: u64,
+    ) {
+        let response = Message {
+            msg_type,
+            from: to_raft_id(sender),
+            term: replica.node.raft.term,
+            index,
+            ..Message::default()
+        };
+        deliver_body(replica, sender, response.into());
+    }
+
+    fn deliver_body(replica: &mut Replica, sender: StoreNodeId, body: Body) {
+        let message = GroupMessage {
+            group: replica.id,
+            sender_incarnation: 1,
+            receiver_incarnation: replica.incarnation,
+            is_sender_eligible: true,
+            body,
+        };
+        replica.handle_message(sender, message);
+        complete_writes(replica);
+    }
+
+    #[test]
+    fn each_change_of_a_move_follows_the_apply_of_the_previous_one() {
+        let nodes = [0, 1, 2, 3].map(StoreNodeId);
+        let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+        let mut replica = create_replica(&mut cluster, &lifecycle, &nodes[1..3]);
+        replica.node.raft.become_candidate();
+        replica.node.raft.become_leader();
+        let target = Target {
+            voters: vec![nodes[0], nodes[1], nodes[3]],
+            ..Target::default()
+        };
+        for round in 0..10 {
+            complete_writes(&mut replica);
+            let last_index = replica.get_last_position().index;
+            for node in [nodes[1], nodes[3], nodes[3]] {
+                step_response(
+                    &mut replica,
+                    node,
+                    MessageType::MsgAppendResponse,
+                    last_index,
+                );
+            }
+            replica.record_applied_index(replica.node.raft.raft_log.committed);
+            if round == 0 {
+                replica.set_target(target.clone());
+            }
+        }
+        lifecycle.join_threads();
+        let configuration = replica.get_configuration();
+        assert_eq!(configuration.voters, target.voters);
+        // The removed voter lacks the last entry.
+        assert_eq!(replica.get_last_position().index, configuration.index + 1);
+    }
+
+    #[test]
+    fn a_restarted_replica_skips_a_term_while_a_peer_can_elect_a_removed_voter() {
+        const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+        let to_position = |index| LogPosition { term: 2, index };
+        for (lagging_index, expected_term) in [(10, 3), (11, 2)] {
+            let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+            let mut replica = create_replica(&mut cluster, &lifecycle, &PEERS);
+            replica.quarantine = Quarantine::Isolated;
+            replica.target.is_current = true;
+            for (peer, index) in PEERS.into_iter().zip([12, lagging_index]) {
+                let body = Body::Summary {
+                    summary: LogSummary {
+                        term: 2,
+                        last_position: to_position(index),
+                        ..LogSummary::default()
+                    },
+                    is_established: true,
+                    removal_position: to_position(10),
+                };
+                deliver_body(&mut replica, peer, body);
+            }
+            lifecycle.join_threads();
+            assert_eq!(replica.node.raft.term, expected_term);
+        }
+    }
+
+    #[test]
+    fn a_campaign_starts_only_after_a_majority_has_the_preceding_term() {
+        const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+        let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+        let mut replica = create_replica(&mut cluster, &lifecycle, &PEERS);
+        let request = Message {
+            msg_type: MessageType::MsgRequestPreVote,
+            from: to_raft_id(PEERS[0]),
+            term: 6,
+            ..Message::default()
+        };
+        deliver_body(&mut replica, PEERS[0], request.into());
+        let voter_term = replica.node.raft.term;
+
+        // This grant is for the current term, so its sender may still be in the one before.
+        replica.node.campaign().unwrap();
+        step_response(
+            &mut replica,
+            PEERS[1],
+            MessageType::MsgRequestPreVoteResponse,
+            0,
+        );
+        lifecycle.join_threads();
+        assert_eq!((voter_term, replica.node.raft.term), (5, 5));
     }
 
     #[test]

@@ -240,8 +240,10 @@ impl Replica {
             Body::Summary {
                 summary,
                 is_established,
+                removal_position,
             } if is_current => {
                 self.evidence.is_established |= is_established;
+                self.record_removal_position(removal_position);
                 self.handle_summary(sender, summary)
             }
             Body::Admission { term, position } if is_current => {
@@ -337,7 +339,13 @@ impl Replica {
         if index <= self.get_applied_index() {
             return;
         }
+        let has_applied_change =
+            (self.get_applied_index() + 1..=index).contains(&self.get_configuration().index);
         self.node.advance_apply_to(index);
+        // A move has four voters between two of its changes, which tolerate no second failure.
+        if has_applied_change {
+            self.advance_membership();
+        }
         // A leader keeps some applied entries, so that a slightly slower follower costs no read.
         let replicated_index = self.get_replicated_index().unwrap_or(index);
         let storage = self.node.mut_store();

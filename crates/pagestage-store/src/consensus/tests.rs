@@ -1,8 +1,10 @@
 //! States of the log that only a precisely timed power loss or deletion leaves.
 
+use std::time::Instant;
+
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use protobuf::Message as _;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 use raft_engine::env::FileSystem;
 
 use super::file_system::LogFileSystem;
@@ -81,6 +83,36 @@ fn a_learner_with_the_longest_log_learns_of_its_promotion_without_a_leader() {
     }
     cluster.wait_until_ready();
     assert!(get_status(&cluster, 0).applied_index >= entries[1].index);
+}
+
+#[test]
+fn a_snapshot_of_an_earlier_term_is_refused_before_its_transfer() {
+    let mut cluster = TestCluster::start(3);
+    cluster.stop_node(2);
+    let lifecycle = Lifecycle::new();
+    let context = Context::open(cluster.get_config_mut(2), lifecycle.clone()).unwrap();
+    let snapshot = Message {
+        msg_type: MessageType::MsgSnapshot,
+        term: 1,
+        ..Message::default()
+    };
+    let request = PeerRequest::InstallSnapshot {
+        sender: context.node_id,
+        index: 1000,
+        message: GroupMessage {
+            group: GroupId::Metadata,
+            sender_incarnation: 1,
+            receiver_incarnation: 0,
+            is_sender_eligible: true,
+            body: snapshot.into(),
+        },
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let mut connection = wait_until(|| context.network.connect(StoreNodeId(0)));
+    connection.send(&request, deadline).unwrap();
+    let is_needed = connection.receive::<bool>(deadline);
+    lifecycle.join_threads();
+    assert!(is_needed.is_err(), "{is_needed:?}");
 }
 
 #[test]

@@ -31,14 +31,20 @@ impl Service {
                 });
             }
             AdminRequest::OverrideQuarantine => {
-                let groups = self
-                    .groups
-                    .list_groups()
-                    .into_iter()
-                    .filter(|group| group.override_quarantine());
-                return Ok(AdminResponse::Overridden(
-                    groups.map(|group| group.id).collect(),
-                ));
+                let (overridden_groups, other_groups): (Vec<_>, _) =
+                    (self.groups.list_groups().into_iter())
+                        .partition(|group| group.override_quarantine());
+                let refused_group = (other_groups.iter())
+                    .find(|group| !group.get_status().missing_peers.is_empty());
+                if let (Some(group), []) = (refused_group, &overridden_groups[..]) {
+                    let detail = format!(
+                        "store node {} has no log of {}; an override needs all other voters to run, and one of them to have the log",
+                        self.groups.config.node_id, group.id
+                    );
+                    return Err(StoreError::InvalidRequest { detail });
+                }
+                let ids = overridden_groups.iter().map(|group| group.id);
+                return Ok(AdminResponse::Overridden(ids.collect()));
             }
             // With an empty or old disk, this node would later start a second cluster by itself (R7).
             AdminRequest::AddNode(member) if !self.groups.config.has_peers() => {

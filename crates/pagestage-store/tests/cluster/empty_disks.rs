@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
-use pagestage_proto::{DatabaseId, StoreNodeId};
+use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
+use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
@@ -46,6 +46,19 @@ fn assert_quarantined(cluster: &TestCluster, nodes: &[usize], group: GroupId) {
     }
 }
 
+#[track_caller]
+fn assert_override_refused(cluster: &TestCluster, node: u32) {
+    let refusal = get_refusal(send_admin_request(
+        cluster,
+        node,
+        AdminRequest::OverrideQuarantine,
+    ));
+    assert!(
+        matches!(refusal, StoreError::InvalidRequest { .. }),
+        "{refusal}"
+    );
+}
+
 /// Creates `database`, and waits until the metadata records that all its replicas have a log.
 fn create_database(cluster: &TestCluster, node_count: usize, database: DatabaseId) -> Writer {
     let version = wait_for_full_replication(cluster, &Vec::from_iter(0..node_count)).version;
@@ -83,8 +96,7 @@ fn empty_founders_found_no_second_cluster_beside_a_learner() {
     // The founders remember the learner's log, so not even an override founds a cluster.
     cluster.stop_node(3);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
-    let response = send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine).unwrap();
-    assert_eq!(response, AdminResponse::Overridden(Vec::new()));
+    assert_override_refused(&cluster, 0);
 
     restart_with_disks(&mut cluster, &FOUNDERS, &disks);
     writer.verify_replicas(0..3);
@@ -157,7 +169,8 @@ fn an_operator_recovers_from_the_last_of_three_disks() {
     assert_stalled(&cluster);
     for group in [GroupId::Metadata, GROUP] {
         wait_until(|| {
-            send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine).unwrap();
+            // It is refused until the new replica has the answers of its peers.
+            let _ = send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine);
             let replicas = cluster.get_node(0).get_status().replicas;
             (replicas.iter())
                 .any(|replica| replica.group == group && replica.role != ReplicaRole::Quarantined)
@@ -183,8 +196,7 @@ fn an_override_releases_no_replica_without_a_log_while_a_voter_is_silent() {
             cluster.start_node(2);
         }
         assert_quarantined(&cluster, &[1], GroupId::Metadata);
-        let response = send_admin_request(&cluster, 1, AdminRequest::OverrideQuarantine).unwrap();
-        assert_eq!(response, AdminResponse::Overridden(Vec::new()));
+        assert_override_refused(&cluster, 1);
     }
     cluster.start_node(0);
     writer.verify_replicas(0..3);
@@ -233,4 +245,33 @@ fn one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable() {
         replica.role != ReplicaRole::Quarantined
     });
     assert!(status.term > term, "{status:?} after term {term}");
+}
+
+#[test]
+fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk() {
+    // Node 3 replaces node 2. No snapshot to node 2 completes after that, because it is stopped.
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    let address = cluster.start_new_node(|_| {});
+    send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
+    drain_node(&cluster, 2);
+    cluster.stop_node(2);
+    cluster.stop_node(3);
+    let request = AdminRequest::AddNode(cluster.list_addresses().remove(2));
+    send_admin_request(&cluster, 0, request).unwrap();
+    wait_until(|| send_admin_request(&cluster, 0, AdminRequest::RemoveNode(StoreNodeId(3))));
+    wait_until(|| {
+        let members = cluster.get_node(1).get_status().members;
+        (members.len() == 3).then_some(()).ok_or(members)
+    });
+
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    wait_for_replica(&cluster, 1, GROUP, |replica| {
+        replica.missing_peers == [StoreNodeId(3)]
+    });
+    unmount_disk(&mut cluster, 3);
+    cluster.start_node(3);
+    writer.append_pages(10);
+    writer.verify_replicas(0..2);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::Route;
+use pagestage_client::{ClientConfig, LeaseKeeper, Route, StoreClient};
 use pagestage_proto::admin::AdminRequest;
 use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
 use pagestage_store::StoreConfig;
@@ -225,4 +225,45 @@ fn the_replicas_of_a_full_node_move_and_do_not_return_at_once() {
         "{map:?}"
     );
     (writers.iter_mut()).for_each(|writer| writer.verify_replicas([0, 1, 3]));
+}
+
+#[test]
+fn a_client_reaches_a_member_that_its_configuration_omits() {
+    let cluster = TestCluster::start(4);
+    let config = ClientConfig::new(cluster.cluster_id(), cluster.list_addresses()[..3].to_vec());
+    let mut client = StoreClient::new(&config).unwrap();
+    let route = Route::Nodes(&[StoreNodeId(3)]);
+    client
+        .send_admin_request(route, AdminRequest::GetNodeStatus)
+        .unwrap();
+}
+
+#[test]
+fn a_lease_keeper_follows_the_members_for_all_clones_of_its_client() {
+    let mut cluster = TestCluster::start(3);
+    Writer::attach(&cluster, DATABASE);
+    let mut client = create_client(&cluster);
+    let _keeper = LeaseKeeper::acquire(&client, DATABASE, None, "test").unwrap();
+    add_node(&mut cluster);
+    wait_until(|| {
+        let members = &client.poll_cluster_map().members;
+        (members.len() == 4).then_some(()).ok_or(members.clone())
+    });
+}
+
+#[test]
+fn the_map_of_a_removed_node_does_not_hide_the_configured_members() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let last_lsn = writer.append_pages(1);
+    let old_map = writer.client.get_cluster_map().unwrap();
+    (0..3).for_each(|_| add_node(&mut cluster));
+    for node in 0..3 {
+        send_admin_request(&cluster, 3, AdminRequest::DrainNode(StoreNodeId(node))).unwrap();
+        send_admin_request(&cluster, 3, AdminRequest::RemoveNode(StoreNodeId(node))).unwrap();
+        cluster.stop_node(node as usize);
+    }
+    let mut client = create_client(&cluster);
+    client.update_cluster_map(&old_map);
+    assert_eq!(client.get_latest_lsn(DATABASE).unwrap(), last_lsn);
 }

@@ -1,0 +1,14 @@
+# A second failure during a move found four voters
+
+Reproduced by an independent test by a model. A failure between the promotion of a new replica and the removal of the old one left two of four voters, and stalled the group.
+
+**Cause.** The leader planned the removal only in its next placement round, up to a third of `election_timeout` later.
+
+**Fix, in part.** It now plans each change when the previous one is applied, so the group has four voters for one commit. A leader that must leave first transfers its leadership.
+
+Two alternatives were rejected. Removing a silent voter before the promotion also takes two commits, and if that voter continues, it and the leader can commit the removal and
+leave one complete copy. Joint consensus still needs the old majority, and a stored configuration with outgoing voters.
+
+**Test.** `each_change_of_a_move_follows_the_apply_of_the_previous_one`. `a_group_recovers_from_a_second_failure_during_the_replacement_of_a_dead_voter` holds the remaining window open.
+
+**Cost.** None.
