@@ -67,8 +67,15 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
             ("pagestage.tls_private_key", private_key),
         ],
     })?;
+    let note = match report.lacks_offline_changes {
+        true => {
+            "The server was lost before it had stored its changes by pg_resetwal, pg_checksums or a \
+                 session without the store. The restored server lacks them.\n"
+        }
+        false => "",
+    };
     let text = format!(
-        "Restored {} of files. The first start replays {} of WAL:\n  pg_ctl start -D {:?}",
+        "{note}Restored {} of files. The first start replays {} of WAL:\n  pg_ctl start -D {:?}",
         ByteSize(report.file_bytes),
         ByteSize(report.wal_bytes),
         arguments.pgdata

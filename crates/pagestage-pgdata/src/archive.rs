@@ -2,7 +2,8 @@
 //!
 //! Paths are relative to the data directory, which must be the working directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -10,10 +11,11 @@ use std::path::{Path, PathBuf};
 
 use tar::{Builder, EntryType, Header};
 
-use crate::{PathContext, Result, state_file};
+use crate::{Error, PathContext, Result, state_file};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 pub const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
+pub(crate) const WAL_DIRECTORY: &str = "pg_wal";
 
 /// The fastest level that uses entropy coding.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -27,15 +29,42 @@ const EMPTIED_DIRECTORIES: [&str; 8] = [
     "pg_snapshots",
     "pg_stat_tmp",
     "pg_subtrans",
-    "pg_wal",
+    WAL_DIRECTORY,
 ];
 
+/// The server's other directories. A restore needs all their files.
+const COPIED_DIRECTORIES: [&str; 10] = [
+    "base",
+    "global",
+    state_file::DIRECTORY,
+    "pg_commit_ts",
+    "pg_logical",
+    "pg_multixact",
+    "pg_stat",
+    TABLESPACE_DIRECTORY,
+    "pg_twophase",
+    "pg_xact",
+];
+
+/// A running server has them at all times.
+const PERMANENT_PATHS: [&str; 5] = [
+    CONTROL_FILE,
+    "PG_VERSION",
+    "pagestage/intents",
+    "pagestage/run",
+    "pagestage/writer-id",
+];
+
+/// No PEM file of a private key is larger.
+const MAX_KEY_BYTES: u64 = 64 << 10;
+
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 9] = [
+const OMITTED_PATHS: [&str; 10] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/overlay",
     "pagestage/run",
+    "pagestage/running",
     "pagestage/sequence",
     "pagestage/tablespace-mapping",
     "pagestage/writer-id",
@@ -57,84 +86,83 @@ pub struct ServerPaths {
 }
 
 impl ServerPaths {
-    fn is_private_key(&self, path: &Path) -> bool {
-        (self.private_key.as_ref()).is_some_and(|key| {
-            key.file_name() == path.file_name()
-                && key.canonicalize().ok() == path.canonicalize().ok()
-        })
+    /// Returns whether `path` is the writer's key, or may be an earlier or later version of it: a
+    /// private key in the same directory, or with the same name.
+    fn is_private_key(&self, path: &Path) -> Result<bool> {
+        let Some(key) = &self.private_key else {
+            return Ok(false);
+        };
+        // A renewal can move a link, so it is resolved each time.
+        let list_aliases = |path: &Path| [std::path::absolute(path), path.canonicalize()];
+        let resolve_parent = |path: &Path| path.parent()?.canonicalize().ok();
+        let is_related = list_aliases(key).iter().flatten().any(|key| {
+            list_aliases(path).iter().flatten().any(|path| {
+                key.file_name() == path.file_name() || resolve_parent(key) == resolve_parent(path)
+            })
+        });
+        if !is_related {
+            return Ok(false);
+        }
+        let mut bytes = Vec::new();
+        let result =
+            File::open(path).and_then(|file| file.take(MAX_KEY_BYTES).read_to_end(&mut bytes));
+        ignore_inaccessible(result).with_path("read", path)?;
+        Ok(String::from_utf8_lossy(&bytes).contains("PRIVATE KEY-----"))
+    }
+
+    /// Returns whether a base copy omits the contents of the directory `path`.
+    fn is_emptied(&self, path: &Path) -> Result<bool> {
+        let is_listed = |names: &[&str]| names.iter().any(|name| path == Path::new(name));
+        Ok(is_listed(&EMPTIED_DIRECTORIES)
+            || (!is_listed(&COPIED_DIRECTORIES) && self.is_in_emptied_list(path)?))
+    }
+
+    fn is_in_emptied_list(&self, path: &Path) -> Result<bool> {
+        let absolute_path =
+            std::path::absolute(Path::new(".").join(path)).with_path("resolve", path)?;
+        Ok(self.emptied_directories.contains(&absolute_path))
     }
 }
 
-/// The contents of the configuration files, by their path in a restored data directory.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Configuration(BTreeMap<PathBuf, Vec<u8>>);
-
-impl Configuration {
-    /// Reads the `*.conf` files in and below the data directory and that of `config_file`.
-    pub fn read(paths: &ServerPaths) -> Result<Self> {
-        let mut sources = BTreeMap::new();
-        let data_directory = std::path::absolute(".").with_path("resolve", ".")?;
-        for root in BTreeSet::from_iter(
-            paths
-                .config_file
-                .parent()
-                .into_iter()
-                .chain([&*data_directory]),
-        ) {
-            find_configuration_files(paths, root, Path::new(""), &mut sources)?;
-        }
-        sources.extend([
-            ("postgresql.conf".into(), paths.config_file.clone()),
-            ("postgresql.auto.conf".into(), "postgresql.auto.conf".into()),
-            ("pg_hba.conf".into(), paths.hba_file.clone()),
-            ("pg_ident.conf".into(), paths.ident_file.clone()),
-        ]);
-        let mut files = BTreeMap::new();
-        for (path, source) in sources {
-            let contents = ignore_inaccessible(fs::read(&source)).with_path("read", &source)?;
-            files.extend(contents.map(|contents| (path, contents)));
-        }
-        Ok(Self(files))
-    }
-
-    /// Writes the archive to `output`, and returns the sum of the file sizes.
-    pub fn pack(&self, output: impl Write) -> Result<u64> {
-        let mut packer = Packer::new(output)?;
-        for (path, contents) in &self.0 {
-            packer.add_bytes(path, contents)?;
-        }
-        packer.finish()
-    }
-}
-
-fn is_configuration_file(path: &Path) -> bool {
+pub(crate) fn is_configuration_file(path: &Path) -> bool {
     path.extension()
         .is_some_and(|extension| extension == "conf")
 }
 
-fn find_configuration_files(
-    paths: &ServerPaths,
-    root: &Path,
-    directory: &Path,
-    sources: &mut BTreeMap<PathBuf, PathBuf>,
-) -> Result<()> {
-    for name in list_accessible(&root.join(directory))? {
-        let path = directory.join(&name);
-        let source = root.join(&path);
-        // These hold no configuration, and can hold millions of files.
-        let is_server_directory =
-            name.starts_with("pg_") || ["base", "global", state_file::DIRECTORY].contains(&&*name);
-        if is_configuration_file(&path) && source.is_file() {
-            sources.insert(path, source);
-        } else if !is_server_directory
-            && !paths.emptied_directories.contains(&source)
-            && source.is_dir()
-            && !source.is_symlink()
-        {
-            find_configuration_files(paths, root, &path, sources)?;
-        }
+/// Returns whether the relative `path` is or is in one of the server's own directories.
+pub(crate) fn is_server_path(path: &Path) -> bool {
+    (EMPTIED_DIRECTORIES.iter().chain(&COPIED_DIRECTORIES)).any(|name| path.starts_with(name))
+}
+
+/// There can be millions of such files, and none is a key.
+fn is_relation_path(path: &Path) -> bool {
+    path.starts_with("base") || path.starts_with(TABLESPACE_DIRECTORY)
+}
+
+/// Returns whether `path` is a link to a directory that contains it.
+pub(crate) fn is_cyclic_link(path: &Path) -> bool {
+    path.is_symlink()
+        && path.canonicalize().is_ok_and(|target| {
+            (path.ancestors().skip(1))
+                .flat_map(|ancestor| Path::new(".").join(ancestor).canonicalize())
+                .any(|ancestor| ancestor.starts_with(&target))
+        })
+}
+
+/// Fails if `link` in `pg_tblspc` exists without the subdirectory `version_name`, as when the
+/// tablespace's disk is not mounted. The store's base copy may then be the only copy of its files.
+pub fn check_tablespace(link: &Path, version_name: &str) -> Result<()> {
+    let directory = link.join(version_name);
+    if fs::read_dir(&directory).is_err() && link.is_symlink() {
+        return Err(Error::TablespaceMissing(directory));
     }
     Ok(())
+}
+
+/// Fails if a part of the data directory has been deleted under the running server.
+pub fn check_data_directory() -> Result<()> {
+    (COPIED_DIRECTORIES.iter().chain(&PERMANENT_PATHS))
+        .try_for_each(|path| fs::metadata(path).map(drop).with_path("stat", path))
 }
 
 /// Writes a base copy to `output`, and returns the sum of the file sizes.
@@ -149,7 +177,7 @@ pub fn pack_base_copy(paths: &ServerPaths, control_file: &[u8], output: impl Wri
 }
 
 /// The server does not depend on a file that has been removed, or that it may not read.
-fn ignore_inaccessible<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn ignore_inaccessible<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error)
             if matches!(
@@ -163,24 +191,38 @@ fn ignore_inaccessible<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn list_accessible(directory: &Path) -> Result<BTreeSet<String>> {
-    let list_names = || {
-        let entries = fs::read_dir(Path::new(".").join(directory))?;
-        entries
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
-    };
-    Ok(ignore_inaccessible(list_names())
+/// Like [`ignore_inaccessible`], but one of the server's own files may only have been removed.
+fn ignore_dispensable<T>(path: &Path, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error)
+            if is_server_path(path)
+                && !path.ends_with("lost+found")
+                && (error.kind() != ErrorKind::NotFound || path.is_symlink()) =>
+        {
+            Err(error)
+        }
+        result => ignore_inaccessible(result),
+    }
+}
+
+fn list_names(directory: &Path) -> io::Result<BTreeSet<OsString>> {
+    let entries = fs::read_dir(Path::new(".").join(directory))?;
+    entries.map(|entry| Ok(entry?.file_name())).collect()
+}
+
+pub(crate) fn list_accessible(directory: &Path) -> Result<BTreeSet<OsString>> {
+    Ok(ignore_inaccessible(list_names(directory))
         .with_path("list", directory)?
         .unwrap_or_default())
 }
 
 /// Returns whether the server discards the file `name`, one of `names`, after a crash.
-fn is_transient(name: &str, names: &BTreeSet<String>) -> bool {
+fn is_transient(name: &str, names: &BTreeSet<OsString>) -> bool {
     let stem = name.split(['_', '.']).next().unwrap_or_default();
     let is_number = |text: &str| text.parse::<u32>().is_ok();
-    let is_unlogged =
-        is_number(stem) && !name.contains("_init") && names.contains(&format!("{stem}_init"));
+    let is_unlogged = is_number(stem)
+        && !name.contains("_init")
+        && names.contains(OsStr::new(&format!("{stem}_init")));
     let is_temporary = stem.strip_prefix('t').is_some_and(is_number) && name.contains('_');
     is_unlogged
         || is_temporary
@@ -188,13 +230,13 @@ fn is_transient(name: &str, names: &BTreeSet<String>) -> bool {
         || name.starts_with("pg_internal.init")
 }
 
-struct Packer<W: Write> {
+pub(crate) struct Packer<W: Write> {
     builder: Builder<zstd::Encoder<'static, W>>,
     file_bytes: u64,
 }
 
 impl<W: Write> Packer<W> {
-    fn new(output: W) -> Result<Self> {
+    pub fn new(output: W) -> Result<Self> {
         let encoder = zstd::Encoder::new(output, COMPRESSION_LEVEL).with_path("archive", ".")?;
         Ok(Self {
             builder: Builder::new(encoder),
@@ -202,7 +244,7 @@ impl<W: Write> Packer<W> {
         })
     }
 
-    fn finish(self) -> Result<u64> {
+    pub fn finish(self) -> Result<u64> {
         (self.builder.into_inner())
             .and_then(zstd::Encoder::finish)
             .with_path("archive", ".")?;
@@ -210,14 +252,19 @@ impl<W: Write> Packer<W> {
     }
 
     fn add_children(&mut self, paths: &ServerPaths, directory: &Path) -> Result<()> {
-        let names = list_accessible(directory)?;
+        let names = ignore_dispensable(directory, list_names(directory))
+            .with_path("list", directory)?
+            .unwrap_or_default();
+        let may_have_segments = paths.is_in_emptied_list(directory)?;
         for name in &names {
             let path = directory.join(name);
-            if !is_transient(name, &names)
-                && !OMITTED_PATHS
-                    .iter()
-                    .any(|omitted| path == Path::new(omitted))
-            {
+            let is_omitted = is_transient(&name.to_string_lossy(), &names)
+                || (OMITTED_PATHS.iter()).any(|omitted| path == Path::new(omitted))
+                || (may_have_segments
+                    && path.extension() == Some(pagestage::SEGMENT_EXTENSION.as_ref()))
+                // A tablespace inside the data directory is copied through its link.
+                || (*name == *paths.tablespace_version_name && !is_server_path(&path));
+            if !is_omitted {
                 self.add_entry(paths, &path)?;
             }
         }
@@ -225,53 +272,67 @@ impl<W: Write> Packer<W> {
     }
 
     fn add_entry(&mut self, paths: &ServerPaths, path: &Path) -> Result<()> {
-        let Some(metadata) =
-            ignore_inaccessible(path.symlink_metadata()).with_path("stat", path)?
+        let Some(mut metadata) =
+            ignore_dispensable(path, path.symlink_metadata()).with_path("stat", path)?
         else {
             return Ok(());
         };
-        let absolute_path = std::path::absolute(path).with_path("resolve", path)?;
-        if EMPTIED_DIRECTORIES
-            .iter()
-            .any(|emptied| path == Path::new(emptied))
-            || paths.emptied_directories.contains(&absolute_path)
-        {
-            self.add_directory(path)
-        } else if metadata.is_symlink() {
-            self.add_link(paths, path)
-        } else if metadata.is_dir() {
+        if paths.is_emptied(path)? {
+            return self.add_directory(path);
+        }
+        if metadata.is_symlink() {
+            let Some(target) = ignore_inaccessible(fs::read_link(path)).with_path("read", path)?
+            else {
+                return Ok(());
+            };
+            if path.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) {
+                return self.add_tablespace(paths, path, &target);
+            }
+            // An administrator has moved this part of the data directory to another disk.
+            let is_moved = is_server_path(path)
+                || (path.is_dir() && !target.starts_with(TABLESPACE_DIRECTORY));
+            if is_moved && !is_cyclic_link(path) {
+                metadata = path.metadata().with_path("follow the link", path)?;
+            } else if is_configuration_file(path) {
+                return Ok(());
+            } else {
+                return self.add_link(path, &target);
+            }
+        }
+        if metadata.is_dir() {
             self.add_directory(path)?;
             self.add_children(paths, path)
-        } else if !metadata.is_file() || is_configuration_file(path) || paths.is_private_key(path) {
+        } else if !metadata.is_file() {
             Ok(())
         } else if path.starts_with("pg_twophase") {
             self.add_prepared_transaction(path)
+        } else if (!is_server_path(path) && is_configuration_file(path))
+            || (!is_relation_path(path) && paths.is_private_key(path)?)
+        {
+            Ok(())
         } else {
             self.add_file(path, metadata.permissions().mode())
         }
     }
 
-    fn add_link(&mut self, paths: &ServerPaths, path: &Path) -> Result<()> {
-        let Some(target) = ignore_inaccessible(fs::read_link(path)).with_path("read", path)? else {
-            return Ok(());
+    fn add_tablespace(&mut self, paths: &ServerPaths, link: &Path, target: &Path) -> Result<()> {
+        check_tablespace(link, &paths.tablespace_version_name)?;
+        // In another data directory, a relative target would select another directory.
+        let location = match target.is_absolute() {
+            true => target.to_owned(),
+            false => link.canonicalize().with_path("resolve", link)?,
         };
-        let is_tablespace = path.parent() == Some(Path::new(TABLESPACE_DIRECTORY));
-        // An administrator has moved this part of the data directory to another disk.
-        if !is_tablespace && !target.starts_with(TABLESPACE_DIRECTORY) && path.is_dir() {
-            self.add_directory(path)?;
-            return self.add_children(paths, path);
-        }
-        if is_configuration_file(path) {
-            return Ok(());
-        }
+        self.add_link(link, &location)?;
+        self.add_entry(paths, &link.join(&paths.tablespace_version_name))?;
+        // The files of a disk that was removed meanwhile have counted as deleted.
+        check_tablespace(link, &paths.tablespace_version_name)
+    }
+
+    fn add_link(&mut self, path: &Path, target: &Path) -> Result<()> {
         let mut header = create_header(EntryType::Symlink, 0o777, 0);
         self.builder
             .append_link(&mut header, path, target)
-            .with_path("archive", path)?;
-        if is_tablespace {
-            self.add_entry(paths, &path.join(&paths.tablespace_version_name))?;
-        }
-        Ok(())
+            .with_path("archive", path)
     }
 
     /// A later checkpoint may be writing the file. Redo then recreates it, but fails on a partial one.
@@ -286,7 +347,7 @@ impl<W: Write> Packer<W> {
     }
 
     fn add_file(&mut self, path: &Path, mode: u32) -> Result<()> {
-        let Some(file) = ignore_inaccessible(File::open(path)).with_path("open", path)? else {
+        let Some(file) = ignore_dispensable(path, File::open(path)).with_path("open", path)? else {
             return Ok(());
         };
         let size = file.metadata().with_path("stat", path)?.len();
@@ -294,7 +355,7 @@ impl<W: Write> Packer<W> {
         self.add_contents(path, mode, size, file.chain(io::repeat(0)).take(size))
     }
 
-    fn add_bytes(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
+    pub fn add_bytes(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
         self.add_contents(path, 0o600, contents.len() as u64, contents)
     }
 
@@ -313,7 +374,7 @@ impl<W: Write> Packer<W> {
             .with_path("archive", path)
     }
 
-    fn add_directory(&mut self, path: &Path) -> Result<()> {
+    pub fn add_directory(&mut self, path: &Path) -> Result<()> {
         let mut header = create_header(EntryType::Directory, 0o700, 0);
         self.builder
             .append_data(&mut header, path, io::empty())
@@ -353,11 +414,7 @@ mod tests {
             "t3_16390_fsm",
             "pgsql_tmp",
         ];
-        let names = kept
-            .iter()
-            .chain(&transient)
-            .map(|name| name.to_string())
-            .collect();
+        let names = kept.iter().chain(&transient).map(OsString::from).collect();
         assert_eq!(kept.map(|name| is_transient(name, &names)), [false; 8]);
         assert_eq!(transient.map(|name| is_transient(name, &names)), [true; 6]);
     }

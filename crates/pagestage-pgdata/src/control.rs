@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::layout::CONTROL_RELATION;
 use crate::{Error, Result};
 
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
+/// It lacks [`Control::fallback`], for which its padding decodes as `None`.
+const PREVIOUS_FORMAT_VERSION: u64 = 2;
 
 /// Random identity of one run of a server, from a start or restore to the next. WAL is only
 /// appended during a run, so of two copies of a run's WAL, one is a prefix of the other.
@@ -48,6 +50,18 @@ pub struct Control {
     pub wal_start: u64,
     pub base_copy: Option<BaseCopy>,
     pub configuration: Option<Archive>,
+    /// Exists only while `base_copy` is `None`.
+    pub fallback: Option<Fallback>,
+}
+
+/// What a restore uses after changes that the WAL lacks, until a base copy has them. The server
+/// accepts no connection meanwhile, so this state has every commit that the store acknowledged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fallback {
+    pub base_copy: BaseCopy,
+    pub wal_start: u64,
+    /// Later WAL does not continue `base_copy`. A restore deletes it, so no standby may read it.
+    pub wal_end: u64,
 }
 
 /// The control page of format version 1, whose store has no WAL.
@@ -66,6 +80,16 @@ pub enum StoredControl {
 }
 
 impl Control {
+    /// Returns the page with its fallback, if it has one, as the base copy.
+    pub fn apply_fallback(self) -> Self {
+        self.fallback.map_or(self, |fallback| Self {
+            wal_start: fallback.wal_start,
+            base_copy: Some(fallback.base_copy),
+            fallback: None,
+            ..self
+        })
+    }
+
     /// Returns the format version as a little-endian `u64`, the postcard encoding, and zeros.
     pub fn encode(&self) -> Page {
         let mut page = [0; PAGE_SIZE];
@@ -85,9 +109,11 @@ impl StoredControl {
                 system_id,
                 sequence,
             })),
-            [FORMAT_VERSION, ..] => postcard::from_bytes(&page[size_of::<u64>()..])
-                .ok()
-                .map(Self::Current),
+            [FORMAT_VERSION | PREVIOUS_FORMAT_VERSION, ..] => {
+                postcard::from_bytes(&page[size_of::<u64>()..])
+                    .ok()
+                    .map(Self::Current)
+            }
             _ => None,
         };
         control.ok_or_else(|| {

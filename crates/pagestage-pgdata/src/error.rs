@@ -35,6 +35,15 @@ pub enum Error {
         "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another"
     )]
     TablespaceInUse(PathBuf),
+    #[error("--tablespace-mapping gives two tablespaces the directory {0:?}")]
+    SharedTablespaceDirectory(PathBuf),
+    #[error("another restore is writing to directory {0:?}")]
+    DirectoryLocked(PathBuf),
+    #[error(
+        "directory {0:?} of a tablespace is missing or unreadable; mount its disk, or use `pagestage \
+         postgres restore`; to give up the tablespace's files, create the directory"
+    )]
+    TablespaceMissing(PathBuf),
     #[error("expected OLD=NEW with two absolute paths, not {0:?}")]
     InvalidMapping(String),
 }

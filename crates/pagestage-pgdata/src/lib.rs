@@ -4,6 +4,8 @@
 //! need, and does not link to PostgreSQL. `docs/postgres.md` lists the formats.
 
 pub mod archive;
+mod configuration;
+mod configuration_syntax;
 mod control;
 mod error;
 pub mod layout;
@@ -14,10 +16,11 @@ pub mod state_file;
 mod tablespace_mapping;
 mod wal_reader;
 
-pub use control::{Archive, BaseCopy, Control, LegacyControl, RunId, StoredControl};
+pub use configuration::Configuration;
+pub use control::{Archive, BaseCopy, Control, Fallback, LegacyControl, RunId, StoredControl};
 pub use error::{Error, PathContext, Result};
 pub use refresh::refresh_data_directory;
 pub use restore::{RestoreOptions, RestoreReport, format_setting, restore_data_directory};
 pub use snapshot::{Attachment, Snapshot};
-pub use tablespace_mapping::TablespaceMapping;
+pub use tablespace_mapping::{TablespaceMapping, create_private_directory};
 pub use wal_reader::receive_wal;

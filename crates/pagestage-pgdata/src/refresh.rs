@@ -4,13 +4,12 @@ use std::path::Path;
 
 use pagestage_client::StoreClient;
 
-use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY};
+use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
 use crate::restore::{
-    complete_directory, empty_tablespaces, get_archives, remove_entries, unpack_archive,
+    complete_directory, empty_tablespaces, get_archives, get_pending_path, remove_entries,
+    unpack_archive,
 };
 use crate::{Result, Snapshot, TablespaceMapping, state_file};
-
-const PENDING_CONTROL_FILE: &str = "global/pg_control.pending";
 
 /// The directories that redo changes. Without the WAL, an interrupted refresh is still due, so that
 /// comes first. Logs, keys and settings stay the standby's own.
@@ -37,7 +36,7 @@ const REPLAYED_FILES: [&str; 3] = [
 /// Gives the working directory the files of the base copy in `snapshot`. The server has not yet
 /// opened any of them, and reads the control file again afterwards.
 pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> Result<()> {
-    let (_, base_copy, _) = get_archives(snapshot)?;
+    let (_, base_copy, configuration) = get_archives(snapshot, false)?;
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
     for name in REPLAYED_DIRECTORIES {
@@ -53,21 +52,27 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
     (REPLAYED_FILES.iter()).try_for_each(|name| state_file::remove_file(Path::new(name)))?;
     let input = snapshot.open_archive(client, base_copy.archive);
     let (links_path, mut tablespaces) = (Path::new(TABLESPACE_DIRECTORY), Vec::new());
+    // The control file is the last entry of a base copy.
+    let mut pending_names = Vec::new();
     unpack_archive(directory, &mapping, input, |name| {
         if name.parent() == Some(links_path) {
             tablespaces.push(name.to_owned());
         }
-        if name == Path::new(CONTROL_FILE) {
-            return Some(PENDING_CONTROL_FILE.into());
+        // The postmaster reads these before a start can repeat the refresh, so none may be partial.
+        if (REPLAYED_FILES.iter().chain(&[CONTROL_FILE])).any(|file| name == Path::new(file)) {
+            pending_names.push(name.to_owned());
+            return Ok(Some(get_pending_path(name)));
         }
-        let mut selected = REPLAYED_DIRECTORIES.iter().chain(&REPLAYED_FILES);
-        selected
-            .any(|selected| name.starts_with(selected))
-            .then(|| name.to_owned())
+        let is_selected = (REPLAYED_DIRECTORIES.iter()).any(|selected| name.starts_with(selected));
+        Ok(is_selected.then(|| name.to_owned()))
     })?;
     remove_entries(links_path, |name| {
         !tablespaces.contains(&links_path.join(name))
     })?;
+    let input = snapshot.open_archive(client, configuration);
+    unpack_archive(directory, &mapping, input, |name| {
+        Ok(name.starts_with(WAL_DIRECTORY).then(|| name.to_owned()))
+    })?;
     pagestage_fault::hit("postgres.standby.refreshed");
-    complete_directory(directory, PENDING_CONTROL_FILE, CONTROL_FILE)
+    complete_directory(directory, &pending_names)
 }

@@ -3,8 +3,8 @@
 //! The result is a data directory that has crashed at its base copy and lost its WAL. Its first
 //! start fetches the WAL from the store, like that of any directory that is behind.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
 use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
@@ -13,7 +13,9 @@ use pagestage_client::{LeaseKeeper, StoreClient};
 use pagestage_proto::DatabaseId;
 use serde::Serialize;
 
-use crate::archive::TABLESPACE_DIRECTORY;
+use crate::archive::{TABLESPACE_DIRECTORY, list_accessible};
+use crate::configuration::normalize_path;
+use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting};
 use crate::state_file::{self, RunState};
 use crate::tablespace_mapping::create_private_directory;
 use crate::{
@@ -21,17 +23,8 @@ use crate::{
     StoredControl, TablespaceMapping,
 };
 
-/// They would direct the restored server to the files of the original.
-const LOCATION_SETTINGS: [&str; 4] = [
-    "data_directory",
-    "hba_file",
-    "ident_file",
-    "external_pid_file",
-];
-
 /// The server refuses a directory without it, so it is written last.
 const VERSION_FILE: &str = "PG_VERSION";
-const PENDING_VERSION_FILE: &str = "PG_VERSION.pending";
 
 pub struct RestoreOptions {
     /// Needs the database's writer certificate, or for a standby a reader's.
@@ -51,18 +44,19 @@ pub struct RestoreReport {
     pub file_bytes: u64,
     /// The WAL that the first start fetches and replays.
     pub wal_bytes: u64,
+    /// Whether the server had changes without WAL, as by `pg_resetwal`, `pg_checksums` or a
+    /// single-user session, and was lost before it had stored them.
+    pub lacks_offline_changes: bool,
 }
 
 /// Except for a standby, it fences the database's server, which can then neither commit nor start
 /// again. After an error, the destination directories are empty.
 pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport> {
     let directory = &options.data_directory;
-    if !state_file::list_directory(directory)?.is_empty() {
-        return Err(Error::DirectoryNotEmpty(directory.clone()));
-    }
+    check_empty(directory)?;
     let mut client = StoreClient::new(&options.store)?;
     let snapshot = Snapshot::read_latest(&mut client, options.database)?;
-    get_archives(&snapshot)?;
+    get_archives(&snapshot, !options.is_standby)?;
     let _lease = LeaseKeeper::acquire(
         &client,
         options.database,
@@ -70,23 +64,38 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
         "postgres restore",
     )?;
     create_private_directory(directory)?;
+    // The cleanup below must remove only the files of this restore.
+    let lock_file = File::open(directory).with_path("open", directory)?;
+    match lock_file.try_lock() {
+        Ok(()) => check_empty(directory)?,
+        Err(TryLockError::WouldBlock) => return Err(Error::DirectoryLocked(directory.clone())),
+        Err(TryLockError::Error(error)) => return Err(error).with_path("lock", directory),
+    }
     restore_files(options, &mut client, &snapshot).inspect_err(|_| {
         // The first error is the one to report.
         let _ = empty_directory(directory);
     })
 }
 
-pub(crate) fn get_archives(snapshot: &Snapshot) -> Result<(Control, BaseCopy, Archive)> {
-    match snapshot.control {
-        StoredControl::Current(
-            control @ Control {
-                base_copy: Some(base_copy),
-                configuration: Some(configuration),
-                ..
-            },
-        ) => Ok((control, base_copy, configuration)),
-        _ => Err(Error::NoBaseCopy(snapshot.database)),
+fn check_empty(directory: &Path) -> Result<()> {
+    match state_file::list_directory(directory)?.is_empty() {
+        true => Ok(()),
+        false => Err(Error::DirectoryNotEmpty(directory.into())),
     }
+}
+
+/// Only a restore that fences the server can use the fallback, because later WAL must be deleted.
+pub(crate) fn get_archives(
+    snapshot: &Snapshot,
+    uses_fallback: bool,
+) -> Result<(Control, BaseCopy, Archive)> {
+    let control = match snapshot.control {
+        StoredControl::Current(control) if uses_fallback => Some(control.apply_fallback()),
+        StoredControl::Current(control) => Some(control),
+        _ => None,
+    };
+    (control.and_then(|control| Some((control, control.base_copy?, control.configuration?))))
+        .ok_or(Error::NoBaseCopy(snapshot.database))
 }
 
 fn restore_files(
@@ -100,17 +109,17 @@ fn restore_files(
         let input = snapshot.open_archive(client, archive);
         unpack_archive(directory, &options.tablespace_mapping, input, |name| {
             let is_version_file = name == Path::new(VERSION_FILE);
-            Some(if is_version_file {
-                PENDING_VERSION_FILE.into()
+            Ok(Some(if is_version_file {
+                get_pending_path(name)
             } else {
                 name.to_owned()
-            })
+            }))
         })
     };
-    let (_, first_copy, _) = get_archives(snapshot)?;
+    let (_, first_copy, _) = get_archives(snapshot, !options.is_standby)?;
     unpack(client, snapshot, first_copy.archive)?;
 
-    let attachment;
+    let mut attachment;
     let (snapshot, state) = if options.is_standby {
         let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
         File::create(&path).with_path("create", &path)?;
@@ -124,10 +133,10 @@ fn restore_files(
         let writer_id = pagestage::generate_writer_id();
         let request = client.prepare_attach(options.database, writer_id, true)?;
         attachment = Attachment::attach(client, &request)?;
-        let (control, base_copy, _) = get_archives(&attachment.snapshot)?;
+        let (control, base_copy, _) = get_archives(&attachment.snapshot, true)?;
         let run_id = RunId::generate();
         let checkpoint_lsn = attachment
-            .submit_control(client, [], &Control { run_id, ..control })
+            .submit_restore(client, &Control { run_id, ..control })?
             .wait_until_durable(options.store.timeout)?;
         if base_copy != first_copy {
             // The server has replaced the copy meanwhile, and reclaimed the WAL that the first needs.
@@ -145,8 +154,17 @@ fn restore_files(
         };
         (&attachment.snapshot, state)
     };
-    let (_, base_copy, configuration) = get_archives(snapshot)?;
-    unpack(client, snapshot, configuration)?;
+    let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
+    let input = snapshot.open_archive(client, configuration);
+    unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+        // A link of the base copy must not lead a file out of the data directory.
+        let ancestors = name.ancestors().filter(|path| !path.as_os_str().is_empty());
+        let paths = ancestors.map(|path| directory.join(path));
+        if let Some(link) = paths.filter(|path| path.is_symlink()).last() {
+            state_file::remove_file(&link)?;
+        }
+        Ok(Some(name.to_owned()))
+    })?;
     edit_settings(&directory.join("postgresql.conf"), &LOCATION_SETTINGS, &[])?;
     edit_settings(
         &directory.join("postgresql.auto.conf"),
@@ -159,8 +177,9 @@ fn restore_files(
     let report = RestoreReport {
         file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
         wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
+        lacks_offline_changes: snapshot.wal_limit != u64::MAX,
     };
-    complete_directory(directory, PENDING_VERSION_FILE, VERSION_FILE).map(|()| report)
+    complete_directory(directory, &[VERSION_FILE]).map(|()| report)
 }
 
 /// `select_name` returns the name under which an entry is created, if at all.
@@ -168,12 +187,13 @@ pub(crate) fn unpack_archive(
     directory: &Path,
     mapping: &TablespaceMapping,
     input: impl Read,
-    mut select_name: impl FnMut(&Path) -> Option<PathBuf>,
+    mut select_name: impl FnMut(&Path) -> Result<Option<PathBuf>>,
 ) -> Result<()> {
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
     archive.set_preserve_mtime(false);
-    let mut own_locations = BTreeSet::new();
+    // The original location of each, or `None` for that of a link that existed.
+    let mut own_locations = BTreeMap::new();
     for entry in archive.entries().with_path("unpack into", directory)? {
         let mut entry = entry.with_path("unpack into", directory)?;
         let name = entry
@@ -189,24 +209,42 @@ pub(crate) fn unpack_archive(
                 "the archive with the path {name:?}"
             )));
         }
-        let Some(path) = select_name(&name).map(|name| directory.join(name)) else {
+        let Some(path) = select_name(&name)?.map(|name| directory.join(name)) else {
             continue;
         };
         match entry.link_name().with_path("unpack", &path)? {
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
                 // A standby keeps its own link: after a promotion, the mapping lacks `location`.
                 if let Ok(own_location) = path.read_link() {
-                    own_locations.insert(own_location);
+                    // Power loss can have removed the directory of an earlier release.
+                    create_private_directory(&path.with_file_name("").join(&own_location))?;
+                    own_locations.insert(own_location, None);
                     continue;
                 }
-                // Redo keeps the link of a dropped tablespace if a later one has its location.
-                if own_locations.insert(mapping.map_location(&location).to_owned()) {
-                    mapping.check_unused(&location)?;
+                // The base copy of an earlier release can have a relative link.
+                let links = directory.join(TABLESPACE_DIRECTORY);
+                let location = match location.is_absolute() {
+                    true => location.into_owned(),
+                    false => normalize_path(
+                        &links
+                            .canonicalize()
+                            .with_path("resolve", &links)?
+                            .join(location),
+                    ),
+                };
+                // The link of a dropped tablespace can have the location of a later one.
+                let new_location = mapping.map_location(&location);
+                match own_locations.insert(new_location.to_owned(), Some(location.clone())) {
+                    None => mapping.check_unused(&location)?,
+                    Some(Some(other)) if other != location => {
+                        return Err(Error::SharedTablespaceDirectory(new_location.to_owned()));
+                    }
+                    Some(_) => {}
                 }
                 mapping.create_link(&location, &path)?;
             }
             _ => {
-                // The configuration's archive has no entries for directories.
+                // The configuration's archive has entries only for included directories.
                 fs::create_dir_all(path.with_file_name(""))
                     .and_then(|()| entry.unpack(&path))
                     .with_path("unpack", &path)?;
@@ -220,16 +258,8 @@ pub(crate) fn unpack_archive(
 fn edit_settings(path: &Path, removed_names: &[&str], settings: &[(&str, String)]) -> Result<()> {
     let contents = state_file::read_file(path)?.unwrap_or_default();
     let is_kept = |line: &&[u8]| {
-        let is_name_byte = |byte: &u8| byte.is_ascii_alphanumeric() || b"_.".contains(byte);
-        let name = line
-            .trim_ascii_start()
-            .split(|byte| !is_name_byte(byte))
-            .next()
-            .unwrap_or_default();
-        let mut names = removed_names
-            .iter()
-            .chain(settings.iter().map(|(name, _)| name));
-        !names.any(|removed| name.eq_ignore_ascii_case(removed.as_bytes()))
+        let (name, _) = split_setting(line);
+        !removed_names.contains(&&*name) && settings.iter().all(|(other, _)| name != *other)
     };
     let lines = contents.split_inclusive(|&byte| byte == b'\n');
     let mut output = lines.filter(is_kept).collect::<Vec<_>>().concat();
@@ -244,11 +274,8 @@ fn edit_settings(path: &Path, removed_names: &[&str], settings: &[(&str, String)
 
 /// Returns a line of a PostgreSQL configuration file.
 pub fn format_setting(name: &str, value: &str) -> String {
-    let escaped = value
-        .replace('\\', r"\\")
-        .replace('\'', "''")
-        .replace('\n', r"\n");
-    format!("{name} = '{escaped}'\n")
+    let quoted = quote_value(value.as_bytes());
+    format!("{name} = {}\n", String::from_utf8_lossy(&quoted))
 }
 
 /// Returns the directories that the links in `pg_tblspc` select.
@@ -260,18 +287,26 @@ fn list_tablespaces(directory: &Path) -> Result<Vec<PathBuf>> {
         .collect())
 }
 
-/// Makes all files durable, and then renames `pending_name`, which marks the directory as complete.
-pub(crate) fn complete_directory(directory: &Path, pending_name: &str, name: &str) -> Result<()> {
+/// Returns the name under which a file waits for [`complete_directory`].
+pub(crate) fn get_pending_path(name: &Path) -> PathBuf {
+    name.with_extension("pending")
+}
+
+/// Makes all files durable, and then gives the pending files their `names`, in order. The last one
+/// marks the directory as complete.
+pub(crate) fn complete_directory(directory: &Path, names: &[impl AsRef<Path>]) -> Result<()> {
     (list_tablespaces(directory)?.iter()).try_for_each(|tablespace| sync_tree(tablespace))?;
     sync_tree(directory)?;
-    let path = directory.join(name);
-    fs::rename(directory.join(pending_name), &path).with_path("create", &path)?;
-    state_file::sync_directory(path.with_file_name(""))
+    names.iter().try_for_each(|name| {
+        let path = directory.join(name);
+        fs::rename(get_pending_path(&path), &path).with_path("create", &path)?;
+        state_file::sync_directory(path.with_file_name(""))
+    })
 }
 
 /// Follows no link below `path`. `syncfs` would also wait for the writes of all other programs.
 fn sync_tree(path: &Path) -> Result<()> {
-    for name in state_file::list_directory(path)? {
+    for name in list_accessible(path)? {
         let path = path.join(name);
         let file_type = path
             .symlink_metadata()
@@ -301,10 +336,9 @@ pub(crate) fn empty_tablespaces(directory: &Path) -> Result<()> {
 }
 
 pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<()> {
-    let names = state_file::list_directory(directory)?;
-    names
+    list_accessible(directory)?
         .iter()
-        .filter(|name| is_selected(name))
+        .filter(|name| is_selected(&name.to_string_lossy()))
         .try_for_each(|name| {
             let path = directory.join(name);
             if path.is_dir() {
@@ -344,6 +378,43 @@ mod tests {
         assert_eq!(fs::read_to_string(&file).unwrap(), expected);
     }
 
+    /// Returns an archive with a link in `pg_tblspc` for each of `locations`.
+    fn pack_links(locations: &[&Path]) -> Vec<u8> {
+        let mut builder = tar::Builder::new(Vec::new());
+        for (oid, location) in (1..).zip(locations) {
+            let mut header = tar::Header::new_gnu();
+            header.set_entry_type(tar::EntryType::Symlink);
+            header.set_size(0);
+            (builder.append_link(&mut header, format!("pg_tblspc/{oid}"), location)).unwrap();
+        }
+        zstd::encode_all(&builder.into_inner().unwrap()[..], 1).unwrap()
+    }
+
+    #[test]
+    fn relative_link_and_shared_directory_are_refused() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("other/PG_17")).unwrap();
+        let unpack_links = |name, arguments: &[String], locations: &[&Path]| {
+            let directory = root.path().join(name);
+            fs::create_dir_all(directory.join(TABLESPACE_DIRECTORY)).unwrap();
+            let mapping = TablespaceMapping::parse(arguments).unwrap();
+            let archive = pack_links(locations);
+            unpack_archive(&directory, &mapping, &archive[..], |name| {
+                Ok(Some(name.into()))
+            })
+        };
+        assert!(matches!(
+            unpack_links("relative", &[], &[Path::new("../../other")]),
+            Err(Error::TablespaceInUse(_))
+        ));
+        let [first, second] = ["first", "second"].map(|name| root.path().join(name));
+        let argument = format!("{}={}", first.display(), second.display());
+        assert!(matches!(
+            unpack_links("shared", &[argument], &[&first, &second]),
+            Err(Error::SharedTablespaceDirectory(_))
+        ));
+    }
+
     #[test]
     fn kept_link_does_not_admit_the_directory_of_another_server() {
         let root = tempfile::tempdir().unwrap();
@@ -353,18 +424,11 @@ mod tests {
             fs::create_dir_all(path).unwrap();
         }
         std::os::unix::fs::symlink(&own, links.join("1")).unwrap();
-        let mut builder = tar::Builder::new(Vec::new());
-        for name in ["pg_tblspc/1", "pg_tblspc/2"] {
-            let mut header = tar::Header::new_gnu();
-            header.set_entry_type(tar::EntryType::Symlink);
-            header.set_size(0);
-            builder.append_link(&mut header, name, &other).unwrap();
-        }
-        let archive = zstd::encode_all(&builder.into_inner().unwrap()[..], 1).unwrap();
+        let archive = pack_links(&[&other, &other]);
         let unpack_with_mapping = |arguments: &[String]| {
             let mapping = TablespaceMapping::parse(arguments).unwrap();
             unpack_archive(root.path(), &mapping, &archive[..], |name| {
-                Some(name.into())
+                Ok(Some(name.into()))
             })
         };
         assert!(matches!(

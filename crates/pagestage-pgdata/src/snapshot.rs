@@ -23,6 +23,8 @@ pub struct Snapshot {
     pub lsn: Lsn,
     pub relations: BTreeMap<RelationNumber, RelationInfo>,
     pub control: StoredControl,
+    /// The snapshot has zeros in place of the WAL from this position on.
+    pub(crate) wal_limit: u64,
 }
 
 impl Snapshot {
@@ -42,6 +44,7 @@ impl Snapshot {
             lsn,
             relations: BTreeMap::new(),
             control: StoredControl::Missing,
+            wal_limit: u64::MAX,
         }
     }
 
@@ -58,6 +61,13 @@ impl Snapshot {
         }
         snapshot.control = snapshot.read_control(client)?;
         Ok(snapshot)
+    }
+
+    /// Hides the WAL that a restore from the [`crate::Fallback`] would delete.
+    pub fn hide_unrestorable_wal(&mut self) {
+        if let StoredControl::Current(control) = self.control {
+            self.wal_limit = (control.fallback).map_or(u64::MAX, |fallback| fallback.wal_end);
+        }
     }
 
     pub(crate) fn read_control(&self, client: &mut StoreClient) -> Result<StoredControl> {
@@ -109,6 +119,7 @@ impl Snapshot {
             buffer.resize((end - position) as usize, 0);
             let (number, block) = layout::locate_wal(position);
             self.read_pages(client, number, block, &mut buffer)?;
+            buffer[(self.wal_limit.clamp(position, end) - position) as usize..].fill(0);
             consume(position, &buffer)?;
             position = end;
         }
@@ -182,6 +193,45 @@ impl Attachment {
         Ok(Self { epoch, snapshot })
     }
 
+    /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control`.
+    pub(crate) fn submit_restore(
+        &mut self,
+        client: &mut StoreClient,
+        control: &Control,
+    ) -> Result<ControlWrite> {
+        self.snapshot.hide_unrestorable_wal();
+        let (wal_end, fork) = (self.snapshot.wal_limit, Fork::MAIN);
+        let mut records = Vec::new();
+        // From the end, so that the WAL has no gap after any prefix of the records.
+        for (&number, info) in self.snapshot.relations.iter().rev() {
+            let relation = info.relation;
+            match layout::get_wal_range(number) {
+                Some(range) if range.start > wal_end => {
+                    records.push(Record::DropRelation { relation })
+                }
+                Some(range) if range.contains(&wal_end) => {
+                    records.push(Record::TruncateFork {
+                        relation,
+                        fork,
+                        block_count: (wal_end - range.start).div_ceil(PAGE_SIZE as u64) as u32,
+                    });
+                    // Reads the last page if it is partly filled.
+                    (self.snapshot).read_wal(client, wal_end..wal_end, |position, page| {
+                        records.push(Record::WritePages {
+                            relation,
+                            fork,
+                            first_block: layout::locate_wal(position).1,
+                            images: vec![PageImage::new(page.to_vec().into())],
+                        });
+                        Ok(())
+                    })?;
+                }
+                _ => {}
+            }
+        }
+        Ok(self.submit_records(client, records, [], control))
+    }
+
     /// Creates the provisional relations `new_numbers`, and writes `control`. Returns the appender,
     /// whose records the caller must wait for.
     pub fn submit_control(
@@ -190,7 +240,16 @@ impl Attachment {
         new_numbers: impl IntoIterator<Item = RelationNumber>,
         control: &Control,
     ) -> ControlWrite {
-        let mut records = Vec::new();
+        self.submit_records(client, Vec::new(), new_numbers, control)
+    }
+
+    fn submit_records(
+        &self,
+        client: &StoreClient,
+        mut records: Vec<Record>,
+        new_numbers: impl IntoIterator<Item = RelationNumber>,
+        control: &Control,
+    ) -> ControlWrite {
         let mut create_relation = |number| {
             let generation = Generation::new(self.epoch, records.len() as u32 + 1);
             let relation = RelationId { number, generation };

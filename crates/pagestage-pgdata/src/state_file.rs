@@ -17,6 +17,9 @@ pub const STANDBY_SIGNAL_FILE: &str = "standby.signal";
 /// Starts the contents of every file, which continue with decimal numbers.
 const VERSION_PREFIX: &str = "v1 ";
 
+/// The file with the values of the settings that redo from the store's base copy needs.
+pub const RECOVERY_SETTINGS_NAME: &str = "recovery-settings";
+
 const RUN_FILE_NAME: &str = "run";
 
 /// Ties a data directory to one state of its store database.
@@ -83,7 +86,8 @@ pub fn write_number(name: &str, number: u64) -> Result<()> {
     write_numbers(&get_path(Path::new(""), name), &[number])
 }
 
-fn read_numbers<const N: usize>(path: &Path) -> Result<[u64; N]> {
+/// Returns zeros if `path` does not exist.
+pub fn read_numbers<const N: usize>(path: &Path) -> Result<[u64; N]> {
     let Some(bytes) = read_file(path)? else {
         return Ok([0; N]);
     };
@@ -98,7 +102,8 @@ fn read_numbers<const N: usize>(path: &Path) -> Result<[u64; N]> {
     parse_text().ok_or_else(|| Error::UnknownFormat(format!("file {path:?}")))
 }
 
-fn write_numbers(path: &Path, numbers: &[u64]) -> Result<()> {
+/// The inverse of [`read_numbers`].
+pub fn write_numbers(path: &Path, numbers: &[u64]) -> Result<()> {
     let fields: Vec<_> = numbers.iter().map(u64::to_string).collect();
     replace_file(
         path,

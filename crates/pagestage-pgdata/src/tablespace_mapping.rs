@@ -85,11 +85,16 @@ impl TablespaceMapping {
     }
 }
 
-/// Creates `path` and its parents, and gives `path` the mode that the server requires.
-pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
+/// Creates `path` and its parents durably, and gives `path` the mode that the server requires.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let absolute_path = std::path::absolute(path).with_path("resolve", path)?;
+    let new_count = (absolute_path.ancestors())
+        .take_while(|path| !path.exists())
+        .count();
     (DirBuilder::new().recursive(true).mode(0o700).create(path))
         .and_then(|()| std::fs::set_permissions(path, PermissionsExt::from_mode(0o700)))
-        .with_path("create", path)
+        .with_path("create", path)?;
+    (absolute_path.ancestors().take(new_count + 1)).try_for_each(state_file::sync_directory)
 }
 
 #[cfg(test)]

@@ -43,7 +43,8 @@ impl Snapshot {
             return Ok(0);
         };
         let blocks = self.get_wal_blocks(number);
-        self.read_to_wal_end(client, get_complete_end(&blocks), blocks, |_, _| Ok(()))
+        let end = self.read_to_wal_end(client, get_complete_end(&blocks), blocks, |_, _| Ok(()))?;
+        Ok(end.min(self.wal_limit))
     }
 
     /// Returns the positions of the blocks of a WAL relation.
@@ -90,22 +91,33 @@ pub fn receive_wal(
 ) -> Result<u64> {
     let (number, _) = layout::locate_wal(position);
     let mut snapshot = Snapshot::create_empty(database, lsn);
-    let mut load_relation = |snapshot: &mut Snapshot, number| -> Result<bool> {
-        let (_, info) = client.lookup_relation(database, number, ReadPoint::ProvisionalAt(lsn))?;
-        snapshot.relations.extend(info.map(|info| (number, info)));
-        Ok(info.is_some())
+    let load_relation =
+        |client: &mut StoreClient, snapshot: &mut Snapshot, number| -> Result<bool> {
+            let (_, info) =
+                client.lookup_relation(database, number, ReadPoint::ProvisionalAt(lsn))?;
+            snapshot.relations.extend(info.map(|info| (number, info)));
+            Ok(info.is_some())
+        };
+    load_relation(client, &mut snapshot, CONTROL_RELATION)?;
+    let control = match snapshot.read_control(client)? {
+        StoredControl::Current(control) => Some(control),
+        _ => None,
     };
-    if !load_relation(&mut snapshot, number)? {
-        load_relation(&mut snapshot, CONTROL_RELATION)?;
-        return match snapshot.read_control(client)? {
-            StoredControl::Current(control) if control.wal_start <= position => Ok(position),
+    // A restore would replace the newest WAL.
+    if control.is_some_and(|control| control.fallback.is_some()) {
+        return Ok(position);
+    }
+    if !load_relation(client, &mut snapshot, number)? {
+        return match control {
+            Some(control) if control.wal_start <= position => Ok(position),
             _ => Err(Error::WalReclaimed { database, position }),
         };
     }
     let blocks = snapshot.get_wal_blocks(number);
     let is_full = blocks.end - blocks.start == WAL_RELATION_BYTES;
     // Padding after a segment switch looks like a batch without contents, until more WAL follows.
-    let is_complete = is_full && load_relation(&mut snapshot, layout::locate_wal(blocks.end).0)?;
+    let is_complete =
+        is_full && load_relation(client, &mut snapshot, layout::locate_wal(blocks.end).0)?;
     let end = snapshot.read_to_wal_end(client, position, blocks.clone(), consume)?;
     Ok(if is_complete { blocks.end } else { end })
 }

@@ -1,20 +1,25 @@
 //! Keeps a base copy and the configuration files in the store, and reclaims older WAL (W3).
 //!
-//! It runs on a thread of the service, which must not call into the server.
+//! It runs on two threads of the service, which must not call into the server.
+
+pub mod recovery_settings;
 
 use std::io::{self, Write};
 use std::mem::offset_of;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage::{RelationKind, StorageManager};
-use pagestage_pgdata::archive::{self, CONTROL_FILE, Configuration, ServerPaths};
+use pagestage_pgdata::archive::{self, CONTROL_FILE, ServerPaths};
 use pagestage_pgdata::layout::{
     self, BASE_COPY_RELATIONS, CONFIGURATION_RELATIONS, CONTROL_RELATION, WAL_RELATION_BYTES,
 };
-use pagestage_pgdata::{Archive, BaseCopy, Control, StoredControl, TablespaceMapping};
+use pagestage_pgdata::{
+    Archive, BaseCopy, Configuration, Control, StoredControl, TablespaceMapping,
+};
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationId, RelationNumber};
 use pgrx::pg_sys::{self, ControlFileData, DBState};
 use pgrx::prelude::*;
@@ -31,6 +36,7 @@ const MAX_WAL_BYTES_PER_COPY: u64 = RESERVED_RELATION_COUNT as u64 / 4 * WAL_REL
 
 const STARTUP_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONFIRMATION_DELAY: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// An archive has at most this much in the node's log, ahead of a commit.
@@ -52,11 +58,10 @@ pub fn require_redo_position(position: u64) {
 pub struct BaseCopier {
     node: &'static Node,
     manager: StorageManager,
-    paths: ServerPaths,
+    paths: Arc<ServerPaths>,
     control_relation: RelationId,
-    control: Control,
-    stored_configuration: Option<Configuration>,
-    is_copy_outdated: bool,
+    /// The page as last written. The lock keeps the writes in the order of the changes.
+    control: Arc<Mutex<Control>>,
 }
 
 impl BaseCopier {
@@ -78,44 +83,49 @@ impl BaseCopier {
             StoredControl::Current(control)
                 if control.run_id.0 == node.header.run_id.load(SeqCst) =>
             {
-                Ok(Self {
+                let copier = Self {
                     node,
                     manager,
-                    paths,
+                    paths: Arc::new(paths),
                     control_relation,
-                    control,
-                    stored_configuration: None,
-                    is_copy_outdated: false,
-                })
+                    control: Arc::new(Mutex::new(control)),
+                };
+                copier.publish_redo_position(control);
+                Ok(copier)
             }
             _ => Err(mismatch()),
         }
     }
 
+    fn lock_control(&self) -> MutexGuard<'_, Control> {
+        self.control.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Runs until the node stops. The server accepts connections once the store can restore it.
-    pub fn run(mut self) {
+    pub fn run(self) {
         while !self.node.has_flag(Flag::StartupComplete) {
             thread::sleep(STARTUP_CHECK_INTERVAL);
         }
-        // The mappings of another restore must name this server's locations, not the original's.
-        let has_moved = || {
-            Ok(TablespaceMapping::read(Path::new(""))?.is_some_and(|mapping| !mapping.is_empty()))
-        };
-        let result = has_moved().and_then(|has_moved| {
-            self.is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
-            if !has_moved {
-                TablespaceMapping::remove(Path::new(""))?;
+        let mut is_copy_outdated = false;
+        let result = (self.prepare_copies(&mut is_copy_outdated))
+            .and_then(|()| self.update_base_copy(&mut is_copy_outdated));
+        let control = *self.lock_control();
+        match result {
+            Err(_) if self.manager.check_health().is_err() => return,
+            Err(error) if control.base_copy.is_none() || control.configuration.is_none() => {
+                tracing::error!(%error, "could not store the base copy; the server shuts down");
+                // A failed start would count as a crash, and empty all unlogged relations.
+                // SAFETY: reads a variable that is fixed, and requests a fast shutdown.
+                unsafe { libc::kill(pg_sys::PostmasterPid, libc::SIGINT) };
+                return;
             }
-            self.update_copies()
-        });
-        if let Err(error) = result.and_then(|()| self.drop_unused_relations()) {
-            tracing::error!(%error, "could not store the base copy");
-            return self.node.set_flag(Flag::ServiceFailed);
+            Err(error) => tracing::warn!(%error, "could not renew the base copy"),
+            Ok(()) => {}
         }
         self.node.set_flag(Flag::BaseCopyStored);
         while self.manager.check_health().is_ok() {
             thread::sleep(CHECK_INTERVAL);
-            if let Err(error) = self.update_copies()
+            if let Err(error) = self.update_base_copy(&mut is_copy_outdated)
                 && self.manager.check_health().is_ok()
             {
                 tracing::warn!(%error, "could not renew the base copy; the store keeps the WAL");
@@ -124,59 +134,131 @@ impl BaseCopier {
         }
     }
 
-    fn update_copies(&mut self) -> Result<()> {
-        let configuration = Configuration::read(&self.paths)?;
-        if self.stored_configuration.as_ref() != Some(&configuration) {
-            let previous = self.control.configuration;
-            let archive = self.store_archive(CONFIGURATION_RELATIONS, previous, |output| {
-                configuration.pack(output)
-            })?;
-            self.write_control(Control {
-                configuration: Some(archive),
-                ..self.control
-            })?;
-            self.stored_configuration = Some(configuration);
+    /// Stores the configuration, and starts the thread that keeps it current during base copies.
+    fn prepare_copies(&self, is_copy_outdated: &mut bool) -> Result<()> {
+        let settings_result = recovery_settings::merge_values();
+        let mut stored_configuration = None;
+        let configuration_result = self.update_configuration(&mut stored_configuration);
+        let copier = Self {
+            manager: StorageManager::attach(&self.node.region, self.node.config)?,
+            paths: Arc::clone(&self.paths),
+            control: Arc::clone(&self.control),
+            ..*self
+        };
+        thread::spawn(move || copier.watch_configuration(stored_configuration));
+        // The mappings of another restore must name this server's locations, not the original's.
+        let mapping = TablespaceMapping::read(Path::new(""))?;
+        let has_moved = mapping.is_some_and(|mapping| !mapping.is_empty());
+        if !has_moved {
+            TablespaceMapping::remove(Path::new(""))?;
         }
+        *is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
+        *is_copy_outdated |= settings_result?;
+        configuration_result.and_then(|()| self.drop_unused_relations(false))
+    }
+
+    fn watch_configuration(&self, mut stored_configuration: Option<Configuration>) {
+        let mut next_warning_time = Instant::now();
+        while self.manager.check_health().is_ok() {
+            thread::sleep(CHECK_INTERVAL);
+            if let Err(error) = self.update_configuration(&mut stored_configuration)
+                && self.manager.check_health().is_ok()
+                && Instant::now() >= next_warning_time
+            {
+                tracing::warn!(%error, "could not store the configuration; a restore gets an older one");
+                next_warning_time = Instant::now() + RETRY_DELAY;
+            }
+        }
+    }
+
+    fn update_configuration(&self, stored_configuration: &mut Option<Configuration>) -> Result<()> {
+        let configuration = Configuration::read(&self.paths)?;
+        if stored_configuration.as_ref() == Some(&configuration) {
+            return Ok(());
+        }
+        let previous = self.lock_control().configuration;
+        if let Some(path) = (configuration.missing_path.as_ref()).filter(|_| previous.is_some()) {
+            return Err(Error::ConfigurationMissing(path.clone()));
+        }
+        let archive = self.store_archive(CONFIGURATION_RELATIONS, previous, |output| {
+            configuration.pack(output)
+        })?;
+        archive::check_data_directory()?;
+        self.write_control(|control| control.configuration = Some(archive))?;
+        self.drop_unused_relations(true)?;
+        self.manager.flush_log()?;
+        *stored_configuration = Some(configuration);
+        Ok(())
+    }
+
+    fn update_base_copy(&self, is_copy_outdated: &mut bool) -> Result<()> {
+        let control = *self.lock_control();
         let (bytes, control_file) = read_control_file()?;
         let redo_position = control_file.checkPointCopy.redo;
         // Copying then costs no more than the WAL does, and a restore replays no more than it copies.
-        let is_due = self.control.base_copy.is_none_or(|copy| {
+        let is_due = control.base_copy.is_none_or(|copy| {
             redo_position
                 >= copy.redo_position + copy.archive.file_bytes.min(MAX_WAL_BYTES_PER_COPY)
         });
         let is_valid = || redo_position >= self.node.header.min_redo_position.load(SeqCst);
         // With the state of a shutdown, a restored server would replay nothing.
-        if !(is_due || self.is_copy_outdated)
+        if !(is_due || *is_copy_outdated)
             || !is_valid()
             || control_file.state != DBState::DB_IN_PRODUCTION
         {
             return Ok(());
         }
-        let previous = self.control.base_copy.map(|copy| copy.archive);
+        let previous = control.apply_fallback().base_copy.map(|copy| copy.archive);
+        let mut duration = Duration::ZERO;
         let archive = self.store_archive(BASE_COPY_RELATIONS, previous, |output| {
-            pagestage_fault::hit("postgres.base_copy.started");
-            archive::pack_base_copy(&self.paths, &bytes, output)
-        })?;
+            pagestage_fault::check_io("postgres.base_copy.started").with_path("archive", ".")?;
+            let start_time = Instant::now();
+            let file_bytes = archive::pack_base_copy(&self.paths, &bytes, output);
+            duration = start_time.elapsed();
+            file_bytes
+        });
         pagestage_fault::hit("postgres.base_copy.written");
-        if !is_valid() {
-            return self.drop_unused_relations();
-        }
+        let confirm_archive = |archive| {
+            if !is_valid() {
+                return Ok(None);
+            }
+            // The copy takes a deleted file for a dropped one. If the whole directory is being
+            // deleted, that shows within this time, because deleting is faster than copying.
+            if previous.is_some() {
+                thread::sleep(duration.min(MAX_CONFIRMATION_DELAY));
+            }
+            Ok(archive::check_data_directory().map(|()| Some(archive))?)
+        };
+        let archive = match archive.and_then(confirm_archive) {
+            Ok(Some(archive)) => archive,
+            result => return self.drop_unused_relations(false).and(result.map(drop)),
+        };
         // The files depend on all WAL up to now (W1).
         self.node.header.wal.wait_until_shipped(&self.manager)?;
-        self.write_control(Control {
-            wal_start: layout::align_down(redo_position, control_file.xlog_seg_size.into()),
-            base_copy: Some(BaseCopy {
+        let control = self.write_control(|control| {
+            control.wal_start =
+                layout::align_down(redo_position, control_file.xlog_seg_size.into());
+            control.base_copy = Some(BaseCopy {
                 archive,
                 redo_position,
                 has_checksums: control_file.data_checksum_version != 0,
-            }),
-            ..self.control
+            });
+            control.fallback = None;
         })?;
-        if std::mem::take(&mut self.is_copy_outdated) {
+        pagestage_fault::hit("postgres.base_copy.control_written");
+        self.drop_unused_relations(false)?;
+        self.manager.flush_log()?;
+        self.publish_redo_position(control);
+        if std::mem::take(is_copy_outdated) {
             // Until the checkpoint after a promotion, redo meets the previous primary's locations.
             TablespaceMapping::remove(Path::new(""))?;
         }
-        Ok(())
+        recovery_settings::reset_values()
+    }
+
+    fn publish_redo_position(&self, control: Control) {
+        let position = control.base_copy.map_or(0, |copy| copy.redo_position);
+        self.node.header.base_redo_position.store(position, SeqCst);
     }
 
     /// Stores the output of `pack` in the one of `numbers` that `previous` does not use.
@@ -206,30 +288,31 @@ impl BaseCopier {
         })
     }
 
-    fn write_control(&mut self, control: Control) -> Result<()> {
+    /// Writes the control page with the changes of `update`, and returns it.
+    fn write_control(&self, update: impl FnOnce(&mut Control)) -> Result<Control> {
         admission::wait_for_headroom(&self.manager)?;
+        let mut written_control = self.lock_control();
+        let mut control = *written_control;
+        update(&mut control);
         (self.manager).write(
             self.control_relation,
             Fork::MAIN,
             BlockNumber(0),
             &[&control.encode()],
         )?;
-        self.control = control;
-        pagestage_fault::hit("postgres.base_copy.control_written");
-        self.drop_unused_relations()?;
-        self.manager.flush_log()?;
-        self.node.header.base_redo_position.store(
-            control.base_copy.map_or(0, |copy| copy.redo_position),
-            SeqCst,
-        );
-        Ok(())
+        *written_control = control;
+        Ok(control)
     }
 
+    /// Drops unused archives of the configuration if `is_configuration`, and otherwise the other
+    /// unused relations, so that each thread leaves the other's archive in progress alone.
+    ///
     /// The drops follow the control page in the log, so no restore can need their relations.
-    fn drop_unused_relations(&self) -> Result<()> {
+    fn drop_unused_relations(&self, is_configuration: bool) -> Result<()> {
+        let control = self.lock_control().apply_fallback();
         let archives = [
-            self.control.base_copy.map(|copy| copy.archive),
-            self.control.configuration,
+            control.base_copy.map(|copy| copy.archive),
+            control.configuration,
         ];
         for descriptor in self.manager.list_relations()? {
             let number = descriptor.relation.number;
@@ -239,9 +322,8 @@ impl BaseCopier {
                     .iter()
                     .flatten()
                     .any(|archive| archive.number == number)
-                || layout::get_wal_range(number)
-                    .is_some_and(|range| range.end > self.control.wal_start);
-            if !is_used {
+                || layout::get_wal_range(number).is_some_and(|range| range.end > control.wal_start);
+            if !is_used && CONFIGURATION_RELATIONS.contains(&number) == is_configuration {
                 self.manager.drop_relation(descriptor.relation)?;
             }
         }

@@ -86,6 +86,33 @@ pub enum Error {
          pg_checksums --disable"
     )]
     MissingChecksums,
+    #[error(
+        "pg_wal lacks the checkpoint record at {}, so it has lost WAL on which the local files can \
+         depend; mount its disk, or use `pagestage postgres restore`",
+        format_wal_position(*.0)
+    )]
+    CheckpointMissing(u64),
+    #[error(
+        "the last checkpoint precedes the switch to timeline {0}; start the server once without the \
+         extension, and stop it cleanly"
+    )]
+    TimelineSwitch(u32),
+    #[error("the configuration needs {0:?}, which is missing or unreadable")]
+    ConfigurationMissing(std::path::PathBuf),
+    #[error(
+        "the server crashed, and pg_resetwal or a server without the extension has written a \
+         checkpoint since, so the store's tablespace lacks its last changes; `pagestage postgres \
+         restore` recovers them; to give them up, remove the file \"pagestage/running\""
+    )]
+    RecoverySkipped,
+    #[error(
+        "file \"pagestage/tablespace\" is damaged or missing: it names tablespace {tablespace}, but \
+         smgr_tablespace links to {target:?}; write \"v1 OID\" with the link's OID to it"
+    )]
+    TablespaceMismatch {
+        tablespace: u32,
+        target: std::path::PathBuf,
+    },
 }
 
 impl From<ClientError> for Error {
@@ -132,6 +159,11 @@ impl Error {
             | Self::ForeignDatabase(_)
             | Self::WalTooShort { .. }
             | Self::MissingChecksums
+            | Self::CheckpointMissing(_)
+            | Self::TimelineSwitch(_)
+            | Self::ConfigurationMissing(_)
+            | Self::RecoverySkipped
+            | Self::TablespaceMismatch { .. }
             | Self::RunMismatch(_) => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         }
     }

@@ -9,15 +9,19 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{intent, standby, tablespace, unlogged, wal};
+use crate::{base_copy, intent, standby, tablespace, unlogged, wal};
 
-/// Refuses archive recovery, and creates the extension's directories.
+/// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
+pub const RUNNING_FILE: &str = "pagestage/running";
+
+/// Refuses archive recovery, applies the settings of a restore, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
     for name in ["recovery.signal", "backup_label"] {
         if Path::new(name).exists() {
             return Err(Error::UnsupportedRecovery(name));
         }
     }
+    base_copy::recovery_settings::raise_values()?;
     // The server's umask keeps the directories and files private.
     fs::create_dir_all(intent::DIRECTORY).with_path("create", intent::DIRECTORY)?;
     // Power loss must not remove a directory whose files have been synced.
@@ -61,6 +65,7 @@ fn complete_startup() -> Result<()> {
     if node::get_node().read_only.is_none() {
         recover_relations()?;
     }
+    state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
     node::get_node().set_flag(Flag::StartupComplete);
     wal::log_marker();
     // No commit may be acknowledged before the store can restore it (P6).
@@ -89,6 +94,8 @@ fn sync_store(flags: u32) -> Result<()> {
         let pending_intents = resolve::resolve_intents(Phase::Running)?;
         if is_shutdown {
             unlogged::save_relations()?;
+            state_file::remove_file(Path::new(RUNNING_FILE))?;
+            state_file::sync_directory(state_file::DIRECTORY)?;
         } else {
             // SAFETY: in the checkpointer, it is the redo position of this checkpoint.
             let redo_position = unsafe { pg_sys::GetRedoRecPtr() };
@@ -99,8 +106,9 @@ fn sync_store(flags: u32) -> Result<()> {
             );
         }
     } else {
-        // Redo will not recreate the intents that it has created so far.
-        state_file::sync_directory(intent::DIRECTORY)?;
+        // Redo will not recreate the directories and intents that it has created so far.
+        tablespace::sync_directories()?;
+        tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
     if is_shutdown {
         node.set_flag(Flag::ShutdownCheckpointComplete);

@@ -7,11 +7,13 @@
 //! It also skips the changes before the last checkpoint in the WAL. The store has them, and a
 //! full-page image would undo later ones for a recovery or standby that starts at that checkpoint.
 
+mod stale_slots;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use pagestage_pgdata::TablespaceMapping;
+use pagestage_pgdata::{TablespaceMapping, create_private_directory, state_file};
 use pagestage_proto::RelationNumber;
 use pgrx::pg_sys::{Oid, RelFileLocator, XLogReaderState};
 use pgrx::prelude::*;
@@ -21,7 +23,7 @@ use crate::intent::{self, Intent};
 use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
 use crate::wal_scan::{RelationHistory, WalSummary};
-use crate::{relation, resolve, tablespace};
+use crate::{node, relation, resolve, tablespace};
 
 thread_local! {
     static HISTORIES: RefCell<HashMap<RelationNumber, RelationHistory>> = RefCell::default();
@@ -55,9 +57,35 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
         )
     };
     replay::begin_record(start, end);
-    record
-        .and_then(|record| apply_record(record, start))
-        .or_raise()
+    if node::get_node().read_only.is_none() {
+        // SAFETY: as above.
+        unsafe { stale_slots::invalidate_conflicting_slots(reader) };
+    }
+    match record.or_raise() {
+        // SAFETY: as above.
+        Record::DropTablespace(tablespace) => unsafe { drop_tablespace(reader, tablespace) },
+        record => apply_record(record, start),
+    }
+    .or_raise()
+}
+
+/// The server's redo keeps the link of a directory with files, such as those of a later tablespace
+/// at the same location. That link would break backups, and a start would take it for a lost disk.
+///
+/// # Safety
+///
+/// `reader` must be positioned on the drop of `tablespace`.
+unsafe fn drop_tablespace(reader: *mut XLogReaderState, tablespace: Oid) -> Result<bool> {
+    if tablespace::is_owned(tablespace) {
+        tablespace::remove_orphaned_files()?;
+    }
+    // SAFETY: the record is of this resource manager.
+    unsafe { pg_sys::tblspc_redo(reader) };
+    let link = tablespace::get_directory(tablespace);
+    if link.is_symlink() {
+        state_file::remove_file(&link)?;
+    }
+    Ok(true)
 }
 
 fn apply_record(record: Record, position: u64) -> Result<bool> {
@@ -98,7 +126,10 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
         Record::Change { locator, kind } if tablespace::is_owned(locator.spcOid) => {
             return filter_change(locator, kind, position);
         }
-        Record::Change { .. } | Record::Checkpoint { .. } | Record::Other => return Ok(false),
+        Record::Change { .. }
+        | Record::Checkpoint { .. }
+        | Record::DropTablespace(_)
+        | Record::Other => return Ok(false),
     }
     Ok(true)
 }
@@ -171,6 +202,9 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
             tablespace::check_location(&mapping, location)?;
         }
         mapping.create_link(location, &link)?;
+    } else if !link.exists() {
+        // Power loss has removed the directory, and redo repeats all its changes.
+        create_private_directory(&link.read_link().with_path("read", &link)?)?;
     }
     let directory = link.join(tablespace::get_version_name());
     std::fs::create_dir_all(&directory).with_path("create", &directory)?;

@@ -6,7 +6,7 @@ use pgrx::prelude::*;
 
 use crate::error::Result;
 use crate::intent::{self, Intent, IntentKind};
-use crate::{ffi, node, relation, smgr, transaction};
+use crate::{ffi, node, relation, smgr, tablespace, transaction};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -57,10 +57,12 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
     transaction::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
+    // Nor may it bring back an init fork.
+    tablespace::sync_directories()?;
     resolved.iter().try_for_each(Intent::remove_file)?;
     // Pending intents must survive without their WAL records, and removed ones must not return
     // after their relation numbers have been reused.
-    state_file::sync_directory(intent::DIRECTORY)?;
+    tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     Ok(pending)
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::{self, CONTROL_RELATION};
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Attachment, Control, RunId, Snapshot, StoredControl, TablespaceMapping};
-use pagestage_proto::RelationNumber;
+use pagestage_pgdata::{Attachment, BaseCopy, Control, Fallback, RunId, Snapshot, StoredControl};
+use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
@@ -18,7 +18,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{ffi, redo, standby, tablespace, unlogged, upgrade};
+use crate::{ffi, lifecycle, redo, standby, tablespace, unlogged, upgrade};
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
@@ -42,6 +42,8 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
     } else if control_file.state != DBState::DB_SHUTDOWNED {
         // The store may have WAL that the directory has lost.
         Error::SingleUserMode.raise();
+    } else {
+        tablespace::check_directories(&WalSummary::default()).or_raise();
     }
 }
 
@@ -117,9 +119,14 @@ impl<'a> DataDirectory<'a> {
         let store_wal_end = retry_on_timeout(|| self.check_snapshot(&mut client, snapshot))?;
         if store_wal_end > self.wal.end {
             self.fetch_wal(snapshot, store_wal_end)?;
+            tablespace::check_directories(&self.wal)?;
         }
         if self.state.is_restored {
-            self.check_tablespaces()?;
+            tablespace::check_new_locations(&self.wal)?;
+        }
+        if self.has_only_stored_wal() {
+            // From here on, the directory must have its checkpoint record.
+            wal_files::sync_segments()?;
         }
 
         let (control, shipped_end) = self.plan_run(snapshot, store_wal_end);
@@ -193,7 +200,40 @@ impl<'a> DataDirectory<'a> {
         if self.wal.end < required_end && !can_fetch {
             return Err(self.describe_short_wal(required_end));
         }
+        self.check_checkpoint()?;
+        if let StoredControl::Current(control) = snapshot.control
+            && control
+                .base_copy
+                .is_some_and(|copy| !self.has_own_checkpoint(copy))
+            && Path::new(lifecycle::RUNNING_FILE).exists()
+            && tablespace::get_link_path().exists()
+        {
+            return Err(Error::RecoverySkipped);
+        }
+        // Otherwise the missing WAL may create or drop a tablespace.
+        if store_wal_end <= self.wal.end {
+            tablespace::check_directories(&self.wal)?;
+        }
         Ok(store_wal_end)
+    }
+
+    /// Returns whether no local file depends on WAL that the store lacks.
+    fn has_only_stored_wal(&self) -> bool {
+        self.state.is_restored || self.state.is_standby
+    }
+
+    /// Fails unless the local WAL continues the last checkpoint on its timeline.
+    fn check_checkpoint(&self) -> Result<()> {
+        let control_file = self.control_file;
+        if control_file.minRecoveryPointTLI > control_file.checkPointCopy.ThisTimeLineID {
+            return Err(Error::TimelineSwitch(control_file.minRecoveryPointTLI));
+        }
+        // Power loss cannot remove that record. The loss of the WAL's disk can, together with
+        // flushed WAL that the store lacks.
+        if self.wal.last_record_end <= control_file.checkPoint && !self.has_only_stored_wal() {
+            return Err(Error::CheckpointMissing(control_file.checkPoint));
+        }
+        Ok(())
     }
 
     fn describe_short_wal(&self, store_position: u64) -> Error {
@@ -235,8 +275,14 @@ impl<'a> DataDirectory<'a> {
     }
 
     pub fn fetch_wal(&mut self, snapshot: &Snapshot, store_wal_end: u64) -> Result<()> {
-        // The server also reads the first page of a segment, which may be missing.
-        let mut start = self.get_segment_start(self.wal.end);
+        // The server also reads the first page of a segment, which may be missing. The record after
+        // the last complete one may be torn in any of its pages.
+        let stored_start = match snapshot.control {
+            StoredControl::Current(control) => control.apply_fallback().wal_start,
+            _ => 0,
+        };
+        let position = (self.wal.last_record_end.max(stored_start)).min(self.wal.end);
+        let mut start = self.get_segment_start(position);
         log!(
             "pagestage: fetching {} of WAL from the store",
             bytesize::ByteSize(store_wal_end - start)
@@ -260,46 +306,55 @@ impl<'a> DataDirectory<'a> {
         Ok(())
     }
 
-    /// Fails if redo would create a tablespace in a directory that another server uses.
-    pub fn check_tablespaces(&self) -> Result<()> {
-        let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
-        for (tablespace, location) in &self.wal.tablespaces {
-            if !tablespace::get_directory(*tablespace).is_symlink() {
-                tablespace::check_location(&mapping, location)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the control page of the new run, and the position from which it ships the WAL.
     fn plan_run(&self, snapshot: &Snapshot, store_wal_end: u64) -> (Control, u64) {
         let (run_id, redo_position) = (RunId::generate(), self.control_file.checkPointCopy.redo);
-        let has_checksums = self.control_file.data_checksum_version != 0;
-        match snapshot.control {
-            // Otherwise `pg_resetwal`, `pg_checksums` or a server without the extension has made
-            // changes that the store's WAL lacks.
-            StoredControl::Current(control)
-                if redo_position <= self.state.checkpoint_wal_end
-                    && (control.base_copy)
-                        .is_some_and(|copy| copy.has_checksums == has_checksums) =>
-            {
-                (
-                    Control { run_id, ..control },
-                    store_wal_end.max(redo_position),
-                )
-            }
-            _ => {
-                let wal_start = self.get_segment_start(redo_position);
-                let control = Control {
-                    system_id: self.control_file.system_identifier,
-                    run_id,
-                    wal_start,
-                    base_copy: None,
-                    configuration: None,
-                };
-                (control, wal_start)
-            }
+        let previous = match snapshot.control {
+            StoredControl::Current(control) => Some(control),
+            _ => None,
+        };
+        if let Some(control) = previous.filter(|control| self.continues_base_copy(control)) {
+            // The store may lack the padding before the checkpoint's page.
+            let page_start = layout::align_down(redo_position, PAGE_SIZE as u64);
+            return (Control { run_id, ..control }, store_wal_end.max(page_start));
         }
+        let create_fallback = |control: Control| {
+            control
+                .fallback
+                .or(control.base_copy.map(|base_copy| Fallback {
+                    base_copy,
+                    wal_start: control.wal_start,
+                    wal_end: store_wal_end,
+                }))
+        };
+        let wal_start = (self.get_segment_start(redo_position))
+            .max(previous.map_or(0, |control| control.wal_start));
+        let control = Control {
+            system_id: self.control_file.system_identifier,
+            run_id,
+            wal_start,
+            base_copy: None,
+            configuration: previous.and_then(|control| control.configuration),
+            fallback: previous.and_then(create_fallback),
+        };
+        (control, store_wal_end.max(wal_start))
+    }
+
+    /// Returns whether a server with the store wrote the last checkpoint.
+    fn has_own_checkpoint(&self, copy: BaseCopy) -> bool {
+        self.control_file.checkPointCopy.redo
+            <= self.state.checkpoint_wal_end.max(copy.redo_position)
+    }
+
+    /// Returns false if `pg_resetwal`, `pg_checksums` or a server without the store has made changes
+    /// that the WAL in the store will lack.
+    fn continues_base_copy(&self, control: &Control) -> bool {
+        let control_file = self.control_file;
+        control.base_copy.is_some_and(|copy| {
+            self.has_own_checkpoint(copy)
+                && copy.has_checksums == (control_file.data_checksum_version != 0)
+                && control_file.wal_level != pg_sys::WalLevel::WAL_LEVEL_MINIMAL as i32
+        })
     }
 
     /// Returns the relations whose creation did not reach the store before a crash.

@@ -3,13 +3,15 @@
 //! The tablespace is chosen by name when it is created. From then on its OID, kept in a file,
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
+use std::collections::HashMap;
 use std::ffi::{CStr, OsStr, c_void};
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
-use pagestage_pgdata::archive::TABLESPACE_DIRECTORY;
+use pagestage_pgdata::archive::{self, TABLESPACE_DIRECTORY};
 use pagestage_pgdata::{TablespaceMapping, layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
@@ -17,6 +19,7 @@ use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
+use crate::wal_scan::WalSummary;
 use crate::{admission, base_copy, ffi, intent, node, relation, settings, standby, wal};
 
 const FILE_NAME: &str = "tablespace";
@@ -104,14 +107,123 @@ pub fn get_directory(tablespace: Oid) -> PathBuf {
     Path::new(TABLESPACE_DIRECTORY).join(tablespace.to_u32().to_string())
 }
 
-/// Fails if another server uses the mapped `location`. Redo keeps the link of a dropped tablespace
-/// that has orphaned files, so those are recognized as this server's.
+/// Returns the tablespaces that are links, with their locations.
+fn list_links() -> Result<Vec<(Oid, PathBuf)>> {
+    let read_link = |name: &String| {
+        let tablespace = Oid::from(name.parse::<u32>().ok()?);
+        Some((tablespace, get_directory(tablespace).read_link().ok()?))
+    };
+    let names = state_file::list_directory(TABLESPACE_DIRECTORY)?;
+    Ok(names.iter().filter_map(read_link).collect())
+}
+
+/// Fails if the mapped `location` is in use. Without a mapping, the original server has checked it
+/// against its own tablespaces, of which a dropped one can have left its link.
 pub fn check_location(mapping: &TablespaceMapping, location: &Path) -> Result<()> {
-    let is_own = (state_file::list_directory(TABLESPACE_DIRECTORY)?.iter())
-        .filter_map(|name| Path::new(TABLESPACE_DIRECTORY).join(name).read_link().ok())
-        .any(|own| own == mapping.map_location(location));
-    if !is_own {
+    if !(mapping.is_empty() && list_links()?.iter().any(|(_, own)| own == location)) {
         mapping.check_unused(location)?;
+    }
+    Ok(())
+}
+
+/// Fails if the redo of `wal` would create a tablespace in a directory that is in use.
+pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
+    let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
+    let links = HashMap::<_, _>::from_iter(list_links()?);
+    // The tablespaces that exist at each point of redo.
+    let mut locations = HashMap::<_, _>::from_iter(links.iter().map(|(oid, path)| (*oid, &**path)));
+    for (tablespace, _) in wal.tablespaces.iter().filter(|(_, path)| path.is_some()) {
+        locations.remove(tablespace);
+    }
+    for (tablespace, location) in &wal.tablespaces {
+        let Some(location) = location else {
+            locations.remove(tablespace);
+            continue;
+        };
+        let new_location =
+            (links.get(tablespace)).map_or(mapping.map_location(location), |own| own);
+        if !links.values().any(|own| own == new_location) {
+            mapping.check_unused(location)?;
+        }
+        if !mapping.is_empty() && locations.values().any(|other| *other == new_location) {
+            Err(pagestage_pgdata::Error::SharedTablespaceDirectory(
+                new_location.into(),
+            ))?;
+        }
+        locations.insert(*tablespace, new_location);
+    }
+    Ok(())
+}
+
+/// Fails if the files of a tablespace are missing, or if the store's tablespace is ambiguous, unless
+/// the redo of `wal` repairs that. Redo would recreate the directories, and hide the loss.
+pub fn check_directories(wal: &WalSummary) -> Result<()> {
+    for (tablespace, _) in list_links()? {
+        if wal
+            .tablespaces
+            .iter()
+            .all(|(other, _)| *other != tablespace)
+        {
+            archive::check_tablespace(&get_directory(tablespace), &get_version_name())?;
+        }
+    }
+    let tablespace = node::get_node().get_tablespace();
+    if !wal.has_store_tablespace
+        && get_link_path().exists()
+        && let Ok(target) = get_link_path().read_link()
+        && target != get_directory(tablespace)
+    {
+        let tablespace = tablespace.to_u32();
+        return Err(Error::TablespaceMismatch { tablespace, target });
+    }
+    Ok(())
+}
+
+/// Returns the directories of the databases in the store's tablespace.
+fn list_database_directories() -> Result<Vec<PathBuf>> {
+    let directory = get_directory(node::get_node().get_tablespace()).join(get_version_name());
+    let names = state_file::list_directory(&directory)?;
+    let is_database = |name: &&String| name.parse::<u32>().is_ok();
+    Ok(Vec::from_iter(
+        (names.iter().filter(is_database)).map(|name| directory.join(name)),
+    ))
+}
+
+/// Makes the tablespaces' directories durable. The server relies on the syncs of
+/// relation files for the latter, and the store's tablespace has none.
+pub fn sync_directories() -> Result<()> {
+    let mut paths = list_database_directories()?;
+    for name in state_file::list_directory(TABLESPACE_DIRECTORY)? {
+        let directory = Path::new(TABLESPACE_DIRECTORY).join(name);
+        paths.extend([directory.join(get_version_name()), directory]);
+    }
+    paths.push(TABLESPACE_DIRECTORY.into());
+    paths.iter().try_for_each(|path| sync_directory(path))
+}
+
+/// Ignores a directory that has been removed. Like the server, it panics after a failed fsync,
+/// because the kernel may have discarded the changes and a retry would succeed.
+pub fn sync_directory(path: &Path) -> Result<()> {
+    let directory = match fs::File::open(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            return Ok(());
+        }
+        result => result.with_path("open", path)?,
+    };
+    let result = directory.sync_all().with_path("fsync", path);
+    // SAFETY: reads a setting that is fixed at server start.
+    if let (Err(error), false) = (&result, unsafe { pg_sys::data_sync_retry }) {
+        PANIC!("pagestage: {error}");
+    }
+    Ok(result?)
+}
+
+/// Precedes the redo of DROP TABLESPACE, so that its location is unused afterwards. The original
+/// server removed these files without WAL, as a start does with those of a crashed transaction.
+pub fn remove_orphaned_files() -> Result<()> {
+    for directory in list_database_directories()? {
+        (state_file::list_directory(&directory)?.iter())
+            .try_for_each(|name| state_file::remove_file(&directory.join(name)))?;
     }
     Ok(())
 }

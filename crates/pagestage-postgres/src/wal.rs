@@ -88,6 +88,7 @@ pub enum Record {
     DatabaseDrop(Oid),
     /// A tablespace outside the data directory, with its location.
     CreateTablespace(Oid, PathBuf),
+    DropTablespace(Oid),
     /// An update of the relation map in a database's directory.
     RelationMap {
         tablespace: Oid,
@@ -156,6 +157,7 @@ impl Record {
         const TABLESPACE_ID: u8 = RmgrIds::RM_TBLSPC_ID as u8;
         const RELATION_MAP_ID: u8 = RmgrIds::RM_RELMAP_ID as u8;
         const XLOG_TBLSPC_CREATE: u8 = pg_sys::XLOG_TBLSPC_CREATE as u8;
+        const XLOG_TBLSPC_DROP: u8 = pg_sys::XLOG_TBLSPC_DROP as u8;
         let describe_change = |locator, fork, kind| match fork {
             INIT_FORKNUM => Self::Other,
             _ => Self::Change { locator, kind },
@@ -192,6 +194,9 @@ impl Record {
                                 OsStr::from_bytes(location).into(),
                             ),
                         }
+                    }
+                    (TABLESPACE_ID, XLOG_TBLSPC_DROP) => {
+                        Self::DropTablespace((*data.cast::<pg_sys::xl_tblspc_drop_rec>()).ts_id)
                     }
                     (RELATION_MAP_ID, _) => {
                         // The first fields of `xl_relmap_update`.
@@ -381,7 +386,7 @@ impl Drop for CheckpointDelay {
 /// # Safety
 ///
 /// `reader` must stay positioned on one record while the result is in use.
-unsafe fn get_main_data<'a>(reader: *mut XLogReaderState) -> &'a [u8] {
+pub unsafe fn get_main_data<'a>(reader: *mut XLogReaderState) -> &'a [u8] {
     // SAFETY: the pointer is valid unless the length is 0.
     unsafe {
         let record = &*(*reader).record;

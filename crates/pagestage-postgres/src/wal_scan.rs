@@ -34,8 +34,10 @@ pub struct WalSummary {
     /// The store has every change before this position.
     pub stored_position: u64,
     pub relations: HashMap<RelationNumber, RelationHistory>,
-    /// The tablespaces that redo creates, with their locations.
-    pub tablespaces: Vec<(Oid, PathBuf)>,
+    /// The tablespaces that redo creates, with their locations, or drops, in order.
+    pub tablespaces: Vec<(Oid, Option<PathBuf>)>,
+    /// Whether redo sets the OID of the store's tablespace.
+    pub has_store_tablespace: bool,
 }
 
 /// Reads the WAL from `redo_position` to its end.
@@ -87,10 +89,13 @@ impl WalSummary {
                         .creation_position = position;
                 }
             }
-            Record::StoreTablespace(tablespace) => *store_tablespace = tablespace,
-            Record::CreateTablespace(tablespace, location) => {
-                self.tablespaces.push((tablespace, location))
+            Record::StoreTablespace(tablespace) => {
+                (*store_tablespace, self.has_store_tablespace) = (tablespace, true)
             }
+            Record::CreateTablespace(tablespace, location) => {
+                self.tablespaces.push((tablespace, Some(location)))
+            }
+            Record::DropTablespace(tablespace) => self.tablespaces.push((tablespace, None)),
             Record::Change { locator, kind } if locator.spcOid == *store_tablespace => {
                 let history = self
                     .relations

@@ -13,7 +13,7 @@ use pagestage_proto::{Fork, Lsn, PAGE_SIZE};
 use pagestage_shmem::{Event, shared_struct};
 
 use crate::admission::{HEADROOM_PAGE_COUNT, WRITE_HEADROOM_PAGE_COUNT};
-use crate::error::{PathContext, Result};
+use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Node};
 use crate::wal_files::{self, WalFiles};
 
@@ -127,6 +127,20 @@ pub fn ship_wal(node: &Node, mut files: WalFiles) -> Result<()> {
     let manager = StorageManager::attach(&node.region, node.config)?;
     let progress = &node.header.wal;
     let mut buffer = vec![[0; PAGE_SIZE]; MAX_WAL_BATCH_PAGES];
+    // The first page of `buffer` keeps the shipped part of a page. The local file's copy of that
+    // part may be damaged, and no start has verified it.
+    let first_position = progress.get_shipped_end();
+    if !first_position.is_multiple_of(PAGE_SIZE as u64) {
+        let (number, block) = layout::locate_wal(first_position);
+        let descriptor =
+            (manager.lookup_relation(number)?).ok_or(Error::RelationNotFound(number))?;
+        manager.read(
+            descriptor.relation,
+            Fork::MAIN,
+            block,
+            &mut [&mut buffer[0]],
+        )?;
+    }
     for batch in progress.recent_batches.iter().cycle() {
         let shipped_end = progress.get_shipped_end();
         (progress.has_work).wait_until(Duration::MAX, || progress.get_written_end() > shipped_end);
@@ -145,7 +159,7 @@ pub fn ship_wal(node: &Node, mut files: WalFiles) -> Result<()> {
             .split_at_mut((end - start) as usize);
         padding.fill(0);
         files
-            .read_at(start, bytes)
+            .read_at(shipped_end, &mut bytes[(shipped_end - start) as usize..])
             .with_path("read a segment in", wal_files::DIRECTORY)?;
 
         let (number, block) = layout::locate_wal(start);
@@ -155,6 +169,7 @@ pub fn ship_wal(node: &Node, mut files: WalFiles) -> Result<()> {
         };
         pagestage_fault::hit("postgres.wal.read");
         manager.extend(relation, Fork::MAIN, block, &Vec::from_iter(&*pages))?;
+        pages[0] = pages[pages.len() - 1];
         batch.lsn.store(manager.get_last_lsn()?.0, SeqCst);
         batch.end.store(end, SeqCst);
         progress.shipped_end.store(end, SeqCst);

@@ -82,6 +82,7 @@ pub use pagestage_shmem::Region;
 pub use read_ahead::ReadAhead;
 pub use read_window::ReadWindow;
 pub use service::Service;
+pub use staging::segment::SEGMENT_EXTENSION;
 pub use statistics::Statistics;
 pub use types::{BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind};
 pub use writer_id::{generate_writer_id, load_writer_id, save_writer_id};

@@ -49,6 +49,13 @@ fn check_replay_settings() -> Result<()> {
     }
 }
 
+/// A promoted server acknowledges commits at once, so the store must be able to restore them (P6).
+fn get_restorable_control(snapshot: &Snapshot, system_id: u64) -> Result<Control> {
+    let control = get_control(snapshot, system_id)?;
+    (control.base_copy.map(|_| control))
+        .ok_or(pagestage_pgdata::Error::NoBaseCopy(snapshot.database).into())
+}
+
 fn fence_primary() -> Result<u64> {
     let config = node::get_node().config;
     // SAFETY: reads shared memory that never changes.
@@ -61,7 +68,7 @@ fn fence_primary() -> Result<u64> {
     // A standby that is about to be reset must leave the primary running.
     let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(&mut client, config.database)?))?;
     let (database, position) = (config.database, super::get_received_wal());
-    if position < get_control(&latest, system_id)?.wal_start {
+    if position < get_restorable_control(&latest, system_id)?.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
     // The service may not have noticed yet that its lease has expired.
@@ -74,7 +81,7 @@ fn fence_primary() -> Result<u64> {
     pagestage::save_writer_id(&config.data_directory, writer_id)?;
     let attachment = retry_on_timeout(|| Ok(Attachment::attach(&mut client, &request)?))?;
     pagestage_fault::hit("postgres.promotion.attached");
-    let control = get_control(&attachment.snapshot, system_id)?;
+    let control = get_restorable_control(&attachment.snapshot, system_id)?;
     let mut write = attachment.submit_control(&client, [], &Control { run_id, ..control });
     let checkpoint_lsn =
         retry_on_timeout(|| Ok(write.wait_until_durable(Duration::from_secs(2))?))?;

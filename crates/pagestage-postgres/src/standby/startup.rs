@@ -25,8 +25,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     node::wait_for_flag(Flag::BaseLeased)?;
     let attachment = super::get_attachment()?;
     let (mut client, lsn) = (create_client()?, attachment.get_statistics().base_lsn);
-    let snapshot =
+    let mut snapshot =
         retry_on_timeout(|| Ok(Snapshot::read(&mut client, node.config.database, lsn)?))?;
+    snapshot.hide_unrestorable_wal();
     let control = get_control(&snapshot, control_file.system_identifier)?;
     if snapshot.lsn < state.checkpoint_lsn {
         return Err(Error::RunMismatch(snapshot.database));
@@ -58,7 +59,8 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if store_wal_end > directory.wal.end {
         directory.fetch_wal(&snapshot, store_wal_end)?;
     }
-    directory.check_tablespaces()?;
+    tablespace::check_directories(&directory.wal)?;
+    tablespace::check_new_locations(&directory.wal)?;
 
     // The store's pages can depend on all of this WAL.
     let (wal, timeline) = (directory.wal, control_file.checkPointCopy.ThisTimeLineID);

@@ -8,7 +8,7 @@ use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
 use crate::{MAX_BLOCK_COUNT, NodeConfig};
 
 /// Extension of a segment file. Cleanup deletes no other file.
-pub(crate) const SEGMENT_EXTENSION: &str = "segment";
+pub const SEGMENT_EXTENSION: &str = "segment";
 
 /// Most blocks of a [`Run`], and so of one vectored system call.
 pub(crate) const MAX_RUN_BLOCKS: usize = 64;

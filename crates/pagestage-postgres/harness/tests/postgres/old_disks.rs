@@ -89,13 +89,15 @@ fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<
 }
 
 #[test]
-fn lost_wal_directory_is_fetched_again() -> Result<()> {
+fn lost_wal_directory_is_refused_and_a_restore_has_all_commits() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
     session.run_script("CHECKPOINT; DELETE FROM items WHERE id > 1000")?;
     testbed.server.kill()?;
     let directory = testbed.server.get_data_directory().join("pg_wal");
     fs::remove_dir_all(&directory)?;
     fs::create_dir(&directory)?;
+    assert_fails_with(testbed.server.start(), "lacks the checkpoint record");
+    testbed.replace_files()?;
     testbed.server.start()?;
     assert_eq!(testbed.connect()?.count_rows("items")?, 1000);
     testbed.check_consistency()
@@ -174,19 +176,8 @@ fn changes_without_the_extension_lead_to_a_new_base_copy() -> Result<()> {
     assert_eq!(testbed.connect()?.count_rows("items")?, 10);
 
     testbed.server.stop()?;
-    let script = testbed.server.get_directory().join("script");
-    fs::write(
-        &script,
-        "CREATE TABLE offline TABLESPACE pg_default AS SELECT 1",
-    )?;
-    let mut single_user = create_command("postgres");
-    run_command(
-        single_user
-            .args(["--single", "-D"])
-            .arg(&directory)
-            .arg("postgres")
-            .stdin(fs::File::open(script)?),
-    )?;
+    let statement = "CREATE TABLE offline TABLESPACE pg_default AS SELECT 1";
+    restores::base_copies::run_single_user(&testbed.server, statement)?;
     testbed.server.start()?;
     testbed.destroy_and_restore()?;
     assert_eq!(testbed.connect()?.count_rows("offline")?, 1);

@@ -369,7 +369,7 @@ fn promotion_continues_wal_that_ends_at_a_segment_or_inside_a_record() -> Result
             None
         };
         promoted.promote()?;
-        testbed.server.kill()?;
+        testbed.server.wait_for_refusal()?;
         // The restore needs the location of its tablespace.
         testbed.server.delete_files()?;
         testbed.server = promoted;

@@ -1,5 +1,9 @@
 //! `pagestage postgres restore` recreates a server from the store alone (P6, W3, W5).
 
+pub mod base_copies;
+mod restored_settings;
+mod start_checks;
+
 use std::fs;
 
 use pagestage_client::Route;

@@ -32,8 +32,9 @@ const INDEXES: [(&str, &str); 6] = [
     ("items_brin", "-id < -5000"),
 ];
 
-/// Starts the store and the server from the directory `state` of `fixture`.
-fn start_fixture(fixture: &[u8], state: &str) -> Result<Testbed> {
+/// Starts the store and the server from the directory `state` of `fixture`. Also returns the
+/// arguments with which a restore moves the fixture's tablespace to the test's directory.
+fn start_fixture(fixture: &[u8], state: &str) -> Result<(Testbed, Vec<String>)> {
     let directory = RunDirectory::create()?;
     let root = directory.get_path();
     tar::Archive::new(zstd::Decoder::new(fixture)?).unpack(root)?;
@@ -56,10 +57,16 @@ fn start_fixture(fixture: &[u8], state: &str) -> Result<Testbed> {
 
     fs::rename(root.join(state).join("server"), root.join("server"))?;
     let server = Server::new(root.join("server"))?;
+    let (location, mut mappings) = (server.get_directory().join("tablespace"), Vec::new());
     for link in fs::read_dir(server.get_data_directory().join("pg_tblspc"))? {
         let link = link?.path();
+        mappings.push(format!(
+            "--tablespace-mapping={}={}",
+            link.read_link()?.display(),
+            location.display()
+        ));
         fs::remove_file(&link)?;
-        std::os::unix::fs::symlink(server.get_directory().join("tablespace"), link)?;
+        std::os::unix::fs::symlink(&location, link)?;
     }
     let mut testbed = Testbed {
         server,
@@ -68,7 +75,7 @@ fn start_fixture(fixture: &[u8], state: &str) -> Result<Testbed> {
     };
     (testbed.server).append_settings(&testbed.format_store_settings())?;
     testbed.server.start()?;
-    Ok(testbed)
+    Ok((testbed, mappings))
 }
 
 fn check_contents(testbed: &Testbed, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
@@ -99,12 +106,19 @@ fn check_contents(testbed: &Testbed, id_filter: &str, unlogged_row_count: i64) -
 /// `id_filter` selects the IDs that `items` has in `state`.
 fn check_upgrade(state: &str, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
     for fixture in FIXTURES {
-        let mut testbed = start_fixture(fixture, state)?;
+        let (mut testbed, mappings) = start_fixture(fixture, state)?;
         (testbed.connect()?).run_statement("COMMIT PREPARED 'pending'")?;
         check_contents(&testbed, id_filter, unlogged_row_count)?;
         (testbed.connect()?)
             .run_script("DELETE FROM items WHERE id = 1; REINDEX INDEX items_gin")?;
-        testbed.destroy_and_restore()?;
+        testbed.server.kill()?;
+        testbed.server.delete_files()?;
+        run_command(
+            testbed
+                .create_restore_command(&testbed.server)
+                .args(mappings),
+        )?;
+        testbed.server.start()?;
         check_contents(&testbed, &format!("({id_filter}) AND id > 1"), 0)?;
     }
     Ok(())
