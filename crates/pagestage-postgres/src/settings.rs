@@ -238,11 +238,8 @@ pub fn get_server_paths() -> ServerPaths {
         hba_file,
         ident_file,
         emptied_directories,
-        private_key: (node::get_node().config.store.tls.as_ref()).map(|tls| {
-            tls.private_key
-                .canonicalize()
-                .unwrap_or_else(|_| tls.private_key.clone())
-        }),
+        private_key: (node::get_node().config.store.tls.as_ref())
+            .map(|tls| tls.private_key.clone()),
         tablespace_version_name: tablespace::get_version_name(),
     }
 }

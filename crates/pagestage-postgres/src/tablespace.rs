@@ -3,7 +3,7 @@
 //! The tablespace is chosen by name when it is created. From then on its OID, kept in a file,
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr, c_void};
 use std::fs;
 use std::io::ErrorKind;
@@ -179,20 +179,39 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
     Ok(())
 }
 
-/// Returns the directories of the databases in the store's tablespace.
-fn list_database_directories() -> Result<Vec<PathBuf>> {
-    let directory = get_directory(node::get_node().get_tablespace()).join(get_version_name());
+/// Returns the databases that have a directory in `tablespace`, with that directory.
+fn list_database_directories(tablespace: Oid) -> Result<Vec<(Oid, PathBuf)>> {
+    let directory = get_directory(tablespace).join(get_version_name());
+    let parse_name = |name: &String| Some((name.parse::<u32>().ok()?.into(), directory.join(name)));
     let names = state_file::list_directory(&directory)?;
-    let is_database = |name: &&String| name.parse::<u32>().is_ok();
-    Ok(Vec::from_iter(
-        (names.iter().filter(is_database)).map(|name| directory.join(name)),
-    ))
+    Ok(names.iter().filter_map(parse_name).collect())
+}
+
+/// Returns the relations that have a file in `tablespace`.
+fn list_local_relations(tablespace: Oid) -> Result<Vec<pg_sys::RelFileLocator>> {
+    let mut locators = Vec::new();
+    for (database, directory) in list_database_directories(tablespace)? {
+        let parse_name = |name: &String| name.split(['_', '.']).next()?.parse::<u32>().ok();
+        let names = state_file::list_directory(directory)?;
+        let file_numbers = BTreeSet::from_iter(names.iter().filter_map(parse_name));
+        locators.extend(
+            file_numbers
+                .into_iter()
+                .map(|number| pg_sys::RelFileLocator {
+                    spcOid: tablespace,
+                    dbOid: database,
+                    relNumber: number.into(),
+                }),
+        );
+    }
+    Ok(locators)
 }
 
 /// Makes the tablespaces' directories durable. The server relies on the syncs of
 /// relation files for the latter, and the store's tablespace has none.
 pub fn sync_directories() -> Result<()> {
-    let mut paths = list_database_directories()?;
+    let databases = list_database_directories(node::get_node().get_tablespace())?;
+    let mut paths = Vec::from_iter(databases.into_iter().map(|(_, path)| path));
     for name in state_file::list_directory(TABLESPACE_DIRECTORY)? {
         let directory = Path::new(TABLESPACE_DIRECTORY).join(name);
         paths.extend([directory.join(get_version_name()), directory]);
@@ -221,9 +240,13 @@ pub fn sync_directory(path: &Path) -> Result<()> {
 /// Precedes the redo of DROP TABLESPACE, so that its location is unused afterwards. The original
 /// server removed these files without WAL, as a start does with those of a crashed transaction.
 pub fn remove_orphaned_files() -> Result<()> {
-    for directory in list_database_directories()? {
-        (state_file::list_directory(&directory)?.iter())
-            .try_for_each(|name| state_file::remove_file(&directory.join(name)))?;
+    for locator in list_local_relations(node::get_node().get_tablespace())? {
+        let locator = pg_sys::RelFileLocatorBackend {
+            locator,
+            backend: pg_sys::INVALID_PROC_NUMBER,
+        };
+        // SAFETY: has no preconditions. It also cancels the files' pending syncs.
+        unsafe { ffi::mdunlink(locator, pg_sys::ForkNumber::InvalidForkNumber, true) };
     }
     Ok(())
 }

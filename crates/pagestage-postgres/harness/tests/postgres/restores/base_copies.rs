@@ -366,6 +366,26 @@ fn restore_leaves_the_directory_of_a_running_restore_alone() -> Result<()> {
 }
 
 #[test]
+fn restore_keeps_no_link_of_a_dropped_tablespace() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_statement("DROP TABLE items")?;
+    renew_base_copy(&mut session)?;
+    session.run_script("BEGIN; CREATE UNLOGGED TABLE scratch (id int)")?;
+    (testbed.connect()?).run_statement("CREATE ROLE flushed")?;
+    testbed.server.kill_and_restart()?;
+    testbed.connect()?.run_script(&format!(
+        "DROP TABLESPACE pagestage; CREATE TABLESPACE pagestage LOCATION '{}'",
+        testbed.server.get_directory().join("tablespace").display()
+    ))?;
+    testbed.destroy_and_restore()?;
+    let links = fs::read_dir(testbed.server.get_data_directory().join("pg_tblspc"))?;
+    let links = Vec::from_iter(links.flatten().map(|link| (link.path(), link.file_type())));
+    assert_eq!(links.len(), 1, "{links:?}");
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
 fn deletion_of_the_running_data_directory_leaves_the_copies_in_the_store() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
     let pause = testbed.arm_point("postgres.base_copy.started", Action::Pause)?;
