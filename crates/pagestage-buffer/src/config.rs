@@ -13,7 +13,7 @@ pub struct BufferConfig {
     /// Capacity, rounded down to whole pages. Headers add about 1%, and each process slot one page.
     pub size: ByteSize,
     /// Time between the starts of two checkpoints. Each spreads its writes over half of it.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub checkpoint_interval: Duration,
 }
 

@@ -41,7 +41,7 @@ struct Arguments {
     #[arg(long, default_value = "1GiB")]
     size: ByteSize,
     /// Duration of each measurement of single pages.
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = pagestage_proto::duration::parse_duration)]
     duration: Duration,
     #[arg(long, default_value_t = 3)]
     repeats: u32,

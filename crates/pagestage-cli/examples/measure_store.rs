@@ -28,7 +28,7 @@ struct Arguments {
     cluster: PathBuf,
     #[arg(long, default_value_t = DatabaseId(0))]
     database: DatabaseId,
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = pagestage_proto::duration::parse_duration)]
     duration: Duration,
     #[command(subcommand)]
     load: Load,

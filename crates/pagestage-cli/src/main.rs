@@ -13,7 +13,6 @@ mod parallel;
 mod postgres;
 mod relation;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -61,17 +60,9 @@ enum Command {
     #[command(subcommand)]
     Postgres(postgres::PostgresCommand),
     /// Run one store node in the foreground
-    Store {
-        /// The node's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    Store(node::NodeArguments),
     /// Run one compute node in the foreground
-    Compute {
-        /// The node's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    Compute(node::NodeArguments),
     /// Run benchmarks
     #[command(subcommand)]
     Bench(pagestage_bench::BenchCommand),
@@ -126,8 +117,14 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
         Command::Build(command) => build::run_command(command, json_output)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,
         Command::Postgres(command) => postgres::run_command(command)?,
-        Command::Store { config } => exit_node(node::run_store_node(&config), json_output),
-        Command::Compute { config } => exit_node(node::run_compute_node(&config), json_output),
+        Command::Store(arguments) => exit_node(
+            node::run_store_node(arguments.wait_for_start()?),
+            json_output,
+        ),
+        Command::Compute(arguments) => exit_node(
+            node::run_compute_node(arguments.wait_for_start()?),
+            json_output,
+        ),
         Command::Completions { shell } => generate_completions(shell)?,
     };
     report.print(json_output)?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct ClientConfig {
     pub cluster_id: ClusterId,
     /// How long one request is retried.
-    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    #[serde(default = "get_default_timeout", with = "pagestage_proto::duration")]
     pub timeout: Duration,
     /// Nodes to ask for the current membership. One reachable member suffices.
     pub store_nodes: Vec<StoreAddress>,

@@ -1,17 +1,17 @@
 //! A cluster's certificate authority (R9).
 
-use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use pagestage_proto::ClusterId;
-use pagestage_transport::{Role, TlsConfig};
+use pagestage_transport::{Role, TlsConfig, read_pem_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
+use x509_parser::pem::Pem;
 
-use crate::error::{PathContext, Result};
+use crate::error::{ClusterError, PathContext, Result};
 use crate::files::write_private_file;
 
 const DAY: Duration = Duration::from_hours(24);
@@ -36,14 +36,31 @@ impl CertificateAuthority {
         if !certificate_path.exists() && !key_path.exists() {
             write_private_file(&key_path, &KeyPair::generate()?.serialize_pem())?;
         }
-        let key = KeyPair::from_pem(&fs::read_to_string(&key_path).with_path("read", &key_path)?)?;
+        let key = KeyPair::from_pem(&read_pem_file(&key_path).with_path("read", &key_path)?)?;
         if !certificate_path.exists() {
             write_private_file(&certificate_path, &parameters.self_signed(&key)?.pem())?;
         }
         let certificate_pem =
-            fs::read_to_string(&certificate_path).with_path("read", &certificate_path)?;
+            read_pem_file(&certificate_path).with_path("read", &certificate_path)?;
+        // An operator's own authority has another name, and its file has two during a replacement.
+        let has_key = |pem: &Pem| {
+            (pem.parse_x509()).is_ok_and(|certificate| {
+                certificate.public_key().raw == key.subject_public_key_info()
+            })
+        };
+        let certificates = Pem::iter_from_buffer(certificate_pem.as_bytes());
+        let certificate = certificates
+            .map_while(|pem| pem.ok())
+            .find(has_key)
+            .ok_or_else(|| {
+                ClusterError::Refused(format!(
+                    "{} has no certificate for the key {}",
+                    certificate_path.display(),
+                    key_path.display()
+                ))
+            })?;
         Ok(Self {
-            issuer: Issuer::new(parameters, key),
+            issuer: Issuer::from_ca_cert_der(&certificate.contents.into(), key)?,
             certificate_pem,
         })
     }

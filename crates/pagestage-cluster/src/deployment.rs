@@ -273,18 +273,37 @@ impl Deployment {
                 output_directory.display()
             )));
         }
-        if !admin_directory.join(CLIENT_FILE_NAME).exists() {
-            return Ok(());
+        let store_directories = (0..self.store_hosts.len())
+            .map(|index| output_directory.join(Node::Store(index).to_string()));
+        let mut directories = Vec::from_iter(store_directories);
+        directories.extend([admin_directory.to_owned(), output_directory.join("reader")]);
+        directories.retain(|directory| directory.join(CLIENT_FILE_NAME).exists());
+        if let Some(directory) = directories
+            .first()
+            .filter(|_| !directories.iter().any(|other| other == admin_directory))
+        {
+            return Err(ClusterError::Refused(format!(
+                "{} belongs to an existing cluster, but {} is missing; restore it",
+                directory.display(),
+                admin_directory.join(CLIENT_FILE_NAME).display()
+            )));
         }
         let addresses = self.list_store_addresses();
-        for member in load_client_config(admin_directory)?.store_nodes {
-            if addresses.get(member.id.0 as usize) != Some(&member.address) {
-                return Err(ClusterError::Refused(format!(
-                    "store-{} of the cluster in {} is {}; list the existing hosts first, in their order",
-                    member.id,
-                    output_directory.display(),
-                    member.address
-                )));
+        // Only the files of an added node list its address.
+        for directory in directories {
+            for member in load_client_config(&directory)?.store_nodes {
+                let is_own_entry =
+                    directory.ends_with(Node::Store(member.id.0 as usize).to_string());
+                if (is_own_entry || directory == admin_directory)
+                    && addresses.get(member.id.0 as usize) != Some(&member.address)
+                {
+                    return Err(ClusterError::Refused(format!(
+                        "store-{} of the cluster in {} is {}; list the existing hosts first, in their order",
+                        member.id,
+                        output_directory.display(),
+                        member.address
+                    )));
+                }
             }
         }
         Ok(())

@@ -28,7 +28,9 @@ pub(crate) fn write_private_file(path: &Path, contents: &str) -> Result<()> {
     // Without the sync, a power loss after the rename could leave an empty file.
     file.as_file().sync_data().with_path("sync", path)?;
     file.persist(path).with_path("create", path)?;
-    Ok(())
+    // Without this one, it could remove an authority whose certificates are already distributed.
+    (File::open(path.with_file_name(".")).and_then(|directory| directory.sync_all()))
+        .with_path("sync", directory)
 }
 
 /// An exclusive lock on a cluster directory.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
+use std::io::Write;
 use std::ops::Deref;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
@@ -225,6 +226,9 @@ impl LocalCluster {
             let _ = child.kill().and_then(|()| child.wait());
             return Err(error);
         }
+        // If this process is interrupted earlier, the node exits. If the node has already exited, the
+        // wait for it reports that.
+        let _ = (child.stdin.take()).map(|mut input| input.write_all(b"\n"));
         if let Some(mut previous_child) = self.lock_children().insert(node, child) {
             let _ = previous_child.try_wait();
         }
@@ -245,8 +249,9 @@ impl LocalCluster {
         command
             .args([node.get_kind(), "--config"])
             .arg(self.get_config_path(node))
+            .arg("--wait-for-stdin")
             .envs(self.get_environment(node))
-            .stdin(Stdio::null())
+            .stdin(Stdio::piped())
             .stdout(log.try_clone().with_path("open", &log_path)?)
             .stderr(log)
             .process_group(0);

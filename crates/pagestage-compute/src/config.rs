@@ -21,7 +21,10 @@ pub struct ComputeConfig {
     /// Holds the node's files, and names the node in [`attach`](crate::attach).
     pub node_directory: PathBuf,
     /// How long a shutdown waits for the store to acknowledge the final checkpoint.
-    #[serde(default = "get_default_shutdown_timeout", with = "humantime_serde")]
+    #[serde(
+        default = "get_default_shutdown_timeout",
+        with = "pagestage_proto::duration"
+    )]
     pub shutdown_timeout: Duration,
     /// How to reach the page store.
     pub store: ClientConfig,

@@ -19,7 +19,7 @@ const BOUNDARY_VALUES: &str = r#"[
     0, 1, -1, 65536, 16777215, 4294967295, 4294967296, 9223372036854775807,
     0.0, 1e308, nan, inf, true, [], {}, "", "é",
     "0 B", "1 B", "4 TiB", "64 TiB", "16 EiB", "1e99 GiB", "-1 MiB",
-    "0s", "1ns", "500000000000y", "18446744073709551615s",
+    "0s", "1ns", "500000000000y", "18446744073709551615s", "18446744073709551615s 1000000000ns",
 ]"#;
 
 /// Replaces values and bytes of valid files, and sizes the shared memory of what is accepted.

@@ -10,6 +10,7 @@ mod build;
 pub mod bulk;
 mod codec;
 mod compression;
+pub mod duration;
 mod error;
 pub mod extent_format;
 mod ids;

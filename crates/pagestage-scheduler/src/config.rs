@@ -20,7 +20,7 @@ pub struct PacingConfig {
     /// baseline, or by `latency_slack` if that is more.
     pub latency_ratio: f64,
     /// See `latency_ratio`.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub latency_slack: Duration,
 }
 

@@ -59,20 +59,20 @@ pub struct StoreConfig {
 pub struct ReplicationConfig {
     /// A follower starts an election after 1 to 1.5 times this long without a leader's message.
     /// Heartbeats are sent at a sixth of it.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub election_timeout: Duration,
     /// Least silence of a leader's node after which its followers start an election. It rises with
     /// the delays that they observe. A value of `election_timeout` or more disables the detection.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub failure_timeout: Duration,
     /// Another writer is refused until the current one has been silent for this long.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub writer_lease: Duration,
     /// The epoch of a writer that has been silent for this long ends, and its builds abort (R1).
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub writer_timeout: Duration,
     /// The log replicas of a node that has been unreachable for this long move to other members.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub node_timeout: Duration,
     /// Size of one Raft log file.
     pub log_file_size: ByteSize,

@@ -67,8 +67,14 @@ impl TransportError {
     pub fn is_permanent(&self) -> bool {
         use rustls::{AlertDescription, Error};
         match self {
-            Self::Tls(Error::AlertReceived(alert)) => *alert != AlertDescription::BadRecordMac,
-            Self::Tls(Error::InvalidCertificate(_))
+            // Damage of a record's payload or header causes these.
+            Self::Tls(Error::AlertReceived(
+                AlertDescription::BadRecordMac
+                | AlertDescription::DecodeError
+                | AlertDescription::RecordOverflow
+                | AlertDescription::UnexpectedMessage,
+            )) => false,
+            Self::Tls(Error::AlertReceived(_) | Error::InvalidCertificate(_))
             | Self::Refused(_)
             | Self::TlsConfig(_)
             | Self::TlsRequired(_)

@@ -25,4 +25,4 @@ pub use partition::{Direction, get_partition_point};
 pub use poll::{Waker, wait_readable};
 pub use role::Role;
 pub use server::{Peer, Server, ServerConfig};
-pub use tls::{TlsConfig, TlsError};
+pub use tls::{TlsConfig, TlsError, read_pem_file};

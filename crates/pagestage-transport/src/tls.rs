@@ -53,11 +53,18 @@ impl TlsConfig {
     }
 
     pub(crate) fn read_files(&self) -> Result<TlsFiles, TlsError> {
-        let read_chain = |path| CertificateDer::pem_file_iter(path)?.collect();
+        let read_chain = |path| {
+            CertificateDer::pem_slice_iter(read_pem_file(path).map_err(pem::Error::Io)?.as_bytes())
+                .collect()
+        };
         Ok(TlsFiles {
             ca_certificates: read_file(&self.ca_certificate, read_chain)?,
             certificates: read_file(&self.certificate, read_chain)?,
-            private_key: read_file(&self.private_key, PrivateKeyDer::from_pem_file)?,
+            private_key: read_file(&self.private_key, |path| {
+                PrivateKeyDer::from_pem_slice(
+                    read_pem_file(path).map_err(pem::Error::Io)?.as_bytes(),
+                )
+            })?,
         })
     }
 }
@@ -123,6 +130,12 @@ pub(crate) fn get_role(chain: &[CertificateDer<'_>]) -> Option<Role> {
         .ok()?
         .valid_dns_names()
         .find_map(Role::from_certificate_name)
+}
+
+/// Returns the text of a PEM file without the byte order mark that some editors write.
+pub fn read_pem_file(path: &Path) -> std::io::Result<String> {
+    let contents = std::fs::read(path)?;
+    Ok(String::from_utf8_lossy(&contents).replace('\u{feff}', ""))
 }
 
 fn read_file<'a, T>(

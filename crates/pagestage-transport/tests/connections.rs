@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode, encode};
@@ -191,6 +192,51 @@ fn client_refuses_a_server_without_a_store_certificate() {
             .unwrap_err()
             .is_permanent()
     );
+}
+
+#[test]
+fn damaged_tls_record_header_is_no_permanent_error() {
+    let authority = Authority::new();
+    let server = start_echo_server(create_config(Some(
+        authority.issue_certificate(Role::Store(NODE)),
+    )));
+    let connector =
+        Connector::new(CLUSTER, Some(&authority.issue_certificate(Role::Reader))).unwrap();
+    // These change the record's type, its version, and its length to more than the limit.
+    for (offset, mask) in [(0, 0x80), (1, 0x80), (3, 0x80)] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let is_damaging = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let (mut client, _) = listener.accept().unwrap();
+                let mut upstream = TcpStream::connect(server.local_address()).unwrap();
+                let [mut replies, mut output] =
+                    [&upstream, &client].map(|stream| stream.try_clone().unwrap());
+                scope.spawn(move || {
+                    let _ = std::io::copy(&mut replies, &mut output);
+                    output.shutdown(Shutdown::Write)
+                });
+                let mut buffer = [0; 16384];
+                while let Ok(length @ 1..) = client.read(&mut buffer) {
+                    if is_damaging.swap(false, Ordering::SeqCst) {
+                        buffer[offset] ^= mask;
+                    }
+                    let _ = upstream.write_all(&buffer[..length]);
+                }
+                upstream.shutdown(Shutdown::Both)
+            });
+            let mut connection = connector
+                .connect(NODE, &address, Channel::Foreground, get_deadline())
+                .unwrap();
+            is_damaging.store(true, Ordering::SeqCst);
+            connection.send(&"text", get_deadline()).unwrap();
+            let error = connection
+                .receive::<(Role, String)>(get_deadline())
+                .unwrap_err();
+            assert!(!error.is_permanent(), "offset {offset}: {error}");
+        });
+    }
 }
 
 #[test]

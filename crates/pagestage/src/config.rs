@@ -80,7 +80,7 @@ pub struct StagingConfig {
     pub read_ahead_size: ByteSize,
     /// Age of a relation at its first write-back sweep, and least time between two sweeps.
     /// `None` is two thirds of the kernel's `vm.dirty_expire_centisecs`.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration::optional")]
     pub writeback_interval: Option<Duration>,
 }
 
@@ -127,14 +127,14 @@ pub struct PublishConfig {
     /// Passes over late writes after which streamed mode logs any remainder under the fence.
     pub max_passes: u32,
     /// Least time without a change after which overlapped mode uploads an extent.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub min_quiet_time: Duration,
     /// How long an exclusive attempt waits for shared holders before it readmits writers (F2).
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub fence_timeout: Duration,
     /// How long `finish` waits for workers to leave, or for the host to redo the write of a killed
     /// process, before it aborts the build.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub host_timeout: Duration,
 }
 

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use humantime_serde::re::humantime;
 use pagestage::{BuildOptions, RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, RelationId, RelationNumber};
 use serde::Serialize;
@@ -56,7 +55,7 @@ pub struct MicroArguments {
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
     /// Length of one measurement
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = pagestage_proto::duration::parse_duration)]
     duration: Duration,
     /// Measurements of each operation, alternating between staged and bare
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]

@@ -20,7 +20,6 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use humantime_serde::re::humantime;
 use pagestage_cluster::print_message;
 use rustix::process::{Resource, Rlimit};
 

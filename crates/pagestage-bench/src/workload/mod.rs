@@ -74,19 +74,19 @@ pub enum Mode {
 #[serde(default, deny_unknown_fields)]
 pub struct Schedule {
     pub seed: u64,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub warm_up: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub control: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub post_commit: Duration,
     pub cycles: u32,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub timeout: Duration,
     /// Delays each `finish` until all builds of the cycle have written their last page.
     pub finish_together: bool,
     /// Delays each `finish` until this long after the start of the cycle.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub finish_at: Duration,
     /// Sends SIGKILL to every node and restarts the cluster before the final verification.
     pub kill_before_verification: bool,
@@ -162,7 +162,7 @@ pub struct Relations {
     /// Whether a created relation takes the number of the dropped one.
     pub reuse_numbers: bool,
     /// Period of a lookup of every table, which flushes the persistence cache.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration::optional")]
     pub sweep_interval: Option<Duration>,
 }
 
@@ -209,7 +209,7 @@ pub struct Foreground {
     pub rate: Option<f64>,
     pub load_fraction: f64,
     /// Length of each step of the capacity measurement.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub calibration: Duration,
     pub burst: Option<Burst>,
     pub mix: Mix,
@@ -219,7 +219,7 @@ pub struct Foreground {
     pub relation_skew: f64,
     pub page_skew: f64,
     /// Period after which other pages of each relation become the most accessed ones.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration::optional")]
     pub hot_set_period: Option<Duration>,
     /// Whether a run whose verdict on the foreground bound is `fail` fails.
     pub enforce_bound: bool,
@@ -257,9 +257,9 @@ impl Default for Foreground {
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Burst {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub period: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub duration: Duration,
     pub rate_factor: f64,
 }
@@ -292,7 +292,7 @@ pub struct BuildSpec {
     /// If set, each build's size is uniform from `size` to this.
     pub max_size: Option<ByteSize>,
     /// Delay from the start of the cycle.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub start: Duration,
     /// Processes that write pages in addition to the builder.
     pub workers: u32,
@@ -375,7 +375,7 @@ pub enum Phase {
         density: f64,
     },
     Idle {
-        #[serde(with = "humantime_serde")]
+        #[serde(with = "pagestage_proto::duration")]
         duration: Duration,
     },
 }
@@ -405,7 +405,7 @@ pub struct FaultSpec {
     #[serde(default)]
     pub cycle: u32,
     pub at: FaultTrigger,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub duration: Duration,
 }
 
@@ -431,7 +431,7 @@ pub enum FaultKind {
 #[serde(rename_all = "snake_case")]
 pub enum FaultTrigger {
     /// This long after the start of the cycle.
-    Time(#[serde(with = "humantime_serde")] Duration),
+    Time(#[serde(with = "pagestage_proto::duration")] Duration),
     /// When the cycle's builds have added this fraction of their pages.
     WriteProgress(f64),
     /// When the cycle's builds have published this fraction of their pages.

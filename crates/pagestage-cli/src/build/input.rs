@@ -1,8 +1,8 @@
 //! The input files of an import.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -19,15 +19,36 @@ pub const CHUNK_PAGE_COUNT: u32 = 64;
 const STRIPE_PAGE_COUNT: u32 = 2048;
 
 /// One input, whose pages follow those of the previous input.
+#[derive(Clone)]
 pub struct InputFile {
     path: PathBuf,
     /// `None` for a pipe or a device, which is read once, in order.
     page_count: Option<u32>,
+    /// That of a regular file at the start of the import.
+    version: Option<FileVersion>,
+}
+
+/// Changes when a file is replaced or written.
+#[derive(Clone, Copy, PartialEq)]
+struct FileVersion {
+    device_and_inode: (u64, u64),
+    byte_count: u64,
+    modification_time: (i64, i64),
+}
+
+impl From<Metadata> for FileVersion {
+    fn from(metadata: Metadata) -> Self {
+        Self {
+            device_and_inode: (metadata.dev(), metadata.ino()),
+            byte_count: metadata.len(),
+            modification_time: (metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
 }
 
 /// Consecutive pages of a regular file.
 pub struct Stripe<'a> {
-    path: &'a Path,
+    input: &'a InputFile,
     first_page_index: u32,
     first_block: u32,
     page_count: u32,
@@ -36,7 +57,7 @@ pub struct Stripe<'a> {
 impl InputFile {
     /// Checks that `path`, or standard input for `-`, is readable and holds whole pages.
     pub fn inspect(path: &Path) -> Result<Self> {
-        let mut page_count = None;
+        let (mut page_count, mut version) = (None, None);
         if path != Path::new("-") {
             let metadata = fs::metadata(path).with_context(|| describe_read(path))?;
             ensure!(
@@ -47,12 +68,27 @@ impl InputFile {
             if metadata.is_file() {
                 open_file(path)?;
                 page_count = Some(count_pages(path, metadata.len())?);
+                version = Some(metadata.into());
             }
         }
         Ok(Self {
             path: path.to_owned(),
             page_count,
+            version,
         })
+    }
+
+    /// Must follow the reads of `file`. Each stripe opens the path again, and the import would
+    /// otherwise commit a mixture of two versions.
+    fn check_version(&self, file: &File) -> Result<()> {
+        let metadata = file.metadata().with_context(|| describe_read(&self.path))?;
+        ensure!(
+            self.version
+                .is_none_or(|version| version == metadata.into()),
+            "{} was changed or replaced during the import",
+            self.path.display()
+        );
+        Ok(())
     }
 
     /// Reads the input to its end, and passes each chunk to `consume`.
@@ -63,8 +99,15 @@ impl InputFile {
     ) -> Result<()> {
         // A pipe can block forever, so it is read by a thread that a cancellation can abandon.
         let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
-        let path = self.path.clone();
-        let reader = std::thread::spawn(move || send_chunks(&path, &sender));
+        let input = self.clone();
+        let reader = std::thread::spawn(move || {
+            if input.path == Path::new("-") {
+                return send_chunks(&input.path, io::stdin(), &sender);
+            }
+            let file = open_file(&input.path)?;
+            send_chunks(&input.path, &file, &sender)?;
+            input.check_version(&file)
+        });
         loop {
             let message = receiver.recv_timeout(CANCELLATION_CHECK_INTERVAL);
             // Ctrl-C also ends the producer of a pipe, whose partial output must not be committed.
@@ -80,12 +123,7 @@ impl InputFile {
     }
 }
 
-fn send_chunks(path: &Path, sender: &SyncSender<Vec<u8>>) -> Result<()> {
-    let mut reader: Box<dyn Read> = if path == Path::new("-") {
-        Box::new(io::stdin())
-    } else {
-        Box::new(open_file(path)?)
-    };
+fn send_chunks(path: &Path, mut reader: impl Read, sender: &SyncSender<Vec<u8>>) -> Result<()> {
     let chunk_size = CHUNK_PAGE_COUNT as usize * PAGE_SIZE;
     let mut byte_count = 0;
     loop {
@@ -109,15 +147,16 @@ impl Stripe<'_> {
         buffer: &mut [Page],
         mut consume: impl FnMut(BlockNumber, &[Page]) -> Result<()>,
     ) -> Result<()> {
-        let file = open_file(self.path)?;
+        let path = &self.input.path;
+        let file = open_file(path)?;
         for page_index in (0..self.page_count).step_by(CHUNK_PAGE_COUNT as usize) {
             let pages = &mut buffer[..CHUNK_PAGE_COUNT.min(self.page_count - page_index) as usize];
             let offset = u64::from(self.first_page_index + page_index) * PAGE_SIZE as u64;
             file.read_exact_at(pages.as_flattened_mut(), offset)
-                .with_context(|| format!("{} at offset {offset}", describe_read(self.path)))?;
+                .with_context(|| format!("{} at offset {offset}", describe_read(path)))?;
             consume(BlockNumber(self.first_block + page_index), pages)?;
         }
-        Ok(())
+        self.input.check_version(&file)
     }
 }
 
@@ -151,7 +190,7 @@ pub fn split_into_stripes(
         for first_page_index in (0..file_page_count).step_by(STRIPE_PAGE_COUNT as usize) {
             let page_count = STRIPE_PAGE_COUNT.min(file_page_count - first_page_index);
             stripes.push(Stripe {
-                path: &input.path,
+                input,
                 first_page_index,
                 first_block,
                 page_count,

@@ -37,7 +37,7 @@ pub struct UpArguments {
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_override)]
     set_compute: Vec<Table>,
     /// How long to wait for the nodes
-    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = pagestage_proto::duration::parse_duration)]
     timeout: Duration,
 }
 

@@ -4,11 +4,12 @@ mod certificates;
 mod config;
 
 use std::io::IsTerminal;
-use std::path::Path;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use pagestage_cluster::{ConfigFile, METRIC_PREFIX, Monitor};
 use pagestage_compute::ComputeNode;
 use pagestage_store::StoreNode;
@@ -26,6 +27,27 @@ pub use self::config::{parse_compute_config, validate_node_config};
 use crate::output::Report;
 
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Start only after one byte of standard input, which `cluster up` sends once it has recorded the process
+    #[arg(long, hide = true)]
+    wait_for_stdin: bool,
+}
+
+impl NodeArguments {
+    /// Returns the path of the configuration file.
+    pub fn wait_for_start(&self) -> Result<&Path> {
+        if self.wait_for_stdin {
+            (std::io::stdin().read_exact(&mut [0]))
+                .context("the command that started this node was interrupted")?;
+        }
+        Ok(&self.config)
+    }
+}
 
 /// What the process needs from either kind of node.
 trait RunningNode: Send + Sync + 'static {

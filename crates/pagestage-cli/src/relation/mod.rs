@@ -6,7 +6,6 @@ mod output_file;
 mod scan;
 mod verify;
 
-use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,7 +14,7 @@ use pagestage_proto::{DatabaseId, Lsn, ReadPoint, RelationNumber, StoreError};
 
 use self::scan::RelationSnapshot;
 use crate::cluster_directory::ClusterDirectory;
-use crate::output::Report;
+use crate::output::{Report, print_message};
 
 const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -91,17 +90,26 @@ impl SnapshotSelector {
             relation,
             detail,
         };
-        let snapshot = self.acquire_lease(&client, command).and_then(|lease| {
+        let mut look_up = || {
+            let lease = self.acquire_lease(&client, command)?;
             let lsn = self.lsn.or(lease.as_ref().map(LeaseKeeper::get_lsn));
             let at = lsn.map_or(ReadPoint::Latest, ReadPoint::At);
             Ok((lease, client.lookup_relation(database, relation, at)?))
-        });
+        };
+        let snapshot = match look_up() {
+            // The lookup has waited for the store, which may have been unreachable for the lease only.
+            Ok((None, _)) => look_up(),
+            result => result,
+        };
         let (lease, (lsn, info)) = match snapshot {
             Err(ClientError::Store(error @ StoreError::DatabaseNotFound(_))) => {
                 return Err(build_error(format!(": {error}")).into());
             }
             result => result?,
         };
+        if lease.is_none() {
+            print_message("warning: the store logs nothing; reading without a reader lease");
+        }
         let info = info.ok_or_else(|| build_error(format!(" at LSN {lsn}")))?;
         // Behind the horizon, the lookup succeeds only at the commit LSN, which stays readable, or
         // if nothing has changed the relation since.
@@ -128,19 +136,17 @@ impl SnapshotSelector {
         let name = format!("relation {command} {}", self.selector.relation);
         let mut client = client.clone();
         client.set_timeout(Some(LEASE_REQUEST_TIMEOUT));
-        let acquire = |lsn| LeaseKeeper::acquire(&client, self.selector.database, lsn, &name);
-        let result = match acquire(self.lsn) {
-            // The relation may still be readable there (R5), and a lease keeps it from a later drop.
-            Err(ClientError::Store(StoreError::HistoryReclaimed { .. })) => acquire(None),
-            result => result,
-        };
-        if let Err(error @ ClientError::Timeout { .. }) = result {
-            let _ = writeln!(
-                std::io::stderr(),
-                "warning: reading without a reader lease: {error}"
-            );
-            return Ok(None);
+        let mut lsn = self.lsn;
+        loop {
+            match LeaseKeeper::acquire(&client, self.selector.database, lsn, &name) {
+                // The relation may still be readable there (R5). A later lease than one at the horizon
+                // could be after its drop.
+                Err(ClientError::Store(StoreError::HistoryReclaimed { horizon_lsn, .. })) => {
+                    lsn = Some(horizon_lsn)
+                }
+                Err(ClientError::Timeout { .. }) => return Ok(None),
+                result => return result.map(Some),
+            }
         }
-        result.map(Some)
     }
 }

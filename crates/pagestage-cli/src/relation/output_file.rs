@@ -102,9 +102,11 @@ impl OutputFile {
         // new contents.
         file.sync_data()?;
         match temporary_path {
-            Some(temporary_path) => Ok(temporary_path.persist(path)?),
-            None => link_unnamed_file(&file, &path),
+            Some(temporary_path) => temporary_path.persist(&path)?,
+            None => link_unnamed_file(&file, &path)?,
         }
+        // Without this one, it could undo an export that was reported as complete.
+        File::open(path.with_file_name("."))?.sync_all()
     }
 }
 

@@ -34,7 +34,7 @@ pub struct UploadConfig {
     /// How the copies of an extent reach their holders.
     pub replication: Replication,
     /// How long a publish waits for a full store to free space before it fails.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub store_full_timeout: Duration,
 }
 

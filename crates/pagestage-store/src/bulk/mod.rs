@@ -21,6 +21,7 @@ mod tests;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -105,6 +106,8 @@ struct BulkNode {
     audited_topology: Mutex<Option<u64>>,
     /// The result of that round.
     single_zone_builds: Mutex<Vec<SingleZoneBuild>>,
+    /// Whether the last round of repair found enough members with space for all copies of an extent.
+    has_extent_space: AtomicBool,
     /// Disconnects at shutdown.
     stop_receiver: Receiver<()>,
 }
@@ -189,6 +192,7 @@ impl BulkStore {
                 surplus: SurplusCopies::default(),
                 audited_topology: Mutex::default(),
                 single_zone_builds: Mutex::default(),
+                has_extent_space: AtomicBool::new(true),
                 config,
                 metrics,
                 stop_receiver,
@@ -239,6 +243,11 @@ impl BulkStore {
     /// Returns whether the node refuses new bulk data for lack of space (R5).
     pub fn is_full(&self) -> bool {
         self.node.storage.is_full()
+    }
+
+    /// Returns whether this node is full, and too few members remain for the copies of a new extent.
+    pub fn is_store_full(&self) -> bool {
+        self.is_full() && !self.node.has_extent_space.load(Ordering::Relaxed)
     }
 
     /// Returns the size of the node's extents. On a draining node it reaches zero once other nodes

@@ -73,6 +73,7 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
             unreachable_since.clear();
         } else {
             let round = Round::probe_members(node, &mut unreachable_since);
+            (node.has_extent_space).store(round.has_extent_space(), Ordering::Relaxed);
             for (build, manifest) in &builds {
                 // A long round outlasts some builds, and each failed copy of one would cost credits.
                 if is_reclaimable(node, *build) {
@@ -148,6 +149,17 @@ impl<'a> Round<'a> {
             members,
             health: Arc::new(health),
         }
+    }
+
+    /// A member that did not answer may have space.
+    fn has_extent_space(&self) -> bool {
+        let may_have_space = |health: &&NodeHealth| match health {
+            NodeHealth::Serving(state) => !state.is_full,
+            NodeHealth::Unreachable => true,
+            NodeHealth::Draining(_) | NodeHealth::Lost => false,
+        };
+        self.health.values().filter(may_have_space).count()
+            >= EXTENT_COPY_COUNT.min(self.members.len())
     }
 
     /// Compares the manifest with what the members have, and repairs the difference.

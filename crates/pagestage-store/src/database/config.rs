@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 pub struct DatabaseConfig {
     /// How long dropped generations and overwritten pages stay readable (R5).
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub retention: Duration,
     /// A reader lease that is older than `retention` expires once this many bytes of pages, before
     /// compression, were written, truncated or dropped after its LSN (R12).
@@ -29,10 +29,10 @@ pub struct DatabaseConfig {
     /// replay after a restart.
     pub checkpoint_size: ByteSize,
     /// Time after which any change starts a checkpoint.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub checkpoint_interval: Duration,
     /// Time between the end of one scrub and the start of the next.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub scrub_interval: Duration,
 }
 

@@ -1,0 +1,92 @@
+//! `cluster init` and `cluster up` after an operator's mistake or an interruption.
+
+use std::fs;
+use std::path::Path;
+
+use pagestage_cluster::CertificateAuthority;
+use pagestage_proto::ClusterId;
+use rustix::process::Signal;
+
+use crate::harness::{CommandOutput, TestCluster, run_command, wait_until};
+
+fn run_init(directory: &Path, hosts: &str) -> CommandOutput {
+    run_command(
+        directory,
+        &format!("cluster init --dir site --renew-certificates --store-hosts {hosts}"),
+    )
+}
+
+#[test]
+fn init_refuses_to_mix_clusters_or_to_reuse_a_node_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_init(directory, "s0,s1,s2").assert_success();
+    run_init(directory, "s0,s1,s2,s3").assert_success();
+    run_init(directory, "s0,s1,s2,s4").assert_error(1, "is s3:7400");
+
+    fs::rename(directory.join("site/admin"), directory.join("admin")).unwrap();
+    run_init(directory, "s0,s1,s2,s3").assert_error(1, "site/admin/client.toml is missing");
+    fs::rename(directory.join("admin"), directory.join("site/admin")).unwrap();
+
+    CertificateAuthority::open_or_create(&directory.join("other"), ClusterId(1)).unwrap();
+    fs::copy(
+        directory.join("other/ca.key"),
+        directory.join("site/ca/ca.key"),
+    )
+    .unwrap();
+    run_init(directory, "s0,s1,s2,s3").assert_error(1, "has no certificate for the key");
+}
+
+#[test]
+fn cluster_uses_an_authority_with_another_name_and_byte_order_marks() {
+    let workspace = TestCluster::create_with(|_| {});
+    CertificateAuthority::open_or_create(&workspace.get_path("site/ca"), ClusterId(1)).unwrap();
+    let add_byte_order_mark = |name: &str| {
+        let text = String::from_utf8(workspace.read_file(name)).unwrap();
+        workspace.write_file(name, format!("\u{feff}{}", text.replace('\n', "\r\n")));
+    };
+    add_byte_order_mark("site/ca/ca.pem");
+    add_byte_order_mark("site/ca/ca.key");
+    // Each node also uses the following port.
+    let hosts = [0, 2, 4].map(|index| workspace.get_store_address(index).to_string());
+    workspace.run_json(&format!(
+        "cluster init --dir site --data-dir data --store-hosts {}",
+        hosts.join(",")
+    ));
+    for name in ["ca.pem", "admin.pem", "admin.key"] {
+        add_byte_order_mark(&format!("site/admin/tls/{name}"));
+    }
+    let _nodes = [0, 1, 2].map(|index| {
+        workspace.spawn_command(&format!(
+            "store --config site/store-{index}/store-{index}.toml"
+        ))
+    });
+    wait_until("the cluster is healthy", || {
+        let output = workspace.run_command("cluster status --cluster site/admin --json");
+        output.parse_json()["healthy"] == true
+    });
+}
+
+#[test]
+fn killed_up_leaves_no_unrecorded_node() {
+    let cluster = TestCluster::create_with(|options| options.compute_node_count = 0);
+    let log_path = cluster.get_log_path(cluster.list_store_nodes()[0]);
+    for delay_us in (0..2000).step_by(200) {
+        let command = cluster.spawn_command("cluster up");
+        // The log is created just before the node's process.
+        while !log_path.exists() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(std::time::Duration::from_micros(delay_us));
+        command.send_signal(Signal::KILL);
+        command.wait_for_exit();
+        cluster.run_json("cluster up");
+        cluster.run_json("cluster down");
+        let address = cluster.get_store_address(0);
+        assert!(
+            std::net::TcpStream::connect(address).is_err(),
+            "a node still listens on {address}"
+        );
+        fs::remove_file(&log_path).unwrap();
+    }
+}

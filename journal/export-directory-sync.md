@@ -1,0 +1,13 @@
+# A power loss undid a completed export
+
+**Found by** an independent test by a model. After `relation export` had exited with 0, a power loss left no file, or the previous
+one, on ext4 and XFS.
+
+**Cause.** The file was synced before its link or rename, but the directory was not synced afterwards. The files of `cluster init`
+and `cluster up` had the same omission.
+
+**Fix.** Both sync the directory.
+
+**Test.** The scenario `disks/export-lost-at-power-loss`, which cuts the power of a real file system.
+
+**Cost.** One fsync per file.
