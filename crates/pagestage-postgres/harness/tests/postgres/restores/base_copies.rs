@@ -171,6 +171,14 @@ fn failed_base_copy_of_a_clean_start_keeps_unlogged_tables() -> Result<()> {
         "CREATE UNLOGGED TABLE stored AS SELECT 1; CREATE UNLOGGED TABLE local TABLESPACE pg_default AS SELECT 1",
     )?;
     testbed.server.stop()?;
+    // A read of this file fails with EIO. The store can restore the server without a new copy.
+    let unreadable_path = testbed.server.get_data_directory().join("unused.conf");
+    symlink("/proc/self/mem", &unreadable_path)?;
+    testbed.server.start()?;
+    wait_for_log_text(&testbed.server, "Input/output error")?;
+    testbed.server.stop()?;
+    fs::remove_file(unreadable_path)?;
+
     run_single_user(&testbed.server, "SELECT 1")?;
     let fault = testbed.arm_point("postgres.base_copy.started", Action::Error(nix::libc::EIO))?;
     assert_fails_with(testbed.server.start(), "could not store the base copy");
@@ -185,7 +193,7 @@ fn damaged_local_wal_does_not_replace_the_wal_in_the_store() -> Result<()> {
     const SEGMENT_BYTES: u64 = 16 << 20;
     let (mut testbed, mut session) = start_with_items("")?;
     // The shutdown checkpoint follows this commit on the first page of a segment.
-    session.run_script("SELECT pg_switch_wal(); CREATE ROLE damaged; SELECT pg_switch_wal()")?;
+    session.run_script("SELECT pg_switch_wal()")?;
     let position: i64 = session
         .query_value("SELECT (pg_logical_emit_message(true, '', 'text') - '0/0')::bigint")?;
     let name: String = session.query_value("SELECT pg_walfile_name(pg_current_wal_lsn())")?;
@@ -197,16 +205,12 @@ fn damaged_local_wal_does_not_replace_the_wal_in_the_store() -> Result<()> {
         .join(name);
     let file = fs::File::options().write(true).open(path)?;
     file.write_all_at(b"damage", position as u64 % SEGMENT_BYTES - 12)?;
-    // A new base copy would not need the damaged record.
-    let pause = testbed.arm_point("postgres.base_copy.started", Action::Error(nix::libc::EIO))?;
     testbed.server.start()?;
-    testbed
-        .connect()?
-        .run_statement("DELETE FROM items WHERE id > 10")?;
-    testbed.server.kill()?;
-    drop(pause);
-    testbed.replace_files()?;
-    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    // The base copy is still the first one, which needs the damaged record.
+    assert!(session.get_statistic("restore_wal_bytes")? > 1 << 20);
+    session.run_statement("DELETE FROM items WHERE id > 10")?;
+    testbed.destroy_and_restore()?;
     assert_eq!(testbed.connect()?.count_rows("items")?, 10);
     Ok(())
 }
