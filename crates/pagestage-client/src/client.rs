@@ -96,9 +96,9 @@ impl StoreClient {
     }
 
     /// Calls `reclaim` when a connection fails for lack of a file descriptor, and tries again at
-    /// once if it returns true.
+    /// once if it returns true. It also applies to later clones, and to uploads.
     pub fn set_descriptor_reclaimer(&mut self, reclaim: impl Fn() -> bool + Send + 'static) {
-        self.pool.reclaim_descriptor = Box::new(reclaim);
+        self.pool.connector.set_descriptor_reclaimer(reclaim);
     }
 
     /// Sets the resolver of host names for this client and its later clones. The default one can

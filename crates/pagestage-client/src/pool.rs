@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
-use rustix::io::Errno;
 
 use crate::call::LeaderLatency;
 use crate::routing::RoutingTable;
@@ -58,7 +57,6 @@ struct Prefetch {
 pub(crate) struct ConnectionPool {
     pub(crate) connector: Connector,
     pub(crate) routing: RoutingTable,
-    pub(crate) reclaim_descriptor: Box<dyn Fn() -> bool + Send>,
     /// Whether reads are background work.
     pub(crate) is_paced: bool,
     pub(crate) leader_latency: LeaderLatency,
@@ -78,22 +76,11 @@ pub(crate) fn count_requested_blocks(request: &Request) -> u32 {
     }
 }
 
-/// It probes, because a name lookup without a free descriptor does not report that cause.
-fn is_at_descriptor_limit() -> bool {
-    std::fs::File::open("/dev/null").is_err_and(|error| {
-        matches!(
-            Errno::from_io_error(&error),
-            Some(Errno::MFILE | Errno::NFILE)
-        )
-    })
-}
-
 impl ConnectionPool {
     pub(crate) fn new(connector: Connector, routing: RoutingTable) -> Self {
         Self {
             connector,
             routing,
-            reclaim_descriptor: Box::new(|| false),
             is_paced: false,
             leader_latency: LeaderLatency::default(),
             connections: BTreeMap::new(),
@@ -117,11 +104,7 @@ impl ConnectionPool {
                 io::Error::new(io::ErrorKind::NotFound, "not a known member of the store").into(),
             );
         };
-        let connect = || self.connector.start_connect(node, address, channel);
-        match connect() {
-            Err(_) if is_at_descriptor_limit() && (self.reclaim_descriptor)() => connect(),
-            result => result,
-        }
+        self.connector.start_connect(node, address, channel)
     }
 
     /// Sends `request` without blocking.

@@ -1,10 +1,11 @@
 //! Opening a connection: the hello exchange and the client's side of it.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use pagestage_proto::{ClusterId, PROTOCOL_VERSION, StoreNodeId};
+use rustix::io::Errno;
 use rustls::ClientConnection;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
@@ -42,6 +43,25 @@ pub(crate) struct Hello {
 
 pub(crate) type HelloReply = Result<(), Refusal>;
 
+/// It probes, because a name lookup without a free descriptor does not report that cause.
+fn is_at_descriptor_limit() -> bool {
+    std::fs::File::open("/dev/null").is_err_and(|error| {
+        matches!(
+            Errno::from_io_error(&error),
+            Some(Errno::MFILE | Errno::NFILE)
+        )
+    })
+}
+
+#[derive(Clone)]
+struct DescriptorReclaimer(Arc<Mutex<dyn Fn() -> bool + Send>>);
+
+impl std::fmt::Debug for DescriptorReclaimer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("DescriptorReclaimer")
+    }
+}
+
 /// Opens connections to the store nodes of one cluster.
 #[derive(Debug, Clone)]
 pub struct Connector {
@@ -49,6 +69,7 @@ pub struct Connector {
     origin: Option<StoreNodeId>,
     tls: Option<Arc<TlsCredentials>>,
     resolver: Arc<dyn NameResolver>,
+    reclaimer: Option<DescriptorReclaimer>,
 }
 
 impl Connector {
@@ -59,6 +80,7 @@ impl Connector {
             origin: None,
             tls: tls.map(TlsCredentials::load).transpose()?,
             resolver: Arc::new(SystemResolver),
+            reclaimer: None,
         })
     }
 
@@ -73,6 +95,12 @@ impl Connector {
     /// Replaces [`SystemResolver`], whose lookups ignore every deadline.
     pub fn set_resolver(&mut self, resolver: impl NameResolver + 'static) {
         self.resolver = Arc::new(resolver);
+    }
+
+    /// Calls `reclaim` when a connection fails for lack of a file descriptor, and tries again at
+    /// once if it returns true.
+    pub fn set_descriptor_reclaimer(&mut self, reclaim: impl Fn() -> bool + Send + 'static) {
+        self.reclaimer = Some(DescriptorReclaimer(Arc::new(Mutex::new(reclaim))));
     }
 
     /// Connects to `node` at `address` (`host:port`), and waits until it accepts.
@@ -99,6 +127,23 @@ impl Connector {
         address: &str,
         channel: Channel,
     ) -> Result<Connection, TransportError> {
+        let connect = || self.open_connection(node, address, channel);
+        match (connect(), &self.reclaimer) {
+            (Err(_), Some(DescriptorReclaimer(reclaim)))
+                if is_at_descriptor_limit() && reclaim.lock().is_ok_and(|reclaim| reclaim()) =>
+            {
+                connect()
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn open_connection(
+        &self,
+        node: StoreNodeId,
+        address: &str,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
         let socket_address: SocketAddr =
             (address.parse()).or_else(|_| self.resolver.resolve_address(address))?;
         if self.tls.is_none() && !socket_address.ip().is_loopback() {
@@ -110,8 +155,7 @@ impl Connector {
             None,
         )?;
         match socket.connect(&socket_address.into()) {
-            Err(error)
-                if error.raw_os_error() == Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {}
+            Err(error) if error.raw_os_error() == Some(Errno::INPROGRESS.raw_os_error()) => {}
             result => result?,
         }
         let mut stream = Stream::new(Arc::new(socket.into()), self.start_tls(node)?)?;
