@@ -10,7 +10,7 @@ use std::path::{Component, Path, PathBuf};
 
 use pagestage::ClientConfig;
 use pagestage_client::{LeaseKeeper, StoreClient};
-use pagestage_proto::DatabaseId;
+use pagestage_proto::{DatabaseId, WriterId};
 use serde::Serialize;
 
 use crate::archive::{TABLESPACE_DIRECTORY, list_accessible};
@@ -104,57 +104,55 @@ fn restore_files(
     snapshot: &Snapshot,
 ) -> Result<RestoreReport> {
     let directory = &options.data_directory;
+    let writer =
+        (!options.is_standby).then(|| (pagestage::generate_writer_id(), RunId::generate()));
     // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
-    let unpack = |client: &mut StoreClient, snapshot: &Snapshot, archive| {
-        let input = snapshot.open_archive(client, archive);
-        unpack_archive(directory, &options.tablespace_mapping, input, |name| {
-            let is_version_file = name == Path::new(VERSION_FILE);
-            Ok(Some(if is_version_file {
-                get_pending_path(name)
-            } else {
-                name.to_owned()
-            }))
-        })
-    };
-    let (_, first_copy, _) = get_archives(snapshot, !options.is_standby)?;
-    unpack(client, snapshot, first_copy.archive)?;
+    let mut archives = write_files(options, client, snapshot, writer)?;
 
     let mut attachment;
-    let (snapshot, state) = if options.is_standby {
-        let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
-        File::create(&path).with_path("create", &path)?;
-        let state = RunState {
-            checkpoint_lsn: snapshot.lsn,
-            is_standby: true,
-            ..RunState::default()
-        };
-        (snapshot, state)
-    } else {
-        let writer_id = pagestage::generate_writer_id();
+    let mut snapshot = snapshot;
+    if let Some((writer_id, run_id)) = writer {
         let request = client.prepare_attach(options.database, writer_id, true)?;
         attachment = Attachment::attach(client, &request)?;
-        let (control, base_copy, _) = get_archives(&attachment.snapshot, true)?;
-        let run_id = RunId::generate();
-        let checkpoint_lsn = attachment
+        let (control, base_copy, configuration) = get_archives(&attachment.snapshot, true)?;
+        attachment
             .submit_restore(client, &Control { run_id, ..control })?
             .wait_until_durable(options.store.timeout)?;
-        if base_copy != first_copy {
-            // The server has replaced the copy meanwhile, and reclaimed the WAL that the first needs.
+        snapshot = &attachment.snapshot;
+        if (base_copy, configuration) != archives {
+            // The server has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
             empty_directory(directory)?;
-            unpack(client, &attachment.snapshot, base_copy.archive)?;
+            archives = write_files(options, client, snapshot, writer)?;
         }
-        pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
-        let state = RunState {
-            run_id,
-            next_run_id: run_id,
-            checkpoint_lsn,
-            checkpoint_wal_end: base_copy.redo_position,
-            is_restored: true,
-            is_standby: false,
-        };
-        (&attachment.snapshot, state)
+    }
+    let (base_copy, configuration) = archives;
+    let report = RestoreReport {
+        file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
+        wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
+        lacks_offline_changes: snapshot.wal_limit != u64::MAX,
     };
+    complete_directory(directory, &[VERSION_FILE]).map(|()| report)
+}
+
+/// Writes all files from `snapshot`, and returns its base copy and configuration. `writer` is `None`
+/// for a standby.
+fn write_files(
+    options: &RestoreOptions,
+    client: &mut StoreClient,
+    snapshot: &Snapshot,
+    writer: Option<(WriterId, RunId)>,
+) -> Result<(BaseCopy, Archive)> {
+    let directory = &options.data_directory;
     let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
+    let input = snapshot.open_archive(client, base_copy.archive);
+    unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+        let is_version_file = name == Path::new(VERSION_FILE);
+        Ok(Some(if is_version_file {
+            get_pending_path(name)
+        } else {
+            name.to_owned()
+        }))
+    })?;
     let input = snapshot.open_archive(client, configuration);
     unpack_archive(directory, &options.tablespace_mapping, input, |name| {
         // A link of the base copy must not lead a file out of the data directory.
@@ -173,13 +171,21 @@ fn restore_files(
     )?;
 
     options.tablespace_mapping.write(directory)?;
-    state.write(directory)?;
-    let report = RestoreReport {
-        file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
-        wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
-        lacks_offline_changes: snapshot.wal_limit != u64::MAX,
+    let mut state = RunState {
+        checkpoint_lsn: snapshot.lsn,
+        ..RunState::default()
     };
-    complete_directory(directory, &[VERSION_FILE]).map(|()| report)
+    if let Some((writer_id, run_id)) = writer {
+        pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
+        (state.run_id, state.next_run_id) = (run_id, run_id);
+        (state.checkpoint_wal_end, state.is_restored) = (base_copy.redo_position, true);
+    } else {
+        let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
+        File::create(&path).with_path("create", &path)?;
+        state.is_standby = true;
+    }
+    state.write(directory)?;
+    Ok((base_copy, configuration))
 }
 
 /// `select_name` returns the name under which an entry is created, if at all.

@@ -107,11 +107,12 @@ pub fn receive_wal(
     if control.is_some_and(|control| control.fallback.is_some()) {
         return Ok(position);
     }
+    // After `pg_resetwal`, the relation can have later WAL that does not continue this position.
+    if control.is_none_or(|control| position < control.wal_start) {
+        return Err(Error::WalReclaimed { database, position });
+    }
     if !load_relation(client, &mut snapshot, number)? {
-        return match control {
-            Some(control) if control.wal_start <= position => Ok(position),
-            _ => Err(Error::WalReclaimed { database, position }),
-        };
+        return Ok(position);
     }
     let blocks = snapshot.get_wal_blocks(number);
     let is_full = blocks.end - blocks.start == WAL_RELATION_BYTES;

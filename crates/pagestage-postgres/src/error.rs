@@ -136,8 +136,19 @@ impl Error {
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }
 
+    /// Returns whether a local file could not be written for lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        let errno = match self {
+            Self::DataDirectory(pagestage_pgdata::Error::Io { cause, .. }) => cause.raw_os_error(),
+            Self::Manager(pagestage::Error::Io { errno, .. }) => *errno,
+            _ => None,
+        };
+        matches!(errno, Some(libc::ENOSPC | libc::EDQUOT))
+    }
+
     fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
+            _ if self.is_disk_full() => ERRCODE_DISK_FULL,
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_)) => {
                 ERRCODE_DATA_CORRUPTED

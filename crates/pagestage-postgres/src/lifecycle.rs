@@ -9,7 +9,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{base_copy, intent, standby, tablespace, unlogged, wal};
+use crate::{base_copy, intent, standby, tablespace, unlogged, wal, wal_files};
 
 /// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
 pub const RUNNING_FILE: &str = "pagestage/running";
@@ -66,6 +66,8 @@ fn complete_startup() -> Result<()> {
         recover_relations()?;
     }
     state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
+    // A running standby needs this before a checkpoint or publication gives it pages of this run.
+    wal::log_data_checksums();
     node::get_node().set_flag(Flag::StartupComplete);
     wal::log_marker();
     // No commit may be acknowledged before the store can restore it (P6).
@@ -106,6 +108,10 @@ fn sync_store(flags: u32) -> Result<()> {
             );
         }
     } else {
+        if standby::is_active() {
+            // A start fetches only the WAL after the restartpoint. Slots and the archiver read more.
+            wal_files::sync_segments()?;
+        }
         // Redo will not recreate the directories and intents that it has created so far.
         tablespace::sync_directories()?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;

@@ -41,6 +41,8 @@ pub enum Flag {
     SettingsLowered = 2048,
     /// A drop could not create the file that reserves its file number.
     ReservationFailed = 1 << 20,
+    /// The startup process of a standby waits for the service to reset the server.
+    ResetRequested = 1 << 21,
 }
 
 shared_struct! {

@@ -107,7 +107,14 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
             replay::advance_base(lsn, redo_position)?;
         }
         Record::DatabaseDrop(database) if replay::is_live() => replay::terminate_sessions(database),
-        Record::Publication(_)
+        // SAFETY: the control file is in shared memory, and this process holds no lock.
+        Record::DataChecksums(false) if unsafe { pg_sys::DataChecksumsEnabled() } => {
+            log!("pagestage: the primary has disabled data checksums, so this server does too");
+            // SAFETY: as above.
+            unsafe { pg_sys::DisableDataChecksums() }
+        }
+        Record::DataChecksums(_)
+        | Record::Publication(_)
         | Record::PublishedPages
         | Record::StoreCheckpoint { .. }
         | Record::DatabaseDrop(_) => {}

@@ -97,10 +97,14 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
             endpoints.register_service(|registry| service.register_metrics(registry));
             supervise_service(node, service, threads)
         }
-        // A standby starts again from the store's latest state.
+        // A standby starts again from the store's latest state, or completes its promotion.
         Err(error)
-            if node.has_flag(Flag::BaseLeased) && !node.has_flag(Flag::DirectoryAccepted) =>
+            if node.has_flag(Flag::BaseLeased) && !matches!(error, Error::RunMismatch(_)) =>
         {
+            FATAL!("pagestage: the standby is reset: {error}");
+        }
+        Err(error) if node.read_only.is_some() && error.is_disk_full() => {
+            thread::sleep(crate::standby::reset::FULL_DISK_DELAY);
             FATAL!("pagestage: the standby is reset: {error}");
         }
         Err(error) => {
@@ -143,7 +147,10 @@ fn start_service(
         .transpose()?;
     if let Some(follower) = &mut follower {
         endpoints.register_service(|registry| follower.register_metrics(node, registry));
-        follower.receive_wal(node, segment_bytes)?;
+        if let Err(error) = follower.receive_wal(node, segment_bytes) {
+            crate::standby::stop_node(node, &error)?;
+            return Err(error);
+        }
     }
     while !node.has_flag(Flag::DirectoryAccepted) {
         if node.has_flag(Flag::ServiceStopping) {
@@ -219,7 +226,8 @@ fn reload_config_if_requested() {
     }
 }
 
-/// Waits up to `timeout`, and returns whether the service must stop. Exits if the postmaster died.
+/// Waits up to `timeout`, and returns whether the service must stop. Exits if the postmaster died,
+/// or if the server must be reset.
 fn wait_for_shutdown(node: &Node, timeout: Duration) -> bool {
     let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
     // SAFETY: `MyLatch` is this process's latch.
@@ -233,6 +241,9 @@ fn wait_for_shutdown(node: &Node, timeout: Duration) -> bool {
         pg_sys::ResetLatch(pg_sys::MyLatch);
         (&raw const pg_sys::ShutdownRequestPending).read_volatile() != 0
     };
+    if node.has_flag(Flag::ResetRequested) {
+        FATAL!("pagestage: the standby is reset at the request of its startup process");
+    }
     // The server discards a SIGUSR2 that arrives before the handler is installed.
     is_signalled || node.has_flag(Flag::ShutdownCheckpointComplete)
 }

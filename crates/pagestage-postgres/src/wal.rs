@@ -35,6 +35,8 @@ const PUBLICATION_RECORD: u8 = 0x20;
 const CHECKPOINT_RECORD: u8 = 0x30;
 /// `v1 OID` of a database.
 const DATABASE_DROP_RECORD: u8 = 0x40;
+/// `v1 1` if the pages that follow have data checksums, or else `v1 0`.
+const CHECKSUMS_RECORD: u8 = 0x50;
 
 /// From `catalog/storage_xlog.h`, which `pgrx` does not bind.
 const XLOG_SMGR_CREATE: u8 = 0x10;
@@ -86,6 +88,8 @@ pub enum Record {
     StoreTablespace(Oid),
     /// Precedes the drop of a database's relations in the store. The server's own record follows it.
     DatabaseDrop(Oid),
+    /// Whether the server that has started writes data checksums.
+    DataChecksums(bool),
     /// A tablespace outside the data directory, with its location.
     CreateTablespace(Oid, PathBuf),
     DropTablespace(Oid),
@@ -123,6 +127,7 @@ impl Record {
             .and_then(|fields| fields.split(' ').map(|field| field.parse().ok()).collect());
         Ok(match (record_type, &numbers.unwrap_or_default()[..]) {
             (TABLESPACE_RECORD, &[oid]) => Self::StoreTablespace((oid as u32).into()),
+            (CHECKSUMS_RECORD, &[flag]) => Self::DataChecksums(flag != 0),
             (DATABASE_DROP_RECORD, &[oid]) => Self::DatabaseDrop((oid as u32).into()),
             (PUBLICATION_RECORD, &[number, generation, commit_lsn, ref sizes @ ..])
                 if sizes.len() == FORK_COUNT =>
@@ -321,6 +326,13 @@ pub fn log_tablespace(tablespace: Oid, save: impl FnOnce() -> Result<()>) -> Res
     save()
 }
 
+/// Logs a [`Record::DataChecksums`].
+pub fn log_data_checksums() {
+    // SAFETY: the control file is in shared memory.
+    let are_enabled = unsafe { pg_sys::DataChecksumsEnabled() };
+    write_record(CHECKSUMS_RECORD, &format!("v1 {}", u8::from(are_enabled)));
+}
+
 /// Logs a [`Record::DatabaseDrop`], and flushes the WAL.
 pub fn log_database_drop(database: Oid) {
     write_record(DATABASE_DROP_RECORD, &format!("v1 {}", database.to_u32()));
@@ -340,7 +352,7 @@ fn write_record(record_type: u8, lines: &str) -> bool {
             (RESOURCE_MANAGER_ID, record_type)
         };
         register_data(text.as_bytes());
-        if lines.is_empty() || record_type == CHECKPOINT_RECORD {
+        if lines.is_empty() || matches!(record_type, CHECKPOINT_RECORD | CHECKSUMS_RECORD) {
             // Lets an idle server skip checkpoints.
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
@@ -423,6 +435,7 @@ extern "C-unwind" fn identify_record(info: u8) -> *const c_char {
         PUBLICATION_RECORD => c"PUBLICATION".as_ptr(),
         CHECKPOINT_RECORD => c"CHECKPOINT".as_ptr(),
         DATABASE_DROP_RECORD => c"DATABASE_DROP".as_ptr(),
+        CHECKSUMS_RECORD => c"CHECKSUMS".as_ptr(),
         _ => std::ptr::null(),
     }
 }

@@ -4,6 +4,7 @@ mod planner;
 pub mod promotion;
 pub mod receiver;
 pub mod replay;
+pub mod reset;
 pub mod startup;
 pub mod statistics;
 
@@ -43,6 +44,12 @@ fn get_time_ms() -> u64 {
 fn attach_node(node: &Node, manager: StorageManager) -> Result<ReadOnlyNode> {
     let (region, config) = node.read_only.as_ref().ok_or(Error::NotStandby)?;
     Ok(ReadOnlyNode::attach(manager, region, config)?)
+}
+
+/// Gives the other processes the cause of the service's end. It does not call into the server.
+pub fn stop_node(node: &Node, cause: &Error) -> Result<()> {
+    let manager = StorageManager::attach(&node.region, node.config)?;
+    attach_node(node, manager).map(|attachment| attachment.stop_node(&cause.to_string()))
 }
 
 /// Returns this process's attachment, also after a promotion.

@@ -1,24 +1,27 @@
 //! Makes a standby the primary (W5), while its sessions continue.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Attachment, Control, RunId, Snapshot};
-use pagestage_proto::ReaderLease;
+use pagestage_proto::{Epoch, Lsn, ReaderLease};
 use pgrx::prelude::*;
 
-use super::replay;
 use super::startup::get_control;
-use crate::error::{Error, OrRaise, Result};
+use super::{replay, reset};
+use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
 use crate::{base_copy, lifecycle, redo, wal_files};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
+const SLOT_DIRECTORY: &str = "pg_replslot";
 
 thread_local! {
     /// The end of the fenced primary's WAL.
@@ -27,11 +30,16 @@ thread_local! {
     static LEASE: Cell<Option<ReaderLease>> = const { Cell::new(None) };
 }
 
-/// After an error the server is still a standby, and can be promoted later.
+/// An error before the fence leaves a standby, which can be promoted later. A later failure resets
+/// the server, whose start then continues with [`recover_as_primary`].
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
-    let result = check_replay_settings().and_then(|()| fence_primary());
-    FINAL_WAL_END.set(result.as_ref().ok().copied());
+    let result = check_replay_settings()
+        .and_then(|()| fence_primary())
+        .map(|fence| {
+            reset::enable_reset_on_failure();
+            FINAL_WAL_END.set(Some(begin_run(fence).or_raise()));
+        });
     result.or_warn("The promotion is refused, and the server remains a standby.");
     FINAL_WAL_END.get().is_some()
 }
@@ -56,7 +64,15 @@ fn get_restorable_control(snapshot: &Snapshot, system_id: u64) -> Result<Control
         .ok_or(pagestage_pgdata::Error::NoBaseCopy(snapshot.database).into())
 }
 
-fn fence_primary() -> Result<u64> {
+/// The result of the attach that has ended the primary's epoch.
+struct Fence {
+    client: StoreClient,
+    epoch: Epoch,
+    last_lsn: Lsn,
+    run_id: RunId,
+}
+
+fn fence_primary() -> Result<Fence> {
     let config = node::get_node().config;
     // SAFETY: reads shared memory that never changes.
     let system_id = unsafe { pg_sys::GetSystemIdentifier() };
@@ -79,7 +95,32 @@ fn fence_primary() -> Result<u64> {
         Ok(lease.map_err(pagestage_pgdata::Error::from)?)
     })?));
     pagestage::save_writer_id(&config.data_directory, writer_id)?;
-    let attachment = retry_on_timeout(|| Ok(Attachment::attach(&mut client, &request)?))?;
+    // The file is written first, so a start recognizes this run in the control page.
+    let mut state = RunState::read(Path::new(""))?;
+    state.next_run_id = run_id;
+    state.write(Path::new(""))?;
+    let (epoch, last_lsn) = retry_on_timeout(|| Ok(client.send_attach(&request)?))?;
+    Ok(Fence {
+        client,
+        epoch,
+        last_lsn,
+        run_id,
+    })
+}
+
+/// Writes the control page, and returns the end of the fenced primary's WAL once it has arrived.
+fn begin_run(fence: Fence) -> Result<u64> {
+    let Fence {
+        mut client,
+        epoch,
+        last_lsn,
+        run_id,
+    } = fence;
+    let database = node::get_node().config.database;
+    // SAFETY: reads shared memory that never changes.
+    let system_id = unsafe { pg_sys::GetSystemIdentifier() };
+    let attachment =
+        retry_on_timeout(|| Ok(Attachment::read(&mut client, database, epoch, last_lsn)?))?;
     pagestage_fault::hit("postgres.promotion.attached");
     let control = get_restorable_control(&attachment.snapshot, system_id)?;
     let mut write = attachment.submit_control(&client, [], &Control { run_id, ..control });
@@ -125,8 +166,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     node::get_manager()?;
 
     // A crash between these two steps leaves a primary, which has not yet written WAL.
-    state_file::remove_file(Path::new(state_file::STANDBY_SIGNAL_FILE))?;
-    state_file::sync_directory(".")?;
+    remove_signal_file()?;
     pagestage_fault::hit("postgres.promotion.signal_removed");
     state.is_standby = false;
     state.write(directory)?;
@@ -142,4 +182,32 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
         let _ = create_client()?.release_reader_lease(lease);
     }
     lifecycle::recover_relations()
+}
+
+fn remove_signal_file() -> Result<()> {
+    state_file::remove_file(Path::new(state_file::STANDBY_SIGNAL_FILE))?;
+    Ok(state_file::sync_directory(".")?)
+}
+
+/// Completes a promotion that has written the control page, and then failed. The server resets and
+/// performs the crash recovery of a primary, which needs no overlay and checks no settings.
+///
+/// `pg_wal` has the WAL up to `wal_end`, where that of the store ends.
+pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infallible> {
+    log!("pagestage: the promotion continues as a crash recovery");
+    // That recovery would not invalidate the slots that conflict with the remaining WAL.
+    for name in state_file::list_directory(SLOT_DIRECTORY)? {
+        let path = Path::new(SLOT_DIRECTORY).join(&name);
+        log!("pagestage: removing replication slot {name:?}");
+        std::fs::remove_dir_all(&path).with_path("remove", &path)?;
+    }
+    state_file::sync_directory(SLOT_DIRECTORY)?;
+    let state = RunState {
+        checkpoint_wal_end: wal_end,
+        ..state
+    };
+    state.write(Path::new(""))?;
+    remove_signal_file()?;
+    reset::reset_server();
+    Err(Error::ServiceFailed)
 }

@@ -20,6 +20,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if !state.is_standby {
         return Err(Error::NotStandby);
     }
+    super::reset::install_hooks();
     // SAFETY: has no preconditions. After a crash, the postmaster starts the service only then.
     unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
     node::wait_for_flag(Flag::BaseLeased)?;
@@ -61,6 +62,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     }
     tablespace::check_directories(&directory.wal)?;
     tablespace::check_new_locations(&directory.wal)?;
+    if control.run_id == state.next_run_id {
+        super::promotion::recover_as_primary(state, store_wal_end)?;
+    }
 
     // The store's pages can depend on all of this WAL.
     let (wal, timeline) = (directory.wal, control_file.checkPointCopy.ThisTimeLineID);

@@ -14,7 +14,7 @@ use super::*;
 
 const UPPER_CASE_ITEMS: &str = "items WHERE name = upper(md5(id::text))";
 
-fn expect_refused_promotion(standby: &Server) -> Result<()> {
+pub fn expect_refused_promotion(standby: &Server) -> Result<()> {
     (standby.connect()?).run_statement("SELECT pg_promote(wait => false)")?;
     let result = retry_until_ok(|| {
         ensure!(standby.read_log().contains("The promotion is refused"));
@@ -141,10 +141,14 @@ fn crash_at_each_step_of_a_promotion_loses_nothing() -> Result<()> {
             .run_statement("SELECT pg_promote(wait => false)")?;
         fault.wait_for_hit(TIMEOUT)?;
         standby.kill_and_restart()?;
-        if standby
-            .connect()?
-            .query_value("SELECT pg_is_in_recovery()")?
-        {
+        // Until the control page has changed, the previous primary can start again.
+        let is_standby: bool = (standby.connect()?).query_value("SELECT pg_is_in_recovery()")?;
+        assert_eq!(
+            is_standby,
+            point == "postgres.promotion.attached",
+            "{point}"
+        );
+        if is_standby {
             standby.promote()?;
         }
         testbed.server = standby;

@@ -1,6 +1,7 @@
 //! Hot standbys share the primary's pages (W4).
 
 mod old_snapshots;
+mod resets;
 
 use std::fs;
 

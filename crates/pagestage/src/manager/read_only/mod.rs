@@ -73,6 +73,11 @@ impl ReadOnlyNode {
         &self.manager
     }
 
+    /// Makes the calls of all processes fail with [`Error::NodeStopped`] and `detail`.
+    pub fn stop_node(&self, detail: &str) {
+        self.manager.inner.node.stop(detail);
+    }
+
     pub fn lookup_relation(&self, number: RelationNumber) -> Option<RelationDescriptor> {
         let found = self.memory.catalog.find_number(number, |_| true);
         found.map(|(_, descriptor)| descriptor)

@@ -1,0 +1,121 @@
+//! A promotion is refused before the fence or ends with a primary, and a standby recovers by itself.
+
+use pagestage_postgres_harness::create_command;
+
+use super::*;
+use crate::promotions::expect_refused_promotion;
+
+/// Requests a promotion, and returns a session once the server is a primary, also after a reset.
+fn wait_for_promotion(standby: &Server) -> Result<Session> {
+    let mut command = create_command("pg_ctl");
+    command.args(["promote", "--no-wait", "-D"]);
+    run_command(command.arg(standby.get_data_directory()))?;
+    let result = retry_until_ok(|| {
+        let mut session = standby.connect()?;
+        ensure!(!session.query_value::<bool>("SELECT pg_is_in_recovery()")?);
+        Ok(session)
+    });
+    result.with_context(|| standby.read_log_tail())
+}
+
+fn pause_replay(standby: &Server, primary: &mut Session) -> Result<()> {
+    let mut session = standby.wait_for_replay(primary)?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    wait_until(&mut session, "pg_get_wal_replay_pause_state() = 'paused'")
+}
+
+/// Restarts the primary, and runs `program` on its data directory meanwhile.
+fn restart_with_tool(primary: &mut Server, program: &str, arguments: &[&str]) -> Result<Session> {
+    primary.stop()?;
+    let mut command = create_command(program);
+    run_command(command.args(arguments).arg(primary.get_data_directory()))?;
+    primary.start()?;
+    primary.connect()
+}
+
+#[test]
+fn promotion_whose_last_wal_fills_the_overlay_ends_with_a_primary() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("wal_level = logical")?;
+    primary.run_statement("CHECKPOINT")?;
+    let standby = testbed.start_standby("standby", "pagestage.overlay_size = 1MB")?;
+    create_logical_slot(standby.connect()?, &mut primary)?;
+    pause_replay(&standby, &mut primary)?;
+    primary.run_statement("UPDATE items SET name = 'updated'")?;
+    let mut session = wait_for_promotion(&standby)?;
+    assert!(standby.read_log().contains("overlay has reached its limit"));
+    assert_eq!(
+        session.count_rows("items WHERE name = 'updated'")?,
+        ITEM_COUNT
+    );
+    // Crash recovery has not checked the slot against the last WAL.
+    assert_eq!(session.count_rows("pg_replication_slots")?, 0);
+    testbed.server.wait_for_refusal()?;
+    testbed.server = standby;
+    testbed.check_consistency()
+}
+
+#[test]
+fn promotion_whose_last_wal_raises_a_setting_ends_with_a_primary() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("max_connections = 50")?;
+    let standby = testbed.start_standby("standby", "")?;
+    pause_replay(&standby, &mut primary)?;
+    testbed.server.stop()?;
+    testbed.server.append_settings("max_connections = 60")?;
+    testbed.server.start()?;
+    (testbed.connect()?).run_statement("DELETE FROM items WHERE id > 10")?;
+    assert_eq!(wait_for_promotion(&standby)?.count_rows("items")?, 10);
+    testbed.server = standby;
+    testbed.check_consistency()
+}
+
+#[test]
+fn promotion_that_cannot_write_its_state_leaves_the_primary_running() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    fs::create_dir(standby.get_data_directory().join("pagestage/run.tmp"))?;
+    expect_refused_promotion(&standby)?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}
+
+#[test]
+fn running_standby_follows_pg_checksums_disable() -> Result<()> {
+    let mut testbed = Testbed::create("shared_buffers = 2MB")?;
+    let mut command = create_command("pg_checksums");
+    run_command(
+        command
+            .arg("--enable")
+            .arg(testbed.server.get_data_directory()),
+    )?;
+    testbed.start_server()?;
+    let following = testbed.start_standby("following", "")?;
+    let paused = testbed.start_standby("paused", "")?;
+    pause_replay(&paused, &mut testbed.connect()?)?;
+    let mut primary = restart_with_tool(&mut testbed.server, "pg_checksums", &["--disable"])?;
+    primary.run_script(&format!(
+        "CREATE TABLE items (id int, name text); {}; CREATE INDEX ON items (name); CHECKPOINT",
+        format_insert("items", 1, ITEM_COUNT)
+    ))?;
+    assert_same_items(&following, &mut primary)?;
+    paused.promote()?;
+    testbed.server = paused;
+    testbed.check_consistency()?;
+    testbed.server.kill_and_restart()?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn pg_resetwal_on_the_primary_resets_its_standbys() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    let mut following = testbed.start_standby("following", "")?;
+    let mut paused = testbed.start_standby("paused", "")?;
+    pause_replay(&paused, &mut primary)?;
+    let mut primary = restart_with_tool(&mut testbed.server, "pg_resetwal", &[])?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    for standby in [&mut following, &mut paused] {
+        standby.wait_for_reset(1)?;
+        assert_same_items(standby, &mut primary)?;
+    }
+    assert_eq!(wait_for_promotion(&paused)?.count_rows("items")?, 10);
+    Ok(())
+}
