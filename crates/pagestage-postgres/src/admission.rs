@@ -67,6 +67,17 @@ pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait
     if should_wait {
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
         wait_for_headroom(&manager).or_raise();
+        // SAFETY: the position is the end of a record. The change would flush this WAL and wait for
+        // its shipment, a truncation in its critical section.
+        unsafe {
+            if pg_sys::XLogInsertAllowed() {
+                pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr());
+            }
+        }
+        // The flush has reported its own wait events.
+        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+        wait_for_wal(&manager).or_raise();
+        wait_for_headroom(&manager).or_raise();
     }
     IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
     IS_WRITE_ADMITTED.get()

@@ -97,8 +97,9 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
 /// transaction visible, so a cancel request or a timeout ends only the connection.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal(end: u64, is_commit: bool) {
-    // SAFETY: reads a process-local flag.
-    if !unsafe { pg_sys::IsUnderPostmaster } {
+    // SAFETY: reads a process-local flag. An exiting backend commits only the removal of its
+    // temporary tables, which autovacuum repeats after a failover.
+    if !unsafe { pg_sys::IsUnderPostmaster } || interrupt::is_backend_exiting() {
         return;
     }
     let dropped = if is_commit {

@@ -12,7 +12,12 @@ use crate::error::{Error, Result};
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
     static IS_CANCEL_IGNORED: Cell<bool> = const { Cell::new(false) };
+    /// When the current wait of an exiting backend was first checked.
+    static EXIT_WAIT_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
+
+/// How long the cleanup after a commit, an abort or a session waits for the store.
+pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Values of `TimeoutId`, from `utils/timeout.h`.
 const STATEMENT_TIMEOUT: c_int = 3;
@@ -38,6 +43,7 @@ impl Drop for WaitEvent {
     fn drop(&mut self) {
         // SAFETY: as in `report`.
         unsafe { pg_sys::my_wait_event_info.write_volatile(0) };
+        EXIT_WAIT_START_TIME.set(None);
     }
 }
 
@@ -62,12 +68,30 @@ pub fn is_interrupted() -> bool {
             &raw const pg_sys::ProcDiePending,
             &raw const pg_sys::TransactionTimeoutPending,
         ];
-        pg_sys::CritSectionCount == 0 && flags.iter().any(|flag| flag.read_volatile() != 0)
+        pg_sys::CritSectionCount == 0
+            && (flags.iter().any(|flag| flag.read_volatile() != 0) || has_exit_timed_out())
     };
     (is_cancelled && !IS_CANCEL_IGNORED.get())
         || DEADLINE
             .get()
             .is_some_and(|deadline| Instant::now() >= deadline)
+}
+
+/// Returns whether a backend is exiting. Its signal handlers then request no interrupt.
+pub fn is_backend_exiting() -> bool {
+    // SAFETY: reads process-local variables.
+    unsafe {
+        pg_sys::proc_exit_inprogress && pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND
+    }
+}
+
+/// The removal of temporary tables at an exit reads catalogs. If it fails, autovacuum removes them.
+fn has_exit_timed_out() -> bool {
+    is_backend_exiting() && {
+        let start_time = EXIT_WAIT_START_TIME.get().unwrap_or_else(Instant::now);
+        EXIT_WAIT_START_TIME.set(Some(start_time));
+        start_time.elapsed() >= CLEANUP_TIMEOUT
+    }
 }
 
 /// Runs `operation`, whose waits on the store ignore cancel and termination requests. Those stay

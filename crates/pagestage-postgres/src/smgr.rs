@@ -3,6 +3,7 @@
 //! The init fork of an unlogged relation stays a local file under the server's own storage
 //! manager, `md`, because crash recovery finds unlogged relations by those files.
 
+use std::cell::Cell;
 use std::ffi::c_void;
 use std::fs::File;
 use std::time::Duration;
@@ -18,11 +19,14 @@ use crate::intent::{self, IntentKind};
 use crate::interrupt::{self, WaitEvent};
 use crate::node::Flag;
 use crate::standby::{self, replay};
-use crate::{admission, ffi, node, participant, readahead, relation, settings, transaction};
+use crate::{
+    admission, ffi, node, participant, readahead, relation, settings, tablespace, transaction,
+};
 
-/// A commit or abort cannot be cancelled, so its drops wait only this long for an unavailable
-/// store. The next checkpoint completes them.
-const DROP_TIMEOUT: Duration = Duration::from_secs(2);
+thread_local! {
+    /// The start time of the last statement in which a drop timed out. Its other drops do not wait.
+    static TIMED_OUT_STATEMENT: Cell<Option<pg_sys::TimestampTz>> = const { Cell::new(None) };
+}
 
 pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_init: None,
@@ -98,6 +102,9 @@ pub unsafe extern "C-unwind" fn create_storage(
         let kind = if is_own_database {
             IntentKind::Create
         } else {
+            if !transaction::has_created_relations() {
+                tablespace::drop_failed_copy(relation::get_locator(number).dbOid).or_raise();
+            }
             IntentKind::Copy
         };
         // The intent is durable first, so that a crash leaves no relation without one.
@@ -173,7 +180,7 @@ unsafe extern "C-unwind" fn unlink_fork(
             replay::forget_relation(relation::get_number(locator.locator)).or_raise();
         }
     } else {
-        remove_storage(locator, false, Some(DROP_TIMEOUT))
+        remove_storage(locator, false, Some(interrupt::CLEANUP_TIMEOUT))
             .or_warn("The next checkpoint drops the relation from the store.");
     }
 }
@@ -238,6 +245,14 @@ pub fn remove_storage(
     {
         return Ok(());
     }
+    // SAFETY: reads a process-local variable.
+    let statement = Some(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
+    if let Some(timeout) = timeout
+        && descriptor.persistence == Persistence::Permanent
+        && TIMED_OUT_STATEMENT.get() == statement
+    {
+        return Err(Error::StoreTimeout(timeout));
+    }
     let drop_relation = || {
         if descriptor.persistence == Persistence::Permanent {
             admission::prepare_drop(&manager)?;
@@ -247,6 +262,10 @@ pub fn remove_storage(
     match interrupt::run_with_timeout(timeout, drop_relation) {
         // The checkpointer and the transaction's backend can both get here.
         Err(Error::Manager(pagestage::Error::RelationNotFound(_))) => Ok(()),
+        result @ Err(Error::StoreTimeout(_)) => {
+            TIMED_OUT_STATEMENT.set(statement);
+            result
+        }
         result => result,
     }
 }

@@ -20,7 +20,7 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::wal_scan::WalSummary;
-use crate::{admission, base_copy, ffi, intent, node, relation, settings, standby, wal};
+use crate::{admission, base_copy, ffi, intent, interrupt, node, relation, settings, standby, wal};
 
 const FILE_NAME: &str = "tablespace";
 
@@ -326,7 +326,30 @@ pub fn count_bytes(descriptor: &RelationDescriptor) -> i64 {
 /// Called by DROP DATABASE and by a failed CREATE DATABASE, but not by their redo.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn drop_database(database: Oid) {
-    drop_relations(database).or_raise();
+    // SAFETY: a portal exists while it is the active one.
+    let portal = unsafe { pg_sys::ActivePortal.as_ref() };
+    if portal.is_none_or(|portal| portal.commandTag != pg_sys::CommandTag::CMDTAG_CREATE_DATABASE) {
+        drop_relations(database)
+            .and_then(|()| remove_intents(database))
+            .or_raise();
+    } else if !list_relations(database).or_raise().is_empty() {
+        // The error of the failed statement may have consumed its only cancel request.
+        interrupt::run_with_timeout(Some(interrupt::CLEANUP_TIMEOUT), || {
+            drop_relations(database)
+        })
+        .or_warn("The next checkpoint drops the database's relations from the store.");
+    }
+}
+
+/// Precedes the first relation of a new database. The intents of a failed CREATE DATABASE would drop
+/// the relations of a second attempt with the same OID.
+pub fn drop_failed_copy(database: Oid) -> Result<()> {
+    let intents = intent::list_intents()?;
+    if (intents.iter()).any(|intent| is_in_database(intent.number, database)) {
+        drop_relations(database)?;
+        remove_intents(database)?;
+    }
+    Ok(())
 }
 
 fn drop_relations(database: Oid) -> Result<()> {
@@ -340,8 +363,11 @@ fn drop_relations(database: Oid) -> Result<()> {
     // A crash must not lose a drop whose intent is gone.
     manager.flush_log()?;
     pagestage_fault::hit("postgres.drop_database.relations_dropped");
-    // The intents of a failed CREATE DATABASE would drop the relations of a second attempt with
-    // the same OID. The wait covers a checkpoint that has already listed them.
+    Ok(())
+}
+
+/// Also waits for a checkpoint that has already listed the intents.
+fn remove_intents(database: Oid) -> Result<()> {
     let mut intents = intent::list_intents()?;
     intents.retain(|intent| is_in_database(intent.number, database));
     intents.iter().try_for_each(intent::Intent::remove_file)?;

@@ -67,6 +67,10 @@ fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
     Ok(())
 }
 
+pub fn has_created_relations() -> bool {
+    PROVISIONAL.with_borrow(|relations| !relations.is_empty())
+}
+
 pub fn record_truncation(number: RelationNumber) {
     TRUNCATED.with_borrow_mut(|numbers| numbers.insert(number));
 }

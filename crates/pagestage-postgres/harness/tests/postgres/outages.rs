@@ -397,3 +397,92 @@ fn server_that_waits_for_the_store_can_be_stopped() -> Result<()> {
     assert_eq!(testbed.connect()?.count_rows("saved")?, 1);
     Ok(())
 }
+
+#[test]
+fn abort_waits_for_the_store_once_and_not_for_each_relation() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_statement("CREATE TABLE filler (LIKE items)")?;
+    let mut creator = testbed.connect()?;
+    creator.run_statement("BEGIN")?;
+    // With a wait of 2 s for each, the rollback would exceed the timeout of `join`.
+    for index in 0..70 {
+        creator.run_statement(&format!("CREATE TABLE discarded_{index} (id int)"))?;
+    }
+    testbed.cluster.kill_all_nodes()?;
+    fill_log(&testbed, &mut session)?;
+    BackgroundScript::start_in(creator, "ROLLBACK")?.join()?;
+    testbed.cluster.up()?;
+    session.run_statement("CHECKPOINT")?;
+    testbed.check_consistency()
+}
+
+#[test]
+fn cancelled_create_database_ends_in_an_outage_and_can_be_repeated() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    let statement = "CREATE DATABASE retried TABLESPACE pagestage OID 99999";
+    let pause = testbed.arm_point("postgres.create.created", pagestage_fault::Action::Pause)?;
+    let creation = BackgroundScript::start(&testbed, statement)?;
+    let pid = pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    testbed.cluster.kill_all_nodes()?;
+    session.run_statement(&format!("SELECT pg_cancel_backend({pid})"))?;
+    drop(pause);
+    assert_eq!(creation.join_error()?, SqlState::QUERY_CANCELED);
+    testbed.cluster.up()?;
+    session.run_statement(statement)?;
+    let expected = testbed.list_visible_relations()?;
+    session.run_statement("CHECKPOINT")?;
+    assert_eq!(testbed.list_visible_relations()?, expected);
+    testbed
+        .server
+        .connect_to("retried")?
+        .run_statement("VACUUM")
+}
+
+#[test]
+fn truncation_waits_for_earlier_wal_outside_its_critical_section() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session
+        .run_script("DELETE FROM items WHERE id > 1000; VACUUM (TRUNCATE off) items; CHECKPOINT")?;
+    // The shipper then does not move on, as with a full log.
+    let pause = testbed.arm_point("postgres.wal.read", pagestage_fault::Action::Pause)?;
+    session.run_statement("SELECT pg_logical_emit_message(false, '', '', true)")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    let vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
+    wait_until(
+        &mut session,
+        "EXISTS (SELECT FROM pg_stat_progress_vacuum JOIN pg_stat_activity USING (pid)
+         WHERE phase = 'truncating heap' AND wait_event IN ('DataFileWrite', 'DataFileTruncate'))",
+    )?;
+    cancel_script(&mut session, vacuum)?;
+    drop(pause);
+    assert_eq!(session.count_rows("items")?, 1000);
+    Ok(())
+}
+
+#[test]
+fn backend_with_a_temporary_table_exits_in_an_outage() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off\npagestage.page_cache_size = 0")?;
+    let mut session = testbed.connect()?;
+    session.run_statement("CREATE DATABASE stored TABLESPACE pagestage")?;
+    let mut owners = [testbed.server.connect_to("stored")?, testbed.connect()?];
+    let mut pids = Vec::new();
+    for owner in &mut owners {
+        owner.run_statement("CREATE TEMPORARY TABLE scratch (id int)")?;
+        pids.push(owner.query_value::<i32>("SELECT pg_backend_pid()")?);
+    }
+    // Evicts the catalogs of the first owner. The second reads none from the store, but commits.
+    session.run_script(
+        "CREATE TABLE local (id int) TABLESPACE pg_default; CREATE INDEX ON local (id) TABLESPACE pg_default;
+         CHECKPOINT; INSERT INTO local SELECT generate_series(1, 200000); CHECKPOINT",
+    )?;
+    testbed.cluster.kill_all_nodes()?;
+    drop(owners);
+    for pid in pids {
+        let activity = format!("SELECT FROM pg_stat_activity WHERE pid = {pid}");
+        wait_until(&mut session, &format!("NOT EXISTS ({activity})"))?;
+    }
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
