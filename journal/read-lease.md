@@ -14,7 +14,9 @@ of an attach: the repeated attach also keeps the fenced writer from attaching ag
 `replaced_compute_node_gives_no_answer_from_its_own_state`, `attach_waits_for_the_read_lease_also_after_an_election` and
 `successor_does_not_wait_for_the_read_lease_of_a_node_that_stops`. The fault runs now allow a takeover those 10 s more.
 
-**Cost.** Reads wait from 9 s into an outage. A failover after a crash or a partition takes up to 10 s longer. Each checked call reads the clock.
+**Cost.** Reads wait from 9 s into an outage. A failover after a crash or a partition takes up to 10 s longer: in three runs on one loaded machine, a promotion took
+10.0 s after a kill (before: 0.14 to 0.32 s), and 0.15 to 0.26 s beside a running primary (0.15 to 0.16 s). Each checked call reads the clock. The median of
+5,000 single-row commits was 0.98 to 1.28 ms (1.04 to 1.13 ms).
 The protocol has one more request and one more error.
 
 **Not covered.** PostgreSQL's catalogs, large objects and statements that read no table, and a virtual machine whose clock stops while it is suspended.
