@@ -211,6 +211,13 @@ impl Catalog {
             .store(descriptor.relation.generation.0, SeqCst);
     }
 
+    /// Unlinks all entries. No process is attached yet.
+    pub fn clear_chains(&self) {
+        for bucket in self.buckets.iter() {
+            bucket.head.store(0, SeqCst);
+        }
+    }
+
     pub fn link_entry(&self, index: CatalogIndex) {
         let entry = self.get_entry(index);
         let bucket = self.get_bucket(entry.get_relation().number);

@@ -152,9 +152,11 @@ fn plan_layout(config: &NodeConfig) -> Result<(usize, impl FnOnce(&Region) -> No
     let (relation_count, pin_count) =
         (limits.max_relations as usize, limits.get_pin_cap() as usize);
     let quota_pages = config.staging.quota.0 as usize / PAGE_SIZE;
-    // Full trees for the quota, and one partly used leaf for each small relation.
-    let tree_node_count =
-        quota_pages / (FANOUT - 1) + quota_pages.min(relation_count) + 4 * FORK_COUNT;
+    // Full trees for the quota, one partly used leaf for each small relation, and the partly used
+    // nodes that each build reserves.
+    let tree_node_count = quota_pages / (FANOUT - 1)
+        + quota_pages.min(relation_count)
+        + 4 * FORK_COUNT * (pin_count + 1);
 
     let mut layout = Layout::new();
     let header = layout.add();

@@ -21,6 +21,9 @@ struct State {
     is_pause_requested: bool,
     /// Extents whose copies are in flight.
     transfer_count: usize,
+    /// Set from an admission to the log until the publisher waits through a pause. Meanwhile it may
+    /// hold the fence, or have pages or its commit record in the log.
+    is_logging: bool,
     priority: u8,
     rate_cap: Option<u64>,
     /// When the rate cap admits the next bytes.
@@ -31,7 +34,7 @@ struct State {
 
 impl State {
     fn is_paused(&self) -> bool {
-        self.is_pause_requested && self.transfer_count == 0
+        self.is_pause_requested && self.transfer_count == 0 && !self.is_logging
     }
 }
 
@@ -92,13 +95,18 @@ impl PublishControl {
         self.state.lock().published_bytes
     }
 
-    /// Returns whether a pause was requested, and the copies that were in flight then have ended.
+    /// Returns whether a pause was requested, and the publish sends nothing and holds no fence.
     pub fn is_paused(&self) -> bool {
         self.state.lock().is_paused()
     }
 
     pub(super) fn is_pause_requested(&self) -> bool {
         self.state.lock().is_pause_requested
+    }
+
+    /// Lets the publish count as paused until its next admission to the log.
+    pub(super) fn end_logging(&self) {
+        self.state.lock().is_logging = false;
     }
 
     /// Waits until the publish is resumed or cancelled.
@@ -164,6 +172,7 @@ impl PublishControl {
                 state.next_admission = state.rate_cap.map(|rate| {
                     now + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64)
                 });
+                state.is_logging |= matches!(work, Work::LoggedPages(_));
                 return Ok(credit);
             }
         }

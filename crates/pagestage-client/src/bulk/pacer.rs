@@ -62,41 +62,55 @@ impl CreditPacer {
         self.acquire_with_pause_handler(byte_count, || ())
     }
 
-    /// Like [`Self::acquire`], and calls `on_pause` before it waits for the end of a pause.
+    /// Like [`Self::acquire`], and calls `on_pause` before it waits for the end of a pause. After
+    /// its first admission, the publish counts as paused only during such a wait.
     pub fn acquire_with_pause_handler(
         &mut self,
         byte_count: u64,
-        on_pause: impl FnOnce(),
+        mut on_pause: impl FnMut(),
     ) -> Result<(), UploadError> {
         let work = Work::LoggedPages(self.build);
-        if self.control.wait_unless_paused(work, byte_count)?.is_none() {
+        while self.control.wait_unless_paused(work, byte_count)?.is_none()
+            || !self.replenish_balance(byte_count)?
+        {
             on_pause();
-            self.control.wait_for_admission(work, byte_count)?;
-        }
-        while self.balance_bytes < byte_count {
-            self.request_credit()?;
-            self.balance_bytes += u64::from(CREDIT_BYTES);
+            self.control.end_logging();
+            self.control.begin_transfer();
         }
         self.balance_bytes -= byte_count;
         self.control.add_published_bytes(byte_count);
         Ok(())
     }
 
+    /// Requests credit until the balance covers `byte_count`. Returns `false` at a pause.
+    fn replenish_balance(&mut self, byte_count: u64) -> Result<bool, UploadError> {
+        while self.balance_bytes < byte_count {
+            if !self.request_credit()? {
+                return Ok(false);
+            }
+            self.balance_bytes += u64::from(CREDIT_BYTES);
+        }
+        Ok(true)
+    }
+
     /// Waits for a grant from each replica, except for unreachable ones and a full minority. The
-    /// log itself waits for a quorum, so leaving them out is safe.
-    fn request_credit(&mut self) -> Result<(), UploadError> {
+    /// log itself waits for a quorum, so leaving them out is safe. Returns `false` at a pause.
+    fn request_credit(&mut self) -> Result<bool, UploadError> {
         let mut pending = self.list_reachable_replicas();
         let minority_size = self.replicas.len() / 2;
         let mut backoff = StoreBackoff::new(self.store_full_timeout);
         loop {
             self.control.check_not_cancelled()?;
+            if self.control.is_pause_requested() {
+                return Ok(false);
+            }
             let (throttled, full) = self.ask_replicas(pending)?;
             if !throttled.is_empty() {
                 self.control.record_wait(WaitReason::Credits);
             } else if full.len() > minority_size {
                 backoff.wait(&self.control, true)?;
             } else {
-                return Ok(());
+                return Ok(true);
             }
             pending = [throttled, full].concat();
         }

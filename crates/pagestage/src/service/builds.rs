@@ -145,7 +145,7 @@ impl Core {
         let node = &self.node;
         self.abort_orphaned_builds(|_| true);
         let mut reservation = self.reserve_log(LogClass::Foreground, 1, || caller.check_wait())?;
-        let relation = self.claim_space(caller, |registry, free_bytes| {
+        let relation = self.claim_space(caller, |registry, file_systems| {
             self.check_number_available(number, options.replace)?;
             let (pin_count, max_builds) = (
                 node.cache.count_pins() as u32,
@@ -157,7 +157,7 @@ impl Core {
             // At least one byte, so that a full disk also refuses a build of undeclared size.
             registry
                 .space
-                .check_available(node, options.declared_bytes.max(1), free_bytes)?;
+                .select_generation(node, options.declared_bytes.max(1), file_systems)?;
             let (index, descriptor) = registry.allocate_relation(
                 node,
                 number,
@@ -184,6 +184,9 @@ impl Core {
                 .insert(relation.generation, BuildRecord::new(context));
             Ok(relation)
         })?;
+        if options.declared_bytes > 0 {
+            self.update_cache_limit();
+        }
         tracing::info!(build = %node.get_build_id(relation), relation = %number, "build began");
         hit("manager.begin.registered");
         Ok(relation)

@@ -1,5 +1,6 @@
 //! The node's directories: exclusive use, the writer identity, free space and restart cleanup.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -11,6 +12,7 @@ use pagestage_proto::{RelationId, WriterId};
 use crate::page_cache;
 use crate::staging::file::get_occupied_bytes;
 use crate::staging::segment::SEGMENT_EXTENSION;
+use crate::staging::usage::FileSystem;
 use crate::{Error, NodeConfig, Result, writer_id};
 
 /// A killed predecessor keeps its locks until it has exited.
@@ -57,38 +59,59 @@ impl NodeDirectories {
         })
     }
 
-    /// Returns how many more bytes can be striped over the directories before one of their file
-    /// systems reaches the free-space floor (S8).
+    /// Returns how many more bytes can be striped evenly over the directories before one of their
+    /// file systems reaches the free-space floor (S8).
     pub fn measure_free_bytes(&self) -> Result<u64> {
-        if pagestage_fault::is_triggered("manager.staging.disk_full") {
-            return Ok(0);
-        }
-        self.staging
-            .iter()
-            .try_fold(u64::MAX, |least_bytes, directory| {
-                let usage = rustix::fs::fstatvfs(&directory.handle).map_err(|errno| {
-                    Error::from_io("measure the free space of", &directory.path, &errno.into())
-                })?;
-                let free_bytes = usage
-                    .f_bavail
-                    .saturating_mul(usage.f_frsize)
-                    .saturating_sub(self.min_free_bytes);
-                let sharer_count = self
-                    .staging
-                    .iter()
-                    .filter(|other| other.device == directory.device)
-                    .count();
-                Ok(least_bytes.min(
-                    (free_bytes / sharer_count as u64).saturating_mul(self.staging.len() as u64),
-                ))
-            })
+        Ok(self.count_striped_bytes(&self.measure_file_systems(false)?))
     }
 
-    /// Returns the disk space of all segment files.
-    pub fn measure_occupied_bytes(&self) -> Result<u64> {
-        // A file that was deleted after the listing occupies nothing.
-        let files = self.list_segments()?.into_iter().flat_map(fs::metadata);
-        Ok(files.map(|metadata| get_occupied_bytes(&metadata)).sum())
+    /// Like [`Self::measure_free_bytes`], from a measurement.
+    pub(super) fn count_striped_bytes(&self, file_systems: &[FileSystem]) -> u64 {
+        let count_directory_bytes =
+            |system: &FileSystem| system.free_bytes / system.directory_indexes.len() as u64;
+        let least_bytes = file_systems.iter().map(count_directory_bytes).min();
+        (least_bytes.unwrap_or(0)).saturating_mul(self.staging.len() as u64)
+    }
+
+    /// With `needs_occupied_bytes`, it also lists the segment files.
+    pub(super) fn measure_file_systems(
+        &self,
+        needs_occupied_bytes: bool,
+    ) -> Result<Vec<FileSystem>> {
+        let mut indexes_by_device = BTreeMap::<u64, Vec<usize>>::new();
+        for (index, directory) in self.staging.iter().enumerate() {
+            indexes_by_device
+                .entry(directory.device)
+                .or_default()
+                .push(index);
+        }
+        let is_full = pagestage_fault::is_triggered("manager.staging.disk_full");
+        let measure_file_system = |directory_indexes: Vec<usize>| {
+            // Read before the free space, which includes whatever is allocated in between.
+            let listed_paths = (directory_indexes.iter().filter(|_| needs_occupied_bytes))
+                .map(|&index| &self.staging[index].path);
+            // A file that was deleted after the listing occupies nothing.
+            let files =
+                (list_files(listed_paths, SEGMENT_EXTENSION)?.into_iter()).flat_map(fs::metadata);
+            let occupied_bytes = files.map(|metadata| get_occupied_bytes(&metadata)).sum();
+            let directory = &self.staging[directory_indexes[0]];
+            let usage = rustix::fs::fstatvfs(&directory.handle).map_err(|errno| {
+                Error::from_io("measure the free space of", &directory.path, &errno.into())
+            })?;
+            let free_bytes = match is_full {
+                true => 0,
+                false => usage.f_bavail.saturating_mul(usage.f_frsize),
+            };
+            Ok(FileSystem {
+                directory_indexes,
+                free_bytes: free_bytes.saturating_sub(self.min_free_bytes),
+                occupied_bytes,
+            })
+        };
+        indexes_by_device
+            .into_values()
+            .map(measure_file_system)
+            .collect()
     }
 
     /// Deletes every segment file. It works from the directory listing, so it does not matter

@@ -94,12 +94,35 @@ impl Core {
     /// host's own files have room too.
     pub(super) fn update_cache_limit(&self) {
         let cache = &self.node.page_cache;
-        let free_bytes = self.directories.measure_free_bytes().unwrap_or(0);
-        let registry = self.registry.lock();
-        let available_bytes = (free_bytes + cache.get_used_bytes())
-            .saturating_sub(registry.space.get_ungranted_bytes());
-        // Under the lock, so that a stale limit cannot replace that of a later demand.
-        cache.set_limit(registry.max_cache_bytes.min(available_bytes / 2));
+        loop {
+            // Both precede the free space, which includes whatever is allocated in between.
+            let used_bytes = cache.get_used_bytes();
+            let mut registry = self.registry.lock();
+            let unallocated = registry.space.get_unallocated_usage(&self.node);
+            let declaration_count = registry.space.declaration_count;
+            drop(registry);
+            let mut file_systems = self
+                .directories
+                .measure_file_systems(false)
+                .unwrap_or_default();
+            let (mut missing_bytes, mut least_bytes) = (0, u64::MAX);
+            for file_system in &mut file_systems {
+                let owed_bytes = unallocated.get_max_bytes(file_system);
+                missing_bytes += owed_bytes.saturating_sub(file_system.free_bytes);
+                file_system.free_bytes = file_system.free_bytes.saturating_sub(owed_bytes);
+                least_bytes = least_bytes.min(file_system.free_bytes);
+            }
+            let available_bytes = (self.directories.count_striped_bytes(&file_systems)
+                + used_bytes)
+                .saturating_sub(missing_bytes);
+            // All of its growth can go to one file system.
+            let limit_bytes = (available_bytes / 2).min(used_bytes.saturating_add(least_bytes));
+            // Under the lock, so that a stale limit cannot replace that of a later demand or build.
+            let registry = self.registry.lock();
+            if registry.space.declaration_count == declaration_count {
+                return cache.set_limit(registry.max_cache_bytes.min(limit_bytes));
+            }
+        }
     }
 
     /// Hands the segment files of `build`, whose commit at `commit_lsn` is durable, to the cache (L4).

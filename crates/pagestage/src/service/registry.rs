@@ -33,8 +33,10 @@ pub(super) struct Registry {
 }
 
 impl Registry {
-    /// Fills the empty catalog with the store's `relations` as of `last_lsn`.
+    /// Fills the catalog with the store's `relations` as of `last_lsn`.
     pub fn rebuild(node: &Node, relations: &[RelationInfo], last_lsn: Lsn) -> Result<Self> {
+        // A failed start may have filled it before.
+        node.catalog.clear_chains();
         let mut registry = Self {
             free_indexes: (0..node.config.limits.max_relations)
                 .rev()
@@ -118,5 +120,46 @@ impl Registry {
         let entry_count = node.catalog.entries.len() - self.free_indexes.len();
         node.statistics
             .set_gauge(Statistic::CatalogEntries, entry_count as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
+    use pagestage_shmem::Region;
+
+    use super::*;
+    use crate::{ClientConfig, NodeConfig, compute_memory_size, initialize_memory};
+
+    #[test]
+    fn repeated_rebuild_links_each_relation_once() {
+        let store_node = StoreAddress {
+            id: StoreNodeId(0),
+            address: "127.0.0.1:1".to_owned(),
+        };
+        let store = ClientConfig::new(ClusterId(1), vec![store_node]);
+        let config = NodeConfig::new(DatabaseId(0), "unused", store);
+        let (region, _) =
+            Region::create_memfd("registry", compute_memory_size(&config).unwrap()).unwrap();
+        initialize_memory(&region, &config).unwrap();
+        let node = Node::attach(&region, &config).unwrap();
+        let info = RelationInfo {
+            relation: RelationId {
+                number: RelationNumber(7),
+                generation: Generation(1),
+            },
+            fork_sizes: [Some(0); FORK_COUNT],
+            visibility: Visibility::Public,
+            created_lsn: Lsn(1),
+        };
+        for _ in 0..2 {
+            Registry::rebuild(&node, &[info], Lsn(1)).unwrap();
+            let visit_count = std::cell::Cell::new(0);
+            node.catalog.find_number(info.relation.number, |_| {
+                visit_count.set(visit_count.get() + 1);
+                false
+            });
+            assert_eq!(visit_count.get(), 1);
+        }
     }
 }

@@ -15,11 +15,13 @@ use super::cleanup::CleanupStep;
 use super::page_cache::CacheDemand;
 use super::registry::Registry;
 use super::shrink::ForkShrink;
+use super::space::GrantOutcome;
 use crate::catalog::CatalogIndex;
 use crate::fence::ExclusiveAttempts;
 use crate::log::{LogClass, Reservation};
 use crate::node::WAIT_SLICE;
 use crate::page_cache::ForkId;
+use crate::staging::usage::FileSystem;
 use crate::state::State;
 use crate::{Error, Persistence, RelationKind, Result};
 
@@ -112,7 +114,8 @@ impl Core {
         Ok(())
     }
 
-    /// Takes the fence exclusive: a write in flight would otherwise restore a removed block.
+    /// Takes the fence exclusive: a write in flight would otherwise restore a removed block. A
+    /// staged fork also loses the surplus of its grant, even if `block_count` exceeds its size.
     pub(super) fn truncate_fork(
         &self,
         caller: Caller<'_>,
@@ -151,7 +154,11 @@ impl Core {
             (State::Sealed, _) | (State::Permanent, None) => {
                 return Err(Error::BuildSealed(self.node.get_build_id(relation)));
             }
-            _ if removed_blocks.is_empty() => return Ok(()),
+            _ if removed_blocks.is_empty() => {
+                if let Some(shrink) = &mut shrink {
+                    shrink.revoke_blocks(entry, removed_blocks.end, &fence);
+                }
+            }
             (_, Some(mut reservation)) => {
                 let lsn = reservation.append(&Record::TruncateFork {
                     relation,
@@ -162,7 +169,7 @@ impl Core {
                 // L2: after a later extension, these blocks are zeros.
                 if !is_mutated(Mutation::SkipTruncateInvalidation) {
                     (self.node.page_cache)
-                        .invalidate_blocks(ForkId { relation, fork }, removed_blocks);
+                        .invalidate_blocks(ForkId { relation, fork }, removed_blocks.clone());
                 }
             }
             (_, None) => {
@@ -173,7 +180,9 @@ impl Core {
                 }
             }
         }
-        entry.set_size(fork, Some(block_count));
+        if !removed_blocks.is_empty() {
+            entry.set_size(fork, Some(block_count));
+        }
         drop((change, fence, truncated_size));
         if let Some(shrink) = shrink {
             shrink.free_disk_space();
@@ -188,30 +197,37 @@ impl Core {
         fork: Fork,
         block_count: u32,
     ) -> Result<()> {
-        let try_grant = |registry: &mut Registry, free_bytes| match self.node.find_live(relation)? {
-            (_, Persistence::Permanent) => {
-                Err(Error::BuildSealed(self.node.get_build_id(relation)))
-            }
-            // The truncation would cut off pages written to the granted blocks.
-            _ if registry.space.is_shrinking(relation) => Ok(false),
-            (index, _) => {
-                let entry = self.node.catalog.get_entry(index);
-                let granted =
-                    registry
-                        .space
-                        .grant_blocks(&self.node, entry, fork, block_count, free_bytes);
-                granted.map(|()| true)
+        let try_grant = |registry: &mut Registry, file_systems: &[FileSystem]| {
+            match self.node.find_live(relation)? {
+                (_, Persistence::Permanent) => {
+                    Err(Error::BuildSealed(self.node.get_build_id(relation)))
+                }
+                // The truncation would cut off pages written to the granted blocks.
+                _ if registry.space.is_shrinking(relation) => Ok(None),
+                (index, _) => {
+                    let entry = self.node.catalog.get_entry(index);
+                    (registry.space)
+                        .grant_blocks(&self.node, entry, fork, block_count, file_systems)
+                        .map(Some)
+                }
             }
         };
-        while !self.claim_space(caller, try_grant)? {
-            self.registry_changed.wait_while_for(
-                &mut self.registry.lock(),
-                |registry| registry.space.is_shrinking(relation),
-                WAIT_SLICE,
-            );
+        loop {
+            match self.claim_space(caller, try_grant)? {
+                Some(GrantOutcome::Granted) => return Ok(()),
+                Some(GrantOutcome::HeldBy(other_fork)) => {
+                    self.truncate_fork(caller, relation, other_fork, u32::MAX)?
+                }
+                None => {
+                    self.registry_changed.wait_while_for(
+                        &mut self.registry.lock(),
+                        |registry| registry.space.is_shrinking(relation),
+                        WAIT_SLICE,
+                    );
+                }
+            }
             caller.check_wait()?;
         }
-        Ok(())
     }
 
     /// Runs `claim` with the disks' free bytes. If it lacks space that a deletion is about to
@@ -219,7 +235,7 @@ impl Core {
     pub(super) fn claim_space<T>(
         &self,
         caller: Caller<'_>,
-        mut claim: impl FnMut(&mut Registry, u64) -> Result<T>,
+        mut claim: impl FnMut(&mut Registry, &[FileSystem]) -> Result<T>,
     ) -> Result<T> {
         // The measurement lists the directories, so it is left out unless it decides the result.
         let mut needs_occupied_bytes = false;
@@ -228,14 +244,11 @@ impl Core {
             // Read before the free space, which includes whatever the cache frees in between.
             let cache_bytes = self.node.page_cache.get_used_bytes();
             let deletion_count = self.node.header.deletion_count.load(SeqCst);
-            let occupied_bytes = match needs_occupied_bytes {
-                true => self.directories.measure_occupied_bytes()?,
-                false => 0,
-            };
-            let free_bytes = self.directories.measure_free_bytes()?;
+            let file_systems = self
+                .directories
+                .measure_file_systems(needs_occupied_bytes)?;
             let mut registry = self.registry.lock();
-            let free_bytes = registry.space.subtract_grants(free_bytes, occupied_bytes);
-            let result = claim(&mut registry, free_bytes);
+            let result = claim(&mut registry, &file_systems);
             if !needs_occupied_bytes && matches!(result, Err(Error::StagingFull { .. })) {
                 needs_occupied_bytes = true;
                 continue;

@@ -12,7 +12,7 @@ use pagestage_client::bulk::{
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{
-    AbortReason, BlockNumber, BuildOutcome, BuildPage, BuildPhase, Digest, Fork, Manifest,
+    AbortReason, BlockNumber, BuildOutcome, BuildPage, BuildPhase, Digest, Fork, Lsn, Manifest,
     PAGE_SIZE, PageHash, PageImage, Record, StoreError, WaitReason,
 };
 
@@ -54,6 +54,8 @@ pub(crate) struct PageSender<'a> {
     pub pass_count: u32,
     pub uploaded_bytes: u64,
     pub logged_bytes: u64,
+    /// That of the last record with pages.
+    logged_lsn: Lsn,
 }
 
 /// Blocks whose current image the store lacks.
@@ -115,6 +117,7 @@ impl<'a> PageSender<'a> {
             pass_count: 0,
             uploaded_bytes: 0,
             logged_bytes: 0,
+            logged_lsn: Lsn(0),
         }
     }
 
@@ -316,9 +319,22 @@ impl<'a> PageSender<'a> {
     }
 
     /// Waits until the operator's controls and the store's credits admit `page_count` pages (R6).
-    pub fn wait_for_admission(&mut self, page_count: usize, on_pause: impl FnOnce()) -> Result<()> {
+    pub fn wait_for_admission(
+        &mut self,
+        page_count: usize,
+        mut on_pause: impl FnMut(),
+    ) -> Result<()> {
+        let (node, build, logged_lsn) = (&self.core.node, self.build, self.logged_lsn);
         let byte_count = convert_to_bytes(page_count as u64);
-        let admitted = self.pacer.acquire_with_pause_handler(byte_count, on_pause);
+        let admitted = self.pacer.acquire_with_pause_handler(byte_count, || {
+            on_pause();
+            // The log writer still sends the earlier pages. An error follows from an abort or a
+            // stop, which also ends the pause.
+            let _ = node.wait_for_log(
+                || build.check_running(node),
+                |timeout| node.log.wait_until_durable(logged_lsn, timeout),
+            );
+        });
         admitted.map_err(|error| self.convert_error(error))
     }
 
@@ -344,7 +360,7 @@ impl<'a> PageSender<'a> {
         let pages = self.read_batch(batch)?;
         let byte_count = convert_to_bytes(pages.len() as u64);
         if !pages.is_empty() && !is_triggered("manager.finish.withhold_batch") {
-            reservation.append(&Record::BuildPages {
+            self.logged_lsn = reservation.append(&Record::BuildPages {
                 relation: self.build.relation,
                 pages,
             });

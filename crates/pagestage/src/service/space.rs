@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{FORK_COUNT, Fork, RelationId};
+use pagestage_proto::{FORK_COUNT, Fork, Generation, RelationId};
 
 use crate::catalog::CatalogEntry;
 use crate::node::Node;
 use crate::staging::page_table::count_tree_nodes;
 use crate::staging::segment::{Run, convert_to_bytes};
+use crate::staging::usage::{FileSystem, Usage};
 use crate::state::State;
 use crate::statistics::Statistic;
 use crate::{Error, MAX_BLOCK_COUNT, Result};
@@ -29,10 +30,12 @@ pub(super) const MIN_WRITEBACK_BYTES: u64 = 16 << 20;
 
 pub(super) struct StagingSpace {
     accounts: HashMap<RelationId, Account>,
-    /// Sum of [`Account::get_charged_bytes`].
-    charged_bytes: u64,
-    /// Sum of [`Account::get_granted_bytes`].
-    granted_bytes: u64,
+    /// Sum of [`Account::get_usage`].
+    usage: Usage,
+    /// Includes every relation with granted blocks that are not allocated yet.
+    allocating_relations: HashSet<RelationId>,
+    /// Counts the builds that have declared a size.
+    pub declaration_count: u64,
     recycled_tree_nodes: Vec<u32>,
     untouched_tree_nodes: Range<u32>,
     last_writeback_times: HashMap<RelationId, Instant>,
@@ -45,26 +48,39 @@ pub(super) struct StagingSpace {
 
 /// The space of one staged relation, until its files are deleted.
 struct Account {
+    generation: Generation,
     is_build: bool,
     is_cleanup_awaited: bool,
     declared_bytes: u64,
     granted_counts: [u32; FORK_COUNT],
     /// The largest `granted_counts` so far. A truncation leaves their files, empty.
     peak_counts: [u32; FORK_COUNT],
-    /// The part of `granted_counts` whose files have been deleted.
-    deleted_bytes: u64,
+    /// The part of `granted_counts` whose files have been deleted, by directory.
+    deleted_bytes: Vec<u64>,
     tree_nodes: Vec<u32>,
 }
 
 impl Account {
-    fn get_granted_bytes(&self) -> u64 {
-        let total_bytes: u64 = self.granted_counts.into_iter().map(convert_to_bytes).sum();
-        total_bytes - self.deleted_bytes
+    fn get_usage(&self, node: &Node) -> Usage {
+        self.compute_usage(node, self.granted_counts)
     }
 
-    fn get_charged_bytes(&self) -> u64 {
-        self.declared_bytes.max(self.get_granted_bytes())
+    fn compute_usage(&self, node: &Node, granted_counts: [u32; FORK_COUNT]) -> Usage {
+        Usage::compute(
+            &node.segments,
+            self.generation,
+            self.declared_bytes,
+            granted_counts,
+            &self.deleted_bytes,
+        )
     }
+}
+
+/// The result of a request for blocks.
+pub(super) enum GrantOutcome {
+    Granted,
+    /// The build is within its declared size, but the surplus of this fork has the space (S3).
+    HeldBy(Fork),
 }
 
 /// The segment files that a relation may have.
@@ -88,8 +104,9 @@ impl StagingSpace {
     pub fn new(node: &Node) -> Self {
         Self {
             accounts: HashMap::new(),
-            charged_bytes: 0,
-            granted_bytes: 0,
+            usage: Usage::new(node.segments.directories.len()),
+            allocating_relations: HashSet::new(),
+            declaration_count: 0,
             recycled_tree_nodes: Vec::new(),
             untouched_tree_nodes: 0..node.tree_nodes.len() as u32,
             last_writeback_times: HashMap::new(),
@@ -99,65 +116,136 @@ impl StagingSpace {
         }
     }
 
-    /// Returns the part of `free_bytes` that is not owed to a grant, if the segment files occupy
-    /// `occupied_bytes`. `fallocate` reserves nothing on ZFS, so a granted block may be free (S3).
-    pub fn subtract_grants(&self, free_bytes: u64, occupied_bytes: u64) -> u64 {
-        free_bytes.saturating_sub(self.granted_bytes.saturating_sub(occupied_bytes))
-    }
-
-    /// Fails unless the quota and `free_bytes`, a result of [`Self::subtract_grants`], cover
-    /// `requested_bytes` more.
-    pub fn check_available(
+    /// Fails unless the quota, the page table nodes and each file system cover the change of one
+    /// account from `old` to `new`.
+    fn check_available(
         &self,
         node: &Node,
-        requested_bytes: u64,
-        free_bytes: u64,
+        [old, new]: [&Usage; 2],
+        file_systems: &[FileSystem],
     ) -> Result<()> {
-        let available_bytes = node
-            .config
-            .staging
-            .quota
-            .0
-            .saturating_sub(self.charged_bytes);
+        let requested_bytes = (new.get_charged_bytes()).saturating_sub(old.get_charged_bytes());
+        let quota_bytes = node.config.staging.quota.0;
+        let available_bytes = quota_bytes.saturating_sub(self.usage.get_charged_bytes());
         if requested_bytes > available_bytes {
             return Err(Error::QuotaExceeded {
                 requested_bytes,
                 available_bytes,
             });
         }
-        let available_bytes = free_bytes.saturating_sub(self.charged_bytes - self.granted_bytes);
-        if requested_bytes > available_bytes {
-            return Err(Error::StagingFull {
+        let new_total = self.usage.replace_part(old, new);
+        if new_total.tree_node_count > node.tree_nodes.len() {
+            return Err(Error::QuotaExceeded {
                 requested_bytes,
-                available_bytes,
+                available_bytes: 0,
             });
         }
+        for file_system in file_systems {
+            let max_bytes = self.usage.get_max_bytes(file_system);
+            let requested_bytes = (new_total.get_max_bytes(file_system)).saturating_sub(max_bytes);
+            // `fallocate` reserves nothing on ZFS, so a granted block may be free (S3).
+            let granted_bytes = file_system.sum_bytes(&self.usage.granted_bytes);
+            let owed_bytes = max_bytes - file_system.occupied_bytes.min(granted_bytes);
+            let available_bytes = file_system.free_bytes.saturating_sub(owed_bytes);
+            if requested_bytes > available_bytes {
+                return Err(Error::StagingFull {
+                    requested_bytes,
+                    available_bytes,
+                });
+            }
+        }
         Ok(())
+    }
+
+    /// Skips generations until the next one, which selects the directory of each segment, has room
+    /// for a build of `declared_bytes`. Fails if none has.
+    pub fn select_generation(
+        &self,
+        node: &Node,
+        declared_bytes: u64,
+        file_systems: &[FileSystem],
+    ) -> Result<()> {
+        let directory_count = node.segments.directories.len();
+        let try_generation = |skipped_count| {
+            let last_generation = node.header.last_generation.load(SeqCst) + skipped_count;
+            let generation = Generation(last_generation + 1);
+            let usage = Usage::compute(
+                &node.segments,
+                generation,
+                declared_bytes,
+                [0; FORK_COUNT],
+                &[],
+            );
+            self.check_available(node, [&Usage::new(directory_count), &usage], file_systems)
+                .map(|()| node.header.last_generation.store(last_generation, SeqCst))
+        };
+        try_generation(0).or_else(|error| {
+            let result = (1..directory_count as u64).find_map(|count| try_generation(count).ok());
+            result.ok_or(error)
+        })
     }
 
     /// Charges `declared_bytes`, which the caller has checked. It is `None` for a local-only relation.
     pub fn open_account(&mut self, node: &Node, relation: RelationId, declared_bytes: Option<u64>) {
         let account = Account {
+            generation: relation.generation,
             is_build: declared_bytes.is_some(),
             is_cleanup_awaited: false,
-            declared_bytes: declared_bytes.unwrap_or(0),
+            declared_bytes: 0,
             granted_counts: [0; FORK_COUNT],
             peak_counts: [0; FORK_COUNT],
-            deleted_bytes: 0,
+            deleted_bytes: vec![0; node.segments.directories.len()],
             tree_nodes: Vec::new(),
         };
         self.accounts.insert(relation, account);
-        self.charged_bytes += declared_bytes.unwrap_or(0);
-        self.publish_gauges(node);
+        let declared_bytes = declared_bytes.unwrap_or(0);
+        self.declaration_count += u64::from(declared_bytes > 0);
+        self.update_account(node, relation, |account| {
+            account.declared_bytes = declared_bytes
+        });
+    }
+
+    /// Applies `update`, and adjusts the totals. A deleted relation has been refunded in full.
+    fn update_account(
+        &mut self,
+        node: &Node,
+        relation: RelationId,
+        update: impl FnOnce(&mut Account),
+    ) {
+        if let Some(account) = self.accounts.get_mut(&relation) {
+            let old_usage = account.get_usage(node);
+            update(account);
+            self.usage = (self.usage).replace_part(&old_usage, &account.get_usage(node));
+            self.publish_gauges(node);
+        }
     }
 
     pub fn has_account(&self, relation: RelationId) -> bool {
         self.accounts.contains_key(&relation)
     }
 
-    /// Returns the space that builds have declared and not yet been granted.
-    pub fn get_ungranted_bytes(&self) -> u64 {
-        self.charged_bytes - self.granted_bytes
+    /// Returns the usage without the granted blocks that have been allocated.
+    pub fn get_unallocated_usage(&mut self, node: &Node) -> Usage {
+        let mut usage = self.usage.clone();
+        usage.granted_bytes.fill(0);
+        self.allocating_relations.retain(|&relation| {
+            let (Some(account), Ok((index, _))) =
+                (self.accounts.get(&relation), node.find_live(relation))
+            else {
+                return false;
+            };
+            let entry = node.catalog.get_entry(index);
+            let allocated_counts =
+                (entry.allocated_block_counts.each_ref()).map(|count| count.load(SeqCst));
+            let [granted, allocated] = [account.granted_counts, allocated_counts].map(|counts| {
+                Usage::compute(&node.segments, relation.generation, 0, counts, &[]).granted_bytes
+            });
+            for (index, bytes) in usage.granted_bytes.iter_mut().enumerate() {
+                *bytes += granted[index].saturating_sub(allocated[index]);
+            }
+            granted != allocated && entry.state.load() != State::Permanent
+        });
+        usage
     }
 
     /// Returns the number of blocks of `fork` that may have a segment file.
@@ -185,14 +273,25 @@ impl StagingSpace {
         entry: &CatalogEntry,
         fork: Fork,
         block_count: u32,
-        free_bytes: u64,
-    ) -> Result<()> {
-        let relation = entry.get_relation();
-        let old_count = self.accounts[&relation].granted_counts[usize::from(fork.0)];
+        file_systems: &[FileSystem],
+    ) -> Result<GrantOutcome> {
+        let (relation, fork_index) = (entry.get_relation(), usize::from(fork.0));
+        let old_count = self.accounts[&relation].granted_counts[fork_index];
         if block_count <= old_count {
-            return Ok(());
+            return Ok(GrantOutcome::Granted);
         }
-        let new_count = self.choose_grant(node, entry, fork, old_count..block_count, free_bytes)?;
+        let new_count =
+            match self.choose_grant(node, entry, fork, old_count..block_count, file_systems) {
+                Ok(new_count) => new_count,
+                Err(error) => {
+                    let holder = self.find_surplus(entry, fork, block_count);
+                    return holder.map(GrantOutcome::HeldBy).ok_or(error);
+                }
+            };
+        self.update_account(node, relation, |account| {
+            account.granted_counts[fork_index] = new_count;
+            account.peak_counts[fork_index] = new_count.max(account.peak_counts[fork_index]);
+        });
         let account = self
             .accounts
             .get_mut(&relation)
@@ -207,20 +306,19 @@ impl StagingSpace {
                     .tree_nodes
                     .push_mut(index.expect("choose_grant counted the free nodes"))
             });
-        self.charged_bytes -= account.get_charged_bytes();
-        account.granted_counts[usize::from(fork.0)] = new_count;
-        self.charged_bytes += account.get_charged_bytes();
-        let peak_count = &mut account.peak_counts[usize::from(fork.0)];
-        *peak_count = new_count.max(*peak_count);
-        entry.granted_block_counts[usize::from(fork.0)].store(new_count, SeqCst);
-        self.granted_bytes += convert_to_bytes(new_count - old_count);
-        if account.get_granted_bytes() >= MIN_WRITEBACK_BYTES {
+        entry.granted_block_counts[fork_index].store(new_count, SeqCst);
+        self.allocating_relations.insert(relation);
+        let granted_bytes: u64 = account
+            .granted_counts
+            .into_iter()
+            .map(convert_to_bytes)
+            .sum();
+        if granted_bytes >= MIN_WRITEBACK_BYTES {
             self.last_writeback_times
                 .entry(relation)
                 .or_insert_with(Instant::now);
         }
-        self.publish_gauges(node);
-        Ok(())
+        Ok(GrantOutcome::Granted)
     }
 
     /// Returns the end of `requested`, with a surplus if there is space for it.
@@ -230,56 +328,50 @@ impl StagingSpace {
         entry: &CatalogEntry,
         fork: Fork,
         requested: Range<u32>,
-        free_bytes: u64,
+        file_systems: &[FileSystem],
     ) -> Result<u32> {
         let account = &self.accounts[&entry.get_relation()];
-        let reserved_bytes = account.get_charged_bytes() - account.get_granted_bytes();
-        let count_extra_bytes =
-            |end: u32| convert_to_bytes(end - requested.start).saturating_sub(reserved_bytes);
+        let usage = account.get_usage(node);
+        let count_extra_bytes = |end: u32| {
+            convert_to_bytes(end - requested.start).saturating_sub(usage.ungranted_bytes)
+        };
         let free_node_count = self.recycled_tree_nodes.len() + self.untouched_tree_nodes.len();
-        let has_tree_nodes =
-            |end| count_tree_nodes(end) - count_tree_nodes(requested.start) <= free_node_count;
+        let check_grant = |end| {
+            let mut granted_counts = account.granted_counts;
+            granted_counts[usize::from(fork.0)] = end;
+            let new_usage = account.compute_usage(node, granted_counts);
+            self.check_available(node, [&usage, &new_usage], file_systems)?;
+            if count_tree_nodes(end) - count_tree_nodes(requested.start) > free_node_count {
+                return Err(Error::QuotaExceeded {
+                    requested_bytes: convert_to_bytes(end - requested.start),
+                    available_bytes: 0,
+                });
+            }
+            Ok(end)
+        };
 
-        let requested_bytes = count_extra_bytes(requested.end);
         // Local-only relations that a host recreates at their former sizes must fit again.
         let mut padded_end = if requested.start == 0 && !account.is_build {
             requested.end
         } else {
             add_surplus(node, entry, requested.end)
         };
-        if requested_bytes == 0 {
+        if count_extra_bytes(requested.end) == 0 {
             padded_end -= count_extra_bytes(padded_end).div_ceil(convert_to_bytes(1_u32)) as u32;
         }
-        if has_tree_nodes(padded_end)
-            && self
-                .check_available(node, count_extra_bytes(padded_end), free_bytes)
-                .is_ok()
-        {
-            return Ok(padded_end);
-        }
-        // S3: the surplus of another fork must not fail a build that is within its reservation.
-        let get_needed_count = |other| {
-            if other == fork {
-                requested.end
-            } else {
-                entry.get_size(other).unwrap_or(0)
-            }
-        };
-        let needed_bytes: u64 = Fork::ALL
-            .into_iter()
-            .map(get_needed_count)
-            .map(convert_to_bytes)
-            .sum();
-        if needed_bytes > account.declared_bytes {
-            self.check_available(node, requested_bytes, free_bytes)?;
-        }
-        if !has_tree_nodes(requested.end) {
-            return Err(Error::QuotaExceeded {
-                requested_bytes,
-                available_bytes: 0,
-            });
-        }
-        Ok(requested.end)
+        check_grant(padded_end).or_else(|_| check_grant(requested.end))
+    }
+
+    /// Returns another fork with a surplus, if the relation stays within its declared size when
+    /// `fork` has `block_count` blocks.
+    fn find_surplus(&self, entry: &CatalogEntry, fork: Fork, block_count: u32) -> Option<Fork> {
+        let account = &self.accounts[&entry.get_relation()];
+        let mut needed_counts = entry.get_fork_sizes().map(Option::unwrap_or_default);
+        needed_counts[usize::from(fork.0)] = block_count;
+        let needed_bytes: u64 = needed_counts.into_iter().map(convert_to_bytes).sum();
+        let index =
+            (0..FORK_COUNT).find(|&index| account.granted_counts[index] > needed_counts[index])?;
+        (needed_bytes <= account.declared_bytes).then_some(Fork::ALL[index])
     }
 
     /// Returns `false` if `relation` is already shrinking.
@@ -314,14 +406,9 @@ impl StagingSpace {
     ) {
         self.shrinking_relations.remove(&relation);
         self.recycle_tree_nodes(tree_nodes);
-        // A relation that was deleted meanwhile has been refunded in full.
-        if let Some(account) = self.accounts.get_mut(&relation) {
-            self.charged_bytes -= account.get_charged_bytes();
-            account.granted_counts[usize::from(fork.0)] -= freed_block_count;
-            self.charged_bytes += account.get_charged_bytes();
-            self.granted_bytes -= convert_to_bytes(freed_block_count);
-            self.publish_gauges(node);
-        }
+        self.update_account(node, relation, |account| {
+            account.granted_counts[usize::from(fork.0)] -= freed_block_count
+        });
     }
 
     /// Returns the relations that are large enough for write-back, each with whether `interval` has
@@ -385,16 +472,14 @@ impl StagingSpace {
         if self.is_shrinking(relation) {
             return;
         }
-        let account = (self.accounts.get_mut(&relation)).expect("a relation is deleted once");
-        let granted_end =
-            (segment.blocks.end).min(account.granted_counts[usize::from(segment.fork.0)]);
-        let freed_bytes = convert_to_bytes(granted_end.saturating_sub(segment.blocks.start));
-        self.charged_bytes -= account.get_charged_bytes();
-        account.declared_bytes = 0;
-        account.deleted_bytes += freed_bytes;
-        self.charged_bytes += account.get_charged_bytes();
-        self.granted_bytes -= freed_bytes;
-        self.publish_gauges(node);
+        let index = (node.segments).get_directory_index(relation.generation, segment.segment.0);
+        self.update_account(node, relation, |account| {
+            let granted_end =
+                (segment.blocks.end).min(account.granted_counts[usize::from(segment.fork.0)]);
+            account.declared_bytes = 0;
+            account.deleted_bytes[index] +=
+                convert_to_bytes(granted_end.saturating_sub(segment.blocks.start));
+        });
     }
 
     /// Refunds the remaining space of a deleted relation.
@@ -405,15 +490,18 @@ impl StagingSpace {
             .expect("a relation is deleted once");
         // A paced deletion can outlast the age at which the kernel flushes the remaining files.
         self.last_writeback_times.remove(&relation);
-        self.charged_bytes -= account.get_charged_bytes();
-        self.granted_bytes -= account.get_granted_bytes();
+        self.allocating_relations.remove(&relation);
+        let no_usage = Usage::new(node.segments.directories.len());
+        self.usage = (self.usage).replace_part(&account.get_usage(node), &no_usage);
         self.pending_deletion_count -= 1;
         self.publish_gauges(node);
     }
 
     fn publish_gauges(&self, node: &Node) {
-        node.statistics
-            .set_gauge(Statistic::StagingReservedBytes, self.charged_bytes);
+        node.statistics.set_gauge(
+            Statistic::StagingReservedBytes,
+            self.usage.get_charged_bytes(),
+        );
         node.statistics
             .set_gauge(Statistic::PendingDeletions, self.pending_deletion_count);
     }

@@ -8,3 +8,4 @@ pub(crate) mod handles;
 pub(crate) mod io;
 pub(crate) mod page_table;
 pub(crate) mod segment;
+pub(crate) mod usage;

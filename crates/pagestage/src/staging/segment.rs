@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
+use pagestage_proto::{Fork, Generation, PAGE_SIZE, RelationId};
 
 use crate::{MAX_BLOCK_COUNT, NodeConfig};
 
@@ -77,8 +77,11 @@ impl SegmentLayout {
     }
 
     pub fn get_directory(&self, relation: RelationId, run: &Run) -> &Path {
-        let position = relation.generation.0 + u64::from(run.segment.0);
-        &self.directories[(position % self.directories.len() as u64) as usize]
+        &self.directories[self.get_directory_index(relation.generation, run.segment.0)]
+    }
+
+    pub fn get_directory_index(&self, generation: Generation, segment: u32) -> usize {
+        ((generation.0 + u64::from(segment)) % self.directories.len() as u64) as usize
     }
 
     /// Splits `blocks` at segment boundaries and after `max_blocks` blocks.

@@ -196,10 +196,7 @@ fn limit_leaves_half_of_the_free_space_and_what_builds_have_declared() {
         ..BuildOptions::default()
     };
     let _build = node.manager.begin_build(NUMBER, options).unwrap();
-    wait_until(|| match get_limit_percent() {
-        ..25 => Ok(()),
-        percent => Err(percent),
-    });
+    assert!(get_limit_percent() < 25);
 }
 
 #[test]

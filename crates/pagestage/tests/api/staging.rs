@@ -216,3 +216,105 @@ fn local_only_relations_that_are_created_at_their_size_can_fill_the_quota() {
         node.manager.zero_extend(relation, MAIN, 5).unwrap();
     }
 }
+
+fn begin_declared_build(node: &TestNode, number: u64, size: ByteSize) -> Result<Build> {
+    let options = BuildOptions {
+        declared_bytes: size.0,
+        ..Default::default()
+    };
+    node.manager.begin_build(RelationNumber(number), options)
+}
+
+#[test]
+fn build_with_several_forks_reaches_its_declared_size_within_the_quota() {
+    let quota = convert_to_size(400);
+    let node = TestNode::start(|config| {
+        (config.staging.quota, config.staging.segment_size) = (quota, quota)
+    });
+    let build = begin_declared_build(&node, 7, quota).unwrap();
+    let relation = build.relation();
+    node.manager.zero_extend(relation, MAIN, 50).unwrap();
+    write_pages(&node.manager, relation, 0..50, 1).unwrap();
+    for block_count in [60, 100] {
+        for fork in Fork::ALL.into_iter().rev() {
+            node.manager
+                .zero_extend(relation, fork, block_count)
+                .unwrap();
+            assert!(measure_staged_bytes(&node) <= quota.0);
+            assert_eq!(
+                node.manager.get_statistics().staging_reserved_bytes,
+                quota.0
+            );
+        }
+    }
+    assert_error!(
+        node.manager.zero_extend(relation, MAIN, 101),
+        Error::QuotaExceeded { .. }
+    );
+    assert_eq!(build.finish(|_| Ok(())).unwrap().page_count, 400);
+    assert_eq!(
+        node.read_published(NUMBER, MAIN),
+        Some([[1; 50], [0; 50]].concat())
+    );
+    node.assert_cleaned_up(relation);
+}
+
+#[test]
+fn small_forks_leave_the_page_table_nodes_of_a_declared_size() {
+    let node = TestNode::start(|config| {
+        config.staging.quota = convert_to_size(2048 + 31 * 4);
+        config.staging.segment_size = ByteSize::gib(1);
+        (config.limits.max_relations, config.limits.max_builds) = (32, 1);
+    });
+    let build = begin_declared_build(&node, 100, convert_to_size(2048)).unwrap();
+    for number in (0..31).map(RelationNumber) {
+        let relation = node
+            .manager
+            .create(number, RelationKind::LocalOnly)
+            .unwrap();
+        for fork in Fork::ALL {
+            let result = node.manager.zero_extend(relation, fork, 1);
+            assert!(matches!(result, Ok(()) | Err(Error::QuotaExceeded { .. })));
+        }
+    }
+    node.manager
+        .zero_extend(build.relation(), MAIN, 2048)
+        .unwrap();
+}
+
+#[test]
+fn build_is_admitted_only_to_a_file_system_that_has_its_declared_size() {
+    let mut directories = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(|parent| {
+        let usage = rustix::fs::statvfs(parent).unwrap();
+        (
+            usage.f_bavail * usage.f_frsize,
+            tempfile::tempdir_in(parent).unwrap(),
+        )
+    });
+    directories.sort_by_key(|(free_bytes, _)| *free_bytes);
+    let (least_free_bytes, small_directory) = (directories[0].0, directories[0].1.path());
+    // The build has one segment, which does not fit on the smaller file system. Large sizes tolerate
+    // other programs that use it.
+    let declared_size = convert_to_size(least_free_bytes / 2 * 3 / PAGE_SIZE as u64);
+    let node = TestNode::start(|config| {
+        config.staging.directories = Vec::from_iter(
+            directories
+                .iter()
+                .map(|(_, directory)| directory.path().into()),
+        );
+        (config.staging.quota, config.staging.segment_size) = (declared_size, declared_size);
+    });
+    for _ in &directories {
+        match begin_declared_build(&node, 7, declared_size) {
+            Ok(build) => {
+                let relation = build.relation();
+                node.manager.zero_extend(relation, MAIN, 1).unwrap();
+                assert!(!node.list_staged_files()[0].starts_with(small_directory));
+                build.abort().unwrap();
+                node.assert_cleaned_up(relation);
+            }
+            Err(Error::StagingFull { .. }) => assert!(directories[1].0 < 2 * least_free_bytes),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}

@@ -150,6 +150,105 @@ fn store_is_readable_after_segment_handles_took_every_descriptor() {
     assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![3; 200]));
 }
 
+/// Returns whether the build is shown as paused once its node has the control.
+fn set_paused(node: &TestNode, build: BuildId, is_paused: bool) -> bool {
+    use pagestage_proto::BuildControl::{SetPaused, SetPriority};
+    let mut client = pagestage_client::StoreClient::new(&node.config.store).unwrap();
+    client.control_build(build, SetPaused(is_paused)).unwrap();
+    // The priority is shown at once, and arrives with or after the pause.
+    let mut is_shown_paused = false;
+    for priority in [2, 3].into_iter().filter(|_| is_paused) {
+        client.control_build(build, SetPriority(priority)).unwrap();
+        is_shown_paused = wait_until(|| match node.attach().list_builds().unwrap().remove(0) {
+            progress if progress.priority == priority => Ok(progress.is_paused),
+            progress => Err(progress),
+        });
+    }
+    is_shown_paused
+}
+
+fn wait_until_paused(node: &TestNode) {
+    wait_until(|| match node.attach().list_builds().unwrap().remove(0) {
+        progress if progress.is_paused => Ok(()),
+        progress => Err(progress),
+    })
+}
+
+#[test]
+fn publish_is_not_shown_as_paused_once_it_will_commit() {
+    let faults = Faults::acquire();
+    for mode in BOTH_MODES {
+        for point in [
+            "manager.finish.before_fence",
+            "manager.finish.fence_released",
+        ] {
+            let node = TestNode::start(|config| config.publish.mode = mode);
+            let build = node.stage_build(NUMBER, 0);
+            let build_id = build.id();
+            node.manager.flush_log().unwrap();
+            let submission = faults.arm_once("log.writer.before_submit", Action::Pause);
+            let finisher = faults.run_until(point, || build.finish(|_| Ok(())));
+            assert!(!set_paused(&node, build_id, true), "{mode:?} at {point}");
+            drop(submission);
+            finisher.run_to_end().unwrap();
+        }
+    }
+}
+
+#[test]
+fn publish_is_not_shown_as_paused_while_its_pages_are_in_the_log() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.publish.mode = PublishMode::Fenced);
+    let build = node.stage_build(NUMBER, 100);
+    let (relation, build_id) = (build.relation(), build.id());
+    node.manager.flush_log().unwrap();
+    let submission = faults.arm_once("log.writer.before_submit", Action::Pause);
+    let finisher = faults.run_until("manager.finish.batch_logged", || build.finish(|_| Ok(())));
+    set_paused(&node, build_id, true);
+    drop(finisher.fault);
+    // The write returns once the publisher has released the fence.
+    write_pages(&node.attach(), relation, 0..1, 2).unwrap();
+    assert!(!set_paused(&node, build_id, true));
+    drop(submission);
+    wait_until_paused(&node);
+    set_paused(&node, build_id, false);
+    finisher.thread.join().unwrap().unwrap();
+}
+
+#[test]
+fn pause_releases_the_fence_of_a_publish_that_waits_for_credit() {
+    let _faults = Faults::acquire();
+    let cluster = TestCluster::start_with_config(1, |config| {
+        config.pacing.max_rate = Some(convert_to_size(1));
+    });
+    let node = TestNode::start_with_cluster(cluster, |config| {
+        config.publish.mode = PublishMode::Fenced;
+        config.staging.segment_size = convert_to_size(4096);
+    });
+    let (build, evictor) = (node.stage_build(NUMBER, 4096), node.attach());
+    let (relation, build_id) = (build.relation(), build.id());
+    let finisher = thread::spawn(|| build.finish(|_| Ok(())));
+    wait_until(
+        || match node.attach().list_builds().unwrap().remove(0).wait_reason {
+            Some(pagestage_proto::WaitReason::Credits) => Ok(()),
+            reason => Err(reason),
+        },
+    );
+    set_paused(&node, build_id, true);
+    wait_until_paused(&node);
+    let eviction = thread::spawn(move || write_pages(&evictor, relation, 0..1, 2));
+    wait_until(|| {
+        eviction
+            .is_finished()
+            .then_some(())
+            .ok_or("the fence is held")
+    });
+    eviction.join().unwrap().unwrap();
+    let mut client = pagestage_client::StoreClient::new(&node.config.store).unwrap();
+    (client.control_build(build_id, pagestage_proto::BuildControl::Abort)).unwrap();
+    finisher.join().unwrap().unwrap_err();
+}
+
 #[test]
 fn pause_during_a_fenced_pass_admits_evictions_and_loses_none() {
     let faults = Faults::acquire();
@@ -157,19 +256,10 @@ fn pause_during_a_fenced_pass_admits_evictions_and_loses_none() {
     let (build, evictor) = (node.stage_build(NUMBER, 100), node.attach());
     let (relation, build_id) = (build.relation(), build.id());
     node.manager.flush_log().unwrap();
-    let mut client = pagestage_client::StoreClient::new(&node.config.store).unwrap();
-    let mut set_paused = |is_paused| {
-        wait_until(|| {
-            let control = pagestage_proto::BuildControl::SetPaused(is_paused);
-            let builds = node.attach().list_builds().unwrap();
-            (builds.iter().all(|build| build.is_paused == is_paused))
-                .then_some(())
-                .ok_or_else(|| client.control_build(build_id, control))
-        })
-    };
     let finisher = faults.run_until("manager.finish.batch_logged", || build.finish(|_| Ok(())));
-    set_paused(true);
+    assert!(!set_paused(&node, build_id, true), "the fence is held");
     drop(finisher.fault);
+    wait_until_paused(&node);
 
     // Some of these pages are already logged, and the others are not.
     let eviction = thread::spawn(move || write_pages(&evictor, relation, 0..100, 2));
@@ -181,7 +271,7 @@ fn pause_during_a_fenced_pass_admits_evictions_and_loses_none() {
     });
     eviction.join().unwrap().unwrap();
     assert_eq!(node.read_published(NUMBER, MAIN), None);
-    set_paused(false);
+    set_paused(&node, build_id, false);
     finisher.thread.join().unwrap().unwrap();
     assert_eq!(node.read_published(NUMBER, MAIN).unwrap(), [2; 100]);
 }

@@ -134,3 +134,29 @@ fn blocked_or_failing_name_lookup_delays_no_read_and_no_stop() {
         wait_for_thread(thread::spawn(|| service.shutdown())).unwrap();
     }
 }
+
+#[test]
+fn page_cache_leaves_the_space_of_a_grant_that_is_not_allocated_yet() {
+    let faults = Faults::acquire();
+    let _no_fallocate = disable_fallocate(&faults);
+    let usage = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
+    let free_bytes = usage.f_bavail * usage.f_frsize;
+    let node = TestNode::start(|config| {
+        config.page_cache.max_size = ByteSize(free_bytes);
+        config.staging.quota = ByteSize(free_bytes);
+        config.staging.segment_size = ByteSize::gib(1);
+    });
+    let relation = (node.manager.create(NUMBER, RelationKind::LocalOnly)).unwrap();
+    let (extender, block_count) = (node.attach(), free_bytes / 4 * 3 / PAGE_SIZE as u64);
+    let extension = faults.run_until("manager.extend.granted", move || {
+        extender.zero_extend(relation, MAIN, block_count as u32)
+    });
+    // The margin tolerates other programs that use the same disk.
+    wait_until(
+        || match node.manager.get_statistics().page_cache_limit_bytes {
+            limit_bytes if limit_bytes < free_bytes / 4 => Ok(()),
+            limit_bytes => Err(limit_bytes),
+        },
+    );
+    extension.run_to_end().unwrap();
+}
