@@ -4,7 +4,7 @@
 //! build) runs in the service. A query process that is killed or paused therefore never leaves one
 //! half done and never holds a node-wide lock (F6). Reads and writes do not come this way.
 
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use pagestage_proto::{BuildId, BuildProgress, Fork, RelationId, RelationNumber};
@@ -55,6 +55,13 @@ pub(crate) enum Request {
     AwaitCleanup(RelationId),
 }
 
+impl Request {
+    /// Returns whether the request ends a participation in a build. Its caller never repeats it.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::ReleaseBuild(_) | Self::LeaveBuild { .. })
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
     Done,
@@ -84,8 +91,8 @@ impl Response {
 
 shared_struct! {
     pub(crate) struct MailboxHeader {
-        /// The `ProcessId` of a caller whose request is unanswered, or zero.
-        caller: AtomicU32,
+        /// The `ProcessId` of a caller whose request is unanswered, or zero. It includes [`TAKEN_FLAG`].
+        caller: AtomicU64,
         is_cancelled: AtomicU32,
         /// Whether the handler is between its check that the caller lives and the end of a change.
         is_applying: AtomicU32,
@@ -96,7 +103,10 @@ shared_struct! {
     }
 }
 
-const _: () = assert!(size_of::<MailboxHeader>() == 24);
+const _: () = assert!(size_of::<MailboxHeader>() == 32);
+
+/// Set once a handler may have read the request, which then cannot be withdrawn.
+const TAKEN_FLAG: u64 = 1 << 32;
 
 /// One mailbox per process slot.
 pub(crate) struct Mailboxes {
@@ -172,7 +182,7 @@ impl<'a> Mailbox<'a> {
     pub fn send_request(self, caller: ProcessId, request: &Request) {
         self.write_message(&pagestage_proto::encode(request));
         self.header.is_cancelled.store(0, SeqCst);
-        self.header.caller.store(caller.to_bits(), SeqCst);
+        self.header.caller.store(caller.to_bits().into(), SeqCst);
         self.header.changed.notify_all();
         if self.needs_handler() {
             self.table.handler_needed.notify_all();
@@ -187,6 +197,13 @@ impl<'a> Mailbox<'a> {
         is_answered.then(|| self.read_message()?)
     }
 
+    /// Removes the request of `caller` unless a handler has taken it, and returns whether it did.
+    pub fn try_withdraw_request(self, caller: ProcessId) -> bool {
+        (self.header.caller)
+            .compare_exchange(caller.to_bits().into(), 0, SeqCst, SeqCst)
+            .is_ok()
+    }
+
     /// Asks the handler to give up if it is still waiting. It answers either way.
     pub fn cancel_request(self) {
         self.header.is_cancelled.store(1, SeqCst);
@@ -198,7 +215,7 @@ impl<'a> Mailbox<'a> {
 
     /// Returns the process whose request is unanswered.
     pub fn get_caller(self) -> Option<ProcessId> {
-        ProcessId::from_bits(self.header.caller.load(SeqCst))
+        ProcessId::from_bits(self.header.caller.load(SeqCst) as u32)
     }
 
     pub fn needs_handler(self) -> bool {
@@ -221,8 +238,12 @@ impl<'a> Mailbox<'a> {
         self.header
             .changed
             .wait_until(timeout, || self.get_caller().is_some() || is_stopped());
-        self.get_caller()
-            .map(|caller| (caller, self.read_message()))
+        let take_request = |bits| (bits != 0).then_some(bits | TAKEN_FLAG);
+        let bits = (self.header.caller).fetch_update(SeqCst, SeqCst, take_request);
+        Some((
+            ProcessId::from_bits(bits.ok()? as u32)?,
+            self.read_message(),
+        ))
     }
 
     pub fn send_response(self, response: &Result<Response>) {

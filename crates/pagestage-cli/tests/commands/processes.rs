@@ -159,3 +159,32 @@ fn nodes_serve_although_standard_error_fails() {
     cluster.import_pages(7, &pages);
     cluster.assert_contents(7, &pages);
 }
+
+#[test]
+fn interrupt_withdraws_a_request_to_a_paused_service() {
+    let cluster = TestCluster::start_with(|_| {});
+    let (node, number) = (Node::Compute(0), pagestage_proto::RelationNumber(1));
+    let attachment = pagestage_compute::attach(cluster.get_node_directory(node)).unwrap();
+    let manager = attachment.storage();
+    assert_eq!(manager.lookup_relation(number), Ok(None));
+    cluster.pause_node(node).unwrap();
+    let task_directory = format!("/proc/{}/task", cluster.get_pid(node).unwrap());
+    wait_until("every thread of the service has stopped", || {
+        std::fs::read_dir(&task_directory).unwrap().all(|task| {
+            std::fs::read_to_string(task.unwrap().path().join("stat"))
+                .is_ok_and(|status| status.contains(") T "))
+        })
+    });
+    manager.set_interrupt_callback(|| true);
+    let caller = manager.clone();
+    let call =
+        std::thread::spawn(move || caller.create(number, pagestage::RelationKind::Permanent));
+    wait_until("the call returns", || call.is_finished());
+    assert_eq!(call.join().unwrap(), Err(pagestage::Error::Interrupted));
+
+    cluster.resume_node(node).unwrap();
+    manager.set_interrupt_callback(|| false);
+    manager
+        .create(number, pagestage::RelationKind::Permanent)
+        .unwrap();
+}

@@ -288,7 +288,7 @@ impl Attachment {
         )
     }
 
-    /// An interrupted request is either executed or refused, never abandoned.
+    /// An interrupted request is executed, refused or withdrawn, never abandoned.
     fn call_service(&self, request: Request) -> Result<Response> {
         self.wait_for_admission()?;
         let _lock = self.mailbox_lock.lock();
@@ -305,7 +305,12 @@ impl Attachment {
                 return self.confirm_result(response, |_| false);
             }
             match self.check_wait() {
-                Err(Error::Interrupted) => mailbox.cancel_request(),
+                Err(Error::Interrupted) => {
+                    if !request.is_final() && mailbox.try_withdraw_request(self.process.id()) {
+                        return Err(Error::Interrupted);
+                    }
+                    mailbox.cancel_request()
+                }
                 result => result?,
             }
         }
