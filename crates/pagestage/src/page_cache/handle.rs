@@ -99,6 +99,7 @@ impl CacheHandle {
                 &run,
                 &mut pages[run.get_indexes(first_block)],
                 &mut missing,
+                self.cache.queue.has_writer(),
             );
         }
         let miss_count = missing.as_ref().map_or(0, Range::len);
@@ -161,6 +162,7 @@ impl CacheHandle {
     }
 
     /// Reads the cached pages of `run` with one system call, and adds the others to `missing`.
+    /// With `may_be_queued`, an image that does not match is read again after its queued write.
     #[inline]
     fn read_cached_pages(
         &self,
@@ -168,7 +170,9 @@ impl CacheHandle {
         run: &Run,
         pages: &mut [&mut Page],
         missing: &mut Option<Range<u32>>,
+        may_be_queued: bool,
     ) {
+        let previously_missing = missing.clone();
         let mut words = ArrayVec::<u64, MAX_RUN_BLOCKS>::new();
         let mut slots = ArrayVec::<_, { MAX_RUN_BLOCKS / CHUNK_PAGES as usize + 1 }>::new();
         let mut stored_blocks = None;
@@ -198,6 +202,11 @@ impl CacheHandle {
                     page.fill(0);
                 } else if !(has_hash(word) && is_read && key.encode_hash(hash_page(page)) == word) {
                     if let Some(slot) = slot.filter(|_| has_hash(word)) {
+                        if may_be_queued {
+                            self.cache.queue.wait_for_pages(fork, &run.blocks);
+                            *missing = previously_missing;
+                            return self.read_cached_pages(fork, run, pages, missing, false);
+                        }
                         self.discard_page(slot, block, word);
                     }
                     extend_span(missing, block);
@@ -234,15 +243,13 @@ impl CacheHandle {
     }
 
     fn store_pages(&self, fill: &Fill, pages: &[impl Deref<Target = Page>], origin: Origin) {
-        let is_queued = origin == Origin::Miss
-            && self.cache.queue.has_writer()
-            && self.is_missing_often(pages.len());
+        let (queue, has_writer) = (&self.cache.queue, self.cache.queue.has_writer());
+        let is_queued = origin == Origin::Miss && has_writer && self.is_missing_often(pages.len());
         for (key, blocks) in split_into_chunks(fill.fork, fill.blocks.clone()) {
             let admission = self.cache.admit_pages(key, blocks.clone(), origin);
             let pages = &pages[(blocks.start - fill.blocks.start) as usize..][..blocks.len()];
             let pages = ChunkPages::from_iter(pages.iter().map(|page| &**page));
             if admission == Admission::Admitted && is_queued {
-                let queue = &self.cache.queue;
                 // Behind a full queue, a first miss is not worth a wait for the disk.
                 if queue.try_push(self.slot_index, fill, blocks.start, &pages)
                     || !self.cache.record_miss(key.fork, blocks.clone())
@@ -251,12 +258,16 @@ impl CacheHandle {
                 }
             }
             if admission != Admission::Refused {
-                self.store_images(fill, key, blocks, &pages, admission);
+                let write_run = |run: &Run, pages: &[&Page]| match has_writer {
+                    true => queue.push_images(self.slot_index, fill, run.blocks.start, pages),
+                    false => self.write_run(fill.fork, run, pages),
+                };
+                self.store_images(fill, key, blocks, &pages, admission, write_run);
             }
         }
     }
 
-    /// Records a fill, and returns whether the previous one was so recent that writing the pages in
+    /// Records a fill, and returns whether the previous one was so recent that indexing the pages in
     /// this process would slow it noticeably.
     fn is_missing_often(&self, page_count: usize) -> bool {
         let now = Instant::now();
@@ -273,7 +284,34 @@ impl CacheHandle {
                 .cache
                 .admit_pages(key, blocks.clone(), Origin::Background);
             if admission != Admission::Refused {
-                self.store_images(fill, key, blocks, &ChunkPages::from_iter(pages), admission);
+                let pages = ChunkPages::from_iter(pages);
+                let write_run = |run: &Run, pages: &[&Page]| self.write_run(fill.fork, run, pages);
+                self.store_images(fill, key, blocks, &pages, admission, write_run);
+            }
+        }
+    }
+
+    /// `pages` are in one chunk, and entered the index when they were queued.
+    pub(super) fn write_queued_images(&self, fork: ForkId, first_block: u32, pages: &[Page]) {
+        let (cache, pages) = (&self.cache, ChunkPages::from_iter(pages));
+        for (key, blocks) in split_into_chunks(fork, first_block..first_block + pages.len() as u32)
+        {
+            let get_resident_mask = || {
+                let slot = cache.index.find_chunk(key)?;
+                Some(slot.select_pages(blocks.clone(), |word| word != EMPTY_WORD))
+            };
+            let mask = get_resident_mask().unwrap_or(0);
+            let mut runs = (key.iter_runs(mask)).flat_map(|run| self.split_blocks(fork, run));
+            let write_run =
+                |run: Run| self.write_run(fork, &run, &pages[run.get_indexes(first_block)]);
+            if runs.try_for_each(write_run).is_err() {
+                cache.record_error();
+            }
+            let resident_mask = get_resident_mask();
+            cache.restore_residency(key, mask & !resident_mask.unwrap_or(0));
+            // The search that followed a drop may have preceded the creation of the file.
+            if mask != 0 && resident_mask.is_none() {
+                cache.record_drop();
             }
         }
     }
@@ -285,6 +323,7 @@ impl CacheHandle {
         blocks: Range<u32>,
         pages: &[&Page],
         admission: Admission,
+        write_run: impl Fn(&Run, &[&Page]) -> io::Result<()>,
     ) {
         let (mut words, first_block) = (ChunkWords::default(), blocks.start);
         for (block, page) in blocks.clone().zip(pages) {
@@ -292,9 +331,7 @@ impl CacheHandle {
         }
         let write_images = |mask| {
             let mut runs = (key.iter_runs(mask)).flat_map(|run| self.split_blocks(key.fork, run));
-            runs.try_for_each(|run| {
-                self.write_run(key.fork, &run, &pages[run.get_indexes(first_block)])
-            })
+            runs.try_for_each(|run| write_run(&run, &pages[run.get_indexes(first_block)]))
         };
         let stored_mask = (self.cache).store_chunk(fill, key, blocks, &words, write_images);
         if admission == Admission::Protected

@@ -1,11 +1,16 @@
-//! Hands fetched pages to a thread of the service, which writes them to the files.
+//! Hands pages to a thread of the service, which writes them to the files.
 //!
-//! The first write of a page allocates memory and disk space, which can take as long as its fetch.
-//! A fill stays valid through any delay, so a process that misses often only copies its pages here.
+//! A write to a stalled file system cannot be interrupted, so no other process makes one (L1).
+//!
+//! - Usually the process runs the protocol itself, and queues only the images. A read that comes
+//!   before their write waits for it.
+//! - A fill stays valid through any delay, so a process that misses often queues its whole fill.
 
+use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage_fault::hit;
 use pagestage_proto::{Fork, Generation, PAGE_SIZE, Page, RelationId, RelationNumber};
@@ -13,6 +18,7 @@ use pagestage_shmem::{CacheAligned, Event, Layout, Region, Shared, SharedBytes, 
 
 use super::index::CHUNK_PAGES;
 use super::{CacheHandle, Fill, ForkId};
+use crate::backoff::Backoff;
 
 /// Entries of one chunk each: 8 MiB.
 const MAX_ENTRY_COUNT: u64 = 128;
@@ -24,6 +30,9 @@ const POLL_COUNT: u32 = 20;
 /// Bounds the time until an idle writer notices a stop.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// After a wait of this length for the writer, no process waits again until it has made progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
 const FREE: u32 = 0;
 const READY: u32 = 1;
 /// An entry that a process is copying to has this state plus the process's slot index.
@@ -32,6 +41,7 @@ const FIRST_OWNER: u32 = 2;
 shared_struct! {
     struct Header {
         has_writer: AtomicU32,
+        is_stalled: AtomicU32,
         next_position: AtomicU32,
         entry_ready: Event,
     }
@@ -44,6 +54,24 @@ shared_struct! {
         /// The start and the end of the fill's blocks, and of the part of them that is here.
         bounds: [AtomicU32; 4],
         version_sum: AtomicU64,
+        /// Whether the pages are in the index already, so that only their images remain to be written.
+        is_indexed: AtomicU32,
+    }
+}
+
+impl Entry {
+    fn load_fork(&self) -> ForkId {
+        let relation = RelationId {
+            number: RelationNumber(self.relation_number.load(Relaxed)),
+            generation: Generation(self.generation.load(Relaxed)),
+        };
+        let fork = Fork(self.fork.load(Relaxed) as u8);
+        ForkId { relation, fork }
+    }
+
+    /// Returns the blocks whose pages are here.
+    fn load_blocks(&self) -> Range<u32> {
+        self.bounds[2].load(Relaxed)..self.bounds[3].load(Relaxed)
     }
 }
 
@@ -82,11 +110,84 @@ impl FillQueue {
         first_block: u32,
         pages: &[&Page],
     ) -> bool {
-        let index = self.header.next_position.fetch_add(1, Relaxed) as usize % self.entries.len();
-        let (entry, owner) = (&self.entries[index], FIRST_OWNER + slot_index as u32);
-        if (entry.state.compare_exchange(FREE, owner, SeqCst, SeqCst)).is_err() {
-            return false;
+        let index = self.take_next_index();
+        let is_claimed = self.try_claim_entry(index, slot_index);
+        if is_claimed {
+            self.publish_entry(index, fill, first_block, pages, false);
         }
+        is_claimed
+    }
+
+    /// Queues the images of `pages`, which have tickets in the index. It waits for a full queue, and
+    /// fails if the writer is stalled.
+    pub fn push_images(
+        &self,
+        slot_index: usize,
+        fill: &Fill,
+        first_block: u32,
+        pages: &[&Page],
+    ) -> io::Result<()> {
+        // An entry of another process is skipped, because that process may be paused.
+        for _ in 0..self.entries.len() {
+            let index = self.take_next_index();
+            if !self.wait_for_writer(|| !self.is_ready(index)) {
+                break;
+            }
+            if self.try_claim_entry(index, slot_index) {
+                self.publish_entry(index, fill, first_block, pages, true);
+                return Ok(());
+            }
+        }
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    /// Waits until the queued pages among `blocks` are in their files, unless the writer is stalled.
+    pub fn wait_for_pages(&self, fork: ForkId, blocks: &Range<u32>) {
+        for (index, entry) in self.entries.iter().enumerate() {
+            self.wait_for_writer(|| {
+                let queued_blocks = entry.load_blocks();
+                !self.is_ready(index)
+                    || entry.load_fork() != fork
+                    || queued_blocks.end <= blocks.start
+                    || blocks.end <= queued_blocks.start
+            });
+        }
+    }
+
+    /// Returns whether `condition` holds, after a wait of at most [`STALL_TIMEOUT`].
+    fn wait_for_writer(&self, condition: impl Fn() -> bool) -> bool {
+        let (mut start_time, mut backoff) = (None, Backoff::default());
+        while !condition() {
+            if self.header.is_stalled.load(SeqCst) != 0 || !self.has_writer() {
+                return false;
+            }
+            if start_time.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT {
+                self.header.is_stalled.store(1, SeqCst);
+            }
+            backoff.wait();
+        }
+        true
+    }
+
+    fn take_next_index(&self) -> usize {
+        self.header.next_position.fetch_add(1, Relaxed) as usize % self.entries.len()
+    }
+
+    fn try_claim_entry(&self, index: usize, slot_index: usize) -> bool {
+        let (state, owner) = (&self.entries[index].state, FIRST_OWNER + slot_index as u32);
+        state.compare_exchange(FREE, owner, SeqCst, SeqCst).is_ok()
+    }
+
+    fn publish_entry(
+        &self,
+        index: usize,
+        fill: &Fill,
+        first_block: u32,
+        pages: &[&Page],
+        is_indexed: bool,
+    ) {
+        let entry = &self.entries[index];
+        entry.is_indexed.store(is_indexed.into(), Relaxed);
         let ForkId { relation, fork } = fill.fork;
         entry.relation_number.store(relation.number.0, Relaxed);
         entry.generation.store(relation.generation.0, Relaxed);
@@ -101,7 +202,6 @@ impl FillQueue {
         }
         entry.state.store(READY, SeqCst);
         self.header.entry_ready.notify_all();
-        true
     }
 
     /// Frees the entry that a dead process was copying to.
@@ -119,22 +219,20 @@ impl FillQueue {
     /// Stores the pages of a ready entry, and frees it.
     fn write_entry(&self, handle: &CacheHandle, index: usize, buffer: &mut [Page]) {
         let entry = &self.entries[index];
-        let relation = RelationId {
-            number: RelationNumber(entry.relation_number.load(Relaxed)),
-            generation: Generation(entry.generation.load(Relaxed)),
-        };
-        let fork = Fork(entry.fork.load(Relaxed) as u8);
         let [start, end, first_block, end_block] = entry.bounds.each_ref().map(|b| b.load(Relaxed));
         let fill = Fill {
-            fork: ForkId { relation, fork },
+            fork: entry.load_fork(),
             blocks: start..end,
             version_sum: entry.version_sum.load(Relaxed),
         };
         let pages = &mut buffer[..(end_block - first_block) as usize];
         self.pages
             .read_at(index * ENTRY_BYTES, pages.as_flattened_mut());
+        match entry.is_indexed.load(Relaxed) {
+            0 => handle.store_queued_pages(&fill, first_block, pages),
+            _ => handle.write_queued_images(fill.fork, first_block, pages),
+        }
         entry.state.store(FREE, SeqCst);
-        handle.store_queued_pages(&fill, first_block, pages);
     }
 }
 
@@ -151,6 +249,9 @@ impl CacheHandle {
         let (mut next_index, mut idle_count) = (0, POLL_COUNT);
         queue.header.has_writer.store(1, SeqCst);
         while !is_stopped() {
+            if queue.header.is_stalled.load(SeqCst) != 0 {
+                queue.header.is_stalled.store(0, SeqCst);
+            }
             if let Some(index) = find_ready_entry(next_index) {
                 queue.write_entry(self, index, &mut buffer);
                 (next_index, idle_count) = (index + 1, 0);

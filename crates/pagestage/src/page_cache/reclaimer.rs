@@ -157,18 +157,19 @@ impl<'a> Reclaimer<'a> {
                 let _ = DirBuilder::new().mode(0o700).create(directory);
             }
         }
-        for (path, relation) in cache.list_files() {
-            if !relation.is_some_and(&is_live) {
-                let page_count = count_occupied_pages(&path);
-                self.dropped_files.push((path, page_count));
-            }
-        }
+        // The chunks go first, so that the writer notices a file that the listing has missed.
         for slot in cache.index.iter_used_slots() {
             if slot
                 .load_key()
                 .is_some_and(|key| !is_live(key.fork.relation))
             {
                 slot.free_chunk();
+            }
+        }
+        for (path, relation) in cache.list_files() {
+            if !relation.is_some_and(&is_live) {
+                let page_count = count_occupied_pages(&path);
+                self.dropped_files.push((path, page_count));
             }
         }
         // The smallest is deleted first, so that none waits behind a postponed large one.

@@ -178,7 +178,7 @@ fn queued_fill_is_stored_unless_a_write_has_overtaken_it() {
             assert!(push_pages(2..8) && push_pages(8..10));
             write_page(&test.handle, TABLE, 9, 2);
         }
-        check_count.load(SeqCst) > 2
+        check_count.load(SeqCst) > 3
     });
     let versions = [1, 2, 7, 8, 9].map(|block| read_version(&test.handle, TABLE, block));
     assert_eq!(versions, [None, Some(1), Some(1), None, Some(2)]);
@@ -187,13 +187,24 @@ fn queued_fill_is_stored_unless_a_write_has_overtaken_it() {
 #[test]
 fn second_scan_caches_what_the_first_has_skipped_behind_a_full_queue() {
     let test = TestCache::new(4096);
-    let reclaimer = std::cell::RefCell::new(Reclaimer::new(&test.cache));
-    // The writer is stuck in this check, so the queue's 128 entries are never stored.
-    CacheHandle::new(&test.cache, 1, 4).write_queued_fills(|| {
-        let hit_counts = [(); 3].map(|()| test.scan(&mut reclaimer.borrow_mut(), TABLE, 0..1000));
-        assert!(hit_counts[2] >= 1000 - 128, "{hit_counts:?}");
-        true
+    let (cache, is_done) = (&test.cache, AtomicBool::new(false));
+    let hit_counts = std::thread::scope(|scope| {
+        // The writer is slower than a scan, so the queue's 128 entries are soon full.
+        scope.spawn(|| {
+            CacheHandle::new(cache, 1, 4).write_queued_fills(|| {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+                is_done.load(SeqCst)
+            })
+        });
+        while !cache.queue.has_writer() {
+            std::thread::yield_now();
+        }
+        let mut reclaimer = Reclaimer::new(cache);
+        let hit_counts = [(); 3].map(|()| test.scan(&mut reclaimer, TABLE, 0..1000));
+        is_done.store(true, SeqCst);
+        hit_counts
     });
+    assert!(hit_counts[2] >= 1000 - 128, "{hit_counts:?}");
 }
 
 #[test]

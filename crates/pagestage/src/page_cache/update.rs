@@ -15,7 +15,7 @@ pub(super) type ChunkWords = [u64; CHUNK_PAGES as usize];
 
 impl PageCache {
     /// Step 3 of the protocol: sets the words of `blocks`, if `fill` is still current. `write_images`
-    /// puts the pages of its mask in the file. Returns the pages whose words were set.
+    /// puts the pages of its mask in the file, or queues them. Returns the pages whose words were set.
     pub(super) fn store_chunk(
         &self,
         fill: &Fill,
@@ -73,7 +73,7 @@ impl PageCache {
     }
 
     /// Accounts for images that were written after the reclaimer had evicted their tickets.
-    fn restore_residency(&self, key: ChunkKey, mask: PageMask) {
+    pub(super) fn restore_residency(&self, key: ChunkKey, mask: PageMask) {
         if mask != 0
             && let Some(slot) = self.index.find_or_insert_chunk(key)
         {

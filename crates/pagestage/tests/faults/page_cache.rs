@@ -136,6 +136,39 @@ fn full_or_failing_cache_disk_fails_no_write_and_no_read() {
 }
 
 #[test]
+fn stalled_cache_disk_blocks_no_write_and_no_read() {
+    let faults = Faults::acquire();
+    let node = TestNode::start_cached(64, |_| {});
+    let (relation, manager) = (create_uncached_table(&node, &faults), node.attach());
+    let stall = (faults.controller)
+        .arm_point("manager.page_cache.write", Rule::always(Action::Pause))
+        .unwrap();
+    let user = thread::spawn(move || {
+        for version in 2..40 {
+            write_pages(&manager, relation, 0..1, version).unwrap();
+            assert_eq!(
+                read_versions(&manager, relation, 0..2),
+                Ok(vec![version, 1])
+            );
+        }
+    });
+    stall.wait_for_hit(TIMEOUT).unwrap();
+    wait_until(|| user.is_finished().then_some(()).ok_or("a call is blocked"));
+    user.join().unwrap();
+
+    // The late images of older versions are never served, and the cache works again.
+    drop(stall);
+    let initial_hit_count = node.manager.get_statistics().page_cache_hits;
+    wait_until(|| {
+        assert_eq!(read_versions(&node.manager, relation, 0..1), Ok(vec![39]));
+        let hit_count = node.manager.get_statistics().page_cache_hits;
+        (hit_count > initial_hit_count)
+            .then_some(())
+            .ok_or("no hit")
+    });
+}
+
+#[test]
 fn build_that_lacks_disk_space_waits_for_the_cache_to_free_it() {
     let faults = Faults::acquire();
     let node = TestNode::start_cached(256, |_| {});
