@@ -256,6 +256,12 @@ pub enum Request {
     /// Confirms that the node of `epoch` has stopped, so that its successor need not wait for
     /// [`READ_LEASE_DURATION`]; answers [`Response::Done`].
     ReleaseReadLease { database: DatabaseId, epoch: Epoch },
+    /// Tells a follower that the client cannot connect to `unreachable_leader`. If that node still
+    /// leads `database`, the follower asks it for the leadership. Answers [`Response::Done`] at once.
+    TakeOverLeadership {
+        database: DatabaseId,
+        unreachable_leader: StoreNodeId,
+    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.

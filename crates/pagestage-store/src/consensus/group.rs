@@ -307,6 +307,11 @@ impl Group {
         self.update_replica(|replica| replica.set_target(target));
     }
 
+    /// Asks `leader`, which a client cannot reach, to transfer its leadership to this replica.
+    pub(crate) fn request_leadership(&self, leader: StoreNodeId) {
+        self.update_replica(|replica| replica.request_leadership(leader));
+    }
+
     /// Starts a transfer of leadership to any suitable voter.
     pub(crate) fn resign_leadership(&self) {
         self.update_replica(|replica| {

@@ -32,6 +32,31 @@ const MAX_SLOW_EPISODE_COUNT: u32 = 6;
 /// Those episodes are forgotten after this long without one.
 const SLOW_EPISODE_MEMORY_TICKS: u64 = STABILIZATION_TICKS << (MAX_SLOW_EPISODE_COUNT + 2);
 
+/// A replica that took over for a client keeps the leadership for this long, about 30 s. The time
+/// doubles whenever a client needs the next takeover soon afterwards, up to about 16 minutes.
+const MIN_TAKEOVER_TICKS: u64 = 50 * ELECTION_TICKS as u64;
+const MAX_TAKEOVER_TICKS: u64 = 32 * MIN_TAKEOVER_TICKS;
+
+/// The period in which a replica does not return the leadership to the preferred leader.
+#[derive(Debug, Default, Clone, Copy)]
+pub(super) struct Takeover {
+    end_tick: u64,
+    tick_count: u64,
+}
+
+impl Takeover {
+    fn record_request(&mut self, tick: u64) {
+        self.tick_count = match tick.checked_sub(self.end_tick) {
+            None => self.tick_count,
+            Some(interval) if interval < self.tick_count => {
+                MAX_TAKEOVER_TICKS.min(2 * self.tick_count)
+            }
+            Some(_) => MIN_TAKEOVER_TICKS,
+        };
+        self.end_tick = tick + self.tick_count;
+    }
+}
+
 /// The times at which the preferred leader's disk was slow.
 #[derive(Debug, Default, Clone, Copy)]
 struct SlowEpisodes {
@@ -73,7 +98,7 @@ pub(crate) struct Target {
     /// The preferred leader is first.
     pub(crate) voters: Vec<StoreNodeId>,
     pub(crate) learners: Vec<StoreNodeId>,
-    /// A voter whose log writes are far slower than the others'. It should not lead.
+    /// A voter whose writes are far slower than the others'. It should not lead.
     pub(crate) slow_node: Option<StoreNodeId>,
     pub(crate) zones: ZoneMap,
     /// The placement is no older than the start of this process.
@@ -176,10 +201,17 @@ impl Replica {
 
     /// Takes the next step towards the target, if this replica leads.
     pub(super) fn advance_membership(&mut self) {
-        if !self.is_leader() || self.target.voters.is_empty() || self.node.raft.has_pending_conf() {
+        if !self.is_leader() || self.target.voters.is_empty() {
             return;
         }
         let node_id = self.context.node_id;
+        // This comes first, because a change stays pending for as long as the disk is stalled.
+        if self.target.slow_node == Some(node_id) {
+            self.balance_leadership(true);
+        }
+        if self.node.raft.has_pending_conf() {
+            return;
+        }
         match plan_change(self.get_configuration(), &self.target, |node| {
             self.is_caught_up(node)
         }) {
@@ -197,7 +229,7 @@ impl Replica {
                 // A dropped proposal is planned again in the next round.
                 let _ = self.node.propose_conf_change(Vec::new(), change);
             }
-            None => self.balance_leadership(self.target.slow_node == Some(node_id)),
+            None => self.balance_leadership(false),
         }
     }
 
@@ -228,7 +260,8 @@ impl Replica {
     /// Transfers leadership to the preferred leader, or to any suitable voter if `must_resign`.
     fn balance_leadership(&mut self, must_resign: bool) {
         let is_stable = self.preferred_progress.stable_tick_count >= STABILIZATION_TICKS
-            && self.tick_count >= self.preferred_progress.slow_episodes.get_recovery_tick();
+            && self.tick_count >= self.preferred_progress.slow_episodes.get_recovery_tick()
+            && self.tick_count >= self.takeover.end_tick;
         if self.tick_count >= self.next_transfer_tick && (must_resign || is_stable) {
             self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
         }
@@ -242,17 +275,40 @@ impl Replica {
             .iter()
             .copied()
             .take(candidate_count)
-            .find(|node| {
-                *node != self.context.node_id
-                    && self.get_configuration().voters.contains(node)
-                    && self.target.slow_node != Some(*node)
-                    && self.is_caught_up(*node)
-            });
+            .find(|node| self.is_suitable_successor(*node));
         if let Some(successor) = successor.filter(|_| self.is_leader()) {
             tracing::info!(group = %self.id, %successor, "transferring leadership");
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.node.transfer_leader(to_raft_id(successor));
         }
+    }
+
+    fn is_suitable_successor(&self, node: StoreNodeId) -> bool {
+        node != self.context.node_id
+            && self.get_configuration().voters.contains(&node)
+            && self.target.slow_node != Some(node)
+            && self.is_caught_up(node)
+    }
+
+    /// Sends `leader` a request for its leadership, if this replica follows it.
+    pub(super) fn request_leadership(&mut self, leader: StoreNodeId) {
+        if self.get_leader() == Some(leader) && !self.is_leader() && self.can_campaign() {
+            self.takeover.record_request(self.tick_count);
+            self.node.transfer_leader(to_raft_id(self.context.node_id));
+        }
+    }
+
+    /// Returns whether Raft should execute the request of `sender` for this replica's leadership.
+    pub(super) fn accept_takeover(&mut self, sender: StoreNodeId) -> bool {
+        let is_accepted = self.is_leader()
+            && self.tick_count >= self.next_transfer_tick
+            && self.target.voters.contains(&sender)
+            && self.is_suitable_successor(sender);
+        if is_accepted {
+            tracing::warn!(group = %self.id, successor = %sender, "a client cannot reach this node; transferring leadership");
+            self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+        }
+        is_accepted
     }
 
     /// Returns whether `node` sent a message within the election timeout.
@@ -289,6 +345,16 @@ mod tests {
             (episodes.get_recovery_tick() - tick) / STABILIZATION_TICKS
         });
         assert_eq!(factors, [1, 1, 2, 4, 8, 16, 32, 64, 64, 1]);
+    }
+
+    #[test]
+    fn takeover_time_doubles_only_for_a_request_soon_after_its_end() {
+        let mut takeover = Takeover::default();
+        let factors = [0, 0, 1, 2, 4, 100].map(|period_count| {
+            takeover.record_request(period_count * MIN_TAKEOVER_TICKS);
+            takeover.tick_count / MIN_TAKEOVER_TICKS
+        });
+        assert_eq!(factors, [1, 1, 2, 2, 4, 1]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use raft::{INVALID_ID, ProgressState, RawNode, StateRole};
 use super::catch_up::WriteThrottle;
 use super::election::Suspicion;
 use super::log_store::Removal;
-use super::membership::{PreferredProgress, Target};
+use super::membership::{PreferredProgress, Takeover, Target};
 use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
 use super::quarantine::{GroupEvidence, PeerState, Quarantine};
 use super::ready::{PendingWrite, ReadPurpose};
@@ -76,6 +76,7 @@ pub(super) struct Replica {
     pub(super) suspicion: Option<Suspicion>,
     pub(super) next_transfer_tick: u64,
     pub(super) preferred_progress: PreferredProgress,
+    pub(super) takeover: Takeover,
     /// The node is shutting down.
     pub(super) is_resigning: bool,
     pub(super) shutdown: Shutdown,
@@ -130,6 +131,7 @@ impl Replica {
             suspicion: None,
             next_transfer_tick: 0,
             preferred_progress: PreferredProgress::default(),
+            takeover: Takeover::default(),
             is_resigning: false,
             shutdown: Shutdown::default(),
         })
@@ -260,6 +262,7 @@ impl Replica {
         let is_accepted = self.quarantine.accepts_message(&message)
             && match message.msg_type {
                 MessageType::MsgTimeoutNow => self.can_campaign(),
+                MessageType::MsgTransferLeader => self.accept_takeover(sender),
                 MessageType::MsgRequestPreVote => {
                     self.adopt_candidate_term(&message) && !self.has_precedence(sender, &message)
                 }

@@ -36,6 +36,7 @@ fn is_urgent(request: &Request) -> bool {
             | Request::Heartbeat { .. }
             | Request::ReleaseReadLease { .. }
             | Request::RenewReaderLease(_)
+            | Request::TakeOverLeadership { .. }
     )
 }
 
@@ -251,6 +252,13 @@ impl Service {
             Request::ReleaseReaderLease(lease) => find_replica(lease.database)?
                 .release_reader_lease(lease.id, deadline)
                 .map(|()| Response::Done),
+            Request::TakeOverLeadership {
+                database,
+                unreachable_leader,
+            } => {
+                (find_replica(database)?.group).request_leadership(unreachable_leader);
+                Ok(Response::Done)
+            }
             Request::Admin(request) => self
                 .handle_admin_request(request, role, deadline)
                 .map(Response::Admin),
