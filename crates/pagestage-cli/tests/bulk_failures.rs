@@ -443,3 +443,25 @@ fn power_loss_detects_a_commit_before_extents_are_durable() {
         [0; 3]
     );
 }
+
+#[test]
+fn publish_commits_while_the_disk_of_one_node_stalls() {
+    let cluster = start_cluster(|options| {
+        let bulk_overrides = options.store_overrides["bulk"].as_table_mut().unwrap();
+        bulk_overrides.insert("max_extents_in_flight".to_owned(), 4.into());
+    });
+    let node = Node::Store(2);
+    let fault = arm_point(
+        &cluster,
+        node,
+        "bulk.extent.fsync",
+        Rule::always(Action::Pause),
+    );
+    // The stalled writes of this import take every slot of the node.
+    cluster.import_pages(LIVE_RELATION, &generate_pages(LIVE_RELATION, PAGE_COUNT));
+    let build_id = Publish::start(&cluster).assert_commits(&cluster);
+    let status = cluster.run_command("cluster status").assert_exit_code(1);
+    assert!(String::from_utf8_lossy(&status.stdout).contains("the disk is stalled"));
+    drop(fault);
+    wait_for_three_copies(&cluster, &build_id);
+}

@@ -70,8 +70,8 @@ pub enum BulkRequest {
     /// [`BulkResponse::CreditGranted`] or [`BulkResponse::Throttled`].
     AcquireLogCredit(CreditRequest),
     /// Asks for credit for one extent, with the same answers. After a grant, the next request on
-    /// the connection must be [`Self::PutExtent`] or [`Self::PutRelayedExtent`]. If the extent does
-    /// not arrive in time, the credit expires and the node closes the connection.
+    /// the connection must be [`Self::PutExtent`] or [`Self::PutRelayedExtent`]. If none of its
+    /// bytes arrive for a while, the credit expires and the node closes the connection.
     AcquireExtentCredit(CreditRequest),
     /// Precedes an extent of exactly the granted size. Answers [`BulkResponse::Done`] when the copy
     /// is durable. With `verify_pages`, the node also decompresses and hashes every page.
@@ -125,6 +125,9 @@ pub enum BulkResponse {
     },
     /// The credit remains. The next request must put the extent without a source.
     RelayFailed,
+    /// Bytes of the extent are arriving. Any number of these precede the answer to a put or to
+    /// [`BulkRequest::CopyExtent`], so that the client can tell a slow link from a lost node.
+    InProgress,
 }
 
 /// What a database's leader needs to know about a node to plan repairs.

@@ -58,7 +58,7 @@ fn run_ticker(service: &Service, placement_wakeups: &Sender<()>) {
             latency_samples.push_back(if context.is_low_on_space() {
                 Duration::MAX
             } else {
-                context.log.get_write_latency()
+                context.get_write_latency()
             });
             send_reports(
                 service,

@@ -108,10 +108,10 @@ impl StoreNode {
         self.local_address
     }
 
-    /// Succeeds if the node is a member, and all its replicas have caught up and have a leader.
-    /// The error says what the node is waiting for.
+    /// Succeeds if the node is a member, all its replicas have caught up and have a leader, and
+    /// no write is stalled. The error says what the node is waiting for.
     pub fn check_readiness(&self) -> Result<(), String> {
-        self.service.groups.check_readiness()
+        self.service.check_readiness()
     }
 
     /// Returns the fatal error, such as a failed fsync, that stopped the node. It then serves

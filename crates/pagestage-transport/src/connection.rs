@@ -89,6 +89,11 @@ impl Connection {
             .inspect_err(|_| self.output.truncate(frame_start))
     }
 
+    /// Returns whether a receive has found that the server accepted this connection.
+    pub fn is_accepted(&self) -> bool {
+        !self.awaits_hello_reply
+    }
+
     /// Returns the number of queued bytes that the socket has not accepted.
     pub fn count_queued_bytes(&self) -> usize {
         self.output.len() - self.sent_bytes
@@ -136,17 +141,20 @@ impl Connection {
         self.flush(deadline)
     }
 
-    /// Sends `data` with no frame, checksum or copy. The preceding message tells the peer its
-    /// length. After any error, also a timeout, the connection must be dropped.
-    pub fn send_raw(&mut self, mut data: &[u8], deadline: Instant) -> Result<(), TransportError> {
-        self.flush(deadline)?;
+    /// Sends `data` with no frame, checksum or copy, and removes from it what was accepted. The
+    /// preceding message tells the peer its length. A call with the remainder may follow a timeout.
+    /// As after [`Self::enqueue`], the next flush or receive sends what TLS still buffers.
+    pub fn send_raw(&mut self, data: &mut &[u8], deadline: Instant) -> Result<(), TransportError> {
+        if self.count_queued_bytes() > 0 {
+            self.flush(deadline)?;
+        }
         while !data.is_empty() {
             match self.stream.try_write(data)? {
                 0 => self.wait_writable(deadline)?,
-                byte_count => data = &data[byte_count..],
+                byte_count => *data = &data[byte_count..],
             }
         }
-        self.flush(deadline)
+        Ok(())
     }
 
     /// Returns the next message if it has arrived. Also sends queued output; never blocks.
@@ -172,19 +180,20 @@ impl Connection {
         self.wait_until(deadline, Self::try_receive)
     }
 
-    /// Fills `buffer` with what the peer sent through [`Self::send_raw`]. After any error, also a
-    /// timeout, the connection must be dropped.
+    /// Fills `buffer` with what the peer sent through [`Self::send_raw`], and removes from it what
+    /// was filled. A call with the remainder may follow a timeout.
     pub fn receive_raw(
         &mut self,
-        buffer: &mut [u8],
+        buffer: &mut &mut [u8],
         deadline: Instant,
     ) -> Result<(), TransportError> {
-        let mut filled_bytes = buffer.len().min(self.input.as_slice().len());
-        buffer[..filled_bytes].copy_from_slice(&self.input.as_slice()[..filled_bytes]);
-        self.input.consume_bytes(filled_bytes);
-        while filled_bytes < buffer.len() {
-            let byte_count = self.stream.try_read(&mut buffer[filled_bytes..])?;
-            filled_bytes += byte_count;
+        let buffered_bytes = buffer.len().min(self.input.as_slice().len());
+        buffer[..buffered_bytes].copy_from_slice(&self.input.as_slice()[..buffered_bytes]);
+        self.input.consume_bytes(buffered_bytes);
+        *buffer = &mut std::mem::take(buffer)[buffered_bytes..];
+        while !buffer.is_empty() {
+            let byte_count = self.stream.try_read(buffer)?;
+            *buffer = &mut std::mem::take(buffer)[byte_count..];
             if byte_count == 0 {
                 check_deadline(deadline)?;
                 self.try_flush()?;

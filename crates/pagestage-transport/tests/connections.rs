@@ -69,7 +69,7 @@ fn start_echo_server(config: ServerConfig) -> Server {
         while let Ok(text) = connection.receive::<String>(get_deadline()) {
             connection.enqueue(&(peer.role, &text)).unwrap();
             connection
-                .send_raw(text.as_bytes(), get_deadline())
+                .send_raw(&mut text.as_bytes(), get_deadline())
                 .unwrap();
         }
     };
@@ -98,7 +98,9 @@ fn check_echo(connection: &mut Connection, expected_role: Role) {
     for text in texts {
         let (role, echoed): (Role, String) = connection.receive(get_deadline()).unwrap();
         let mut raw = vec![0; text.len()];
-        connection.receive_raw(&mut raw, get_deadline()).unwrap();
+        connection
+            .receive_raw(&mut &mut raw[..], get_deadline())
+            .unwrap();
         assert_eq!(role, expected_role);
         assert!(echoed == text && raw == text.as_bytes());
     }

@@ -1,6 +1,7 @@
 //! Faults of store processes: pauses, partitions, stalled and failed syncs, and power loss.
 
 mod elections;
+mod unusable_leaders;
 
 use std::fs;
 use std::time::{Duration, Instant};

@@ -1,21 +1,30 @@
 //! Transfer of unframed extent bytes, with chances to yield the CPU in between (R6).
+//!
+//! A transfer has no deadline, because a link can have any rate. After each chunk and each short wait
+//! it calls `check_stall` with the time since a byte last moved, and ends if that fails.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagestage_scheduler::{CHUNK_BYTES, Scheduler, yield_cpu_if_due};
 use pagestage_transport::{Connection, TransportError};
 
-use super::RESPONSE_TIMEOUT;
+use super::CANCELLATION_CHECK_INTERVAL;
 
-/// Sends `extent` in the chunks of `scheduler`. The peer must accept one per [`RESPONSE_TIMEOUT`].
+/// Sends `extent` in the chunks of `scheduler`.
 pub fn send_chunks(
     connection: &mut Connection,
     extent: &[u8],
     scheduler: &Scheduler,
     receiver_rate: Option<u64>,
+    mut check_stall: impl FnMut(Duration) -> Result<(), TransportError>,
 ) -> Result<(), TransportError> {
-    scheduler.send_in_chunks(extent, receiver_rate, |chunk| {
-        connection.send_raw(chunk, Instant::now() + RESPONSE_TIMEOUT)
+    scheduler.send_in_chunks(extent, receiver_rate, |mut chunk| {
+        let mut timer = StallTimer::new(chunk.len());
+        while !chunk.is_empty() {
+            ignore_timeout(connection.send_raw(&mut chunk, get_wait_deadline()))?;
+            check_stall(timer.measure_stall(chunk.len()))?;
+        }
+        Ok(())
     })
 }
 
@@ -23,10 +32,56 @@ pub fn send_chunks(
 pub fn receive_chunks(
     connection: &mut Connection,
     extent: &mut [u8],
-    deadline: Instant,
+    mut check_stall: impl FnMut(&mut Connection, Duration) -> Result<(), TransportError>,
 ) -> Result<(), TransportError> {
-    extent.chunks_mut(CHUNK_BYTES).try_for_each(|chunk| {
+    extent.chunks_mut(CHUNK_BYTES).try_for_each(|mut chunk| {
         yield_cpu_if_due();
-        connection.receive_raw(chunk, deadline)
+        let mut timer = StallTimer::new(chunk.len());
+        while !chunk.is_empty() {
+            ignore_timeout(connection.receive_raw(&mut chunk, get_wait_deadline()))?;
+            check_stall(connection, timer.measure_stall(chunk.len()))?;
+        }
+        Ok(())
     })
+}
+
+/// Fails if `duration` has reached `timeout`.
+pub fn check_timeout(duration: Duration, timeout: Duration) -> Result<(), TransportError> {
+    (duration < timeout)
+        .then_some(())
+        .ok_or(TransportError::Timeout)
+}
+
+fn get_wait_deadline() -> Instant {
+    Instant::now() + CANCELLATION_CHECK_INTERVAL
+}
+
+fn ignore_timeout(result: Result<(), TransportError>) -> Result<(), TransportError> {
+    match result {
+        Err(TransportError::Timeout) => Ok(()),
+        result => result,
+    }
+}
+
+struct StallTimer {
+    remaining_bytes: usize,
+    progress_time: Instant,
+}
+
+impl StallTimer {
+    fn new(remaining_bytes: usize) -> Self {
+        Self {
+            remaining_bytes,
+            progress_time: Instant::now(),
+        }
+    }
+
+    /// Returns the time since `remaining_bytes` last changed, which is zero if it just has.
+    fn measure_stall(&mut self, remaining_bytes: usize) -> Duration {
+        if remaining_bytes == self.remaining_bytes {
+            return self.progress_time.elapsed();
+        }
+        *self = Self::new(remaining_bytes);
+        Duration::ZERO
+    }
 }

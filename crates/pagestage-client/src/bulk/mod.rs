@@ -17,7 +17,7 @@ mod transfer;
 mod uploader;
 
 pub use budget::get_descriptor_limit;
-pub use chunks::{receive_chunks, send_chunks};
+pub use chunks::{check_timeout, receive_chunks, send_chunks};
 pub use config::{Replication, UploadConfig};
 pub use control::PublishControl;
 pub use error::{BulkError, SourceError, UploadError};

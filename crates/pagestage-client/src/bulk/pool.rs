@@ -10,7 +10,7 @@ use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_r
 use parking_lot::Mutex;
 
 use super::budget::IdlePermit;
-use super::{BulkError, CANCELLATION_CHECK_INTERVAL, receive_chunks};
+use super::{BulkError, CANCELLATION_CHECK_INTERVAL, check_timeout, receive_chunks};
 
 /// Age at which [`BulkPool::close_idle_connections`] closes a connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -65,13 +65,14 @@ impl BulkPool {
         self.call_all([(member, request)], timeout).remove(0)
     }
 
-    /// Sends all requests at once, and returns their results in the same order.
+    /// Sends all requests at once, and returns their results in the same order. `timeout` starts again
+    /// at each [`BulkResponse::InProgress`].
     pub fn call_all<'a>(
         &self,
         requests: impl IntoIterator<Item = (&'a StoreMember, &'a BulkRequest)>,
         timeout: Duration,
     ) -> Vec<Result<BulkResponse, BulkError>> {
-        let deadline = Instant::now() + timeout;
+        let mut start_time = Instant::now();
         let mut calls = Vec::from_iter(requests.into_iter().map(|(member, request)| {
             match self.start_request(member, request) {
                 Ok(connection) => (member.id, Call::Pending(Box::new(connection))),
@@ -83,11 +84,11 @@ impl BulkPool {
                 Call::Pending(connection) => Some(&**connection),
                 Call::Complete(_) => None,
             }));
-            if pending.is_empty() || self.wait_for_input(pending, deadline).is_err() {
+            if pending.is_empty() || self.wait_for_input(pending, start_time + timeout).is_err() {
                 break;
             }
             calls = (calls.into_iter())
-                .map(|(node, call)| (node, self.poll_call(node, call)))
+                .map(|(node, call)| (node, self.poll_call(node, call, &mut start_time)))
                 .collect();
         }
         Vec::from_iter(calls.into_iter().map(|(_, call)| match call {
@@ -97,12 +98,14 @@ impl BulkPool {
     }
 
     /// Fills `buffer` with the extent that `request` names, which has its size. It is not validated.
+    /// The fetch fails after `timeout` without a byte, or if `on_progress` does.
     pub fn fetch_extent(
         &self,
         member: &StoreMember,
         request: &BulkRequest,
         buffer: &mut [u8],
         timeout: Duration,
+        mut on_progress: impl FnMut() -> Result<(), TransportError>,
     ) -> Result<(), BulkError> {
         let deadline = Instant::now() + timeout;
         let mut connection = self.start_request(member, request)?;
@@ -116,7 +119,11 @@ impl BulkPool {
         if response != (BulkResponse::ExtentFollows { stored_bytes }) {
             return Err(BulkError::UnexpectedResponse);
         }
-        receive_chunks(&mut connection, buffer, deadline)?;
+        receive_chunks(&mut connection, buffer, |_, stall| match stall {
+            _ if self.is_closed.load(Ordering::Relaxed) => Err(TransportError::Timeout),
+            Duration::ZERO => on_progress(),
+            _ => check_timeout(stall, timeout),
+        })?;
         self.release_connection(member.id, connection);
         Ok(())
     }
@@ -167,12 +174,16 @@ impl BulkPool {
         Ok(wait_readable(connections, None, wake_time)?)
     }
 
-    fn poll_call(&self, node: StoreNodeId, call: Call) -> Call {
+    fn poll_call(&self, node: StoreNodeId, call: Call, progress_time: &mut Instant) -> Call {
         let Call::Pending(mut connection) = call else {
             return call;
         };
         match connection.try_receive::<BulkResult>() {
             Ok(None) => Call::Pending(connection),
+            Ok(Some(Ok(BulkResponse::InProgress))) => {
+                *progress_time = Instant::now();
+                Call::Pending(connection)
+            }
             Ok(Some(result)) => {
                 self.release_connection(node, *connection);
                 Call::Complete(result.map_err(Into::into))

@@ -18,10 +18,11 @@ use super::control::REPORTED_CREDIT_WAIT;
 use super::placement::{Exclusions, NodeLease, NodeSelector};
 use super::{
     BulkError, BulkPool, CANCELLATION_CHECK_INTERVAL, PublishControl, RESPONSE_TIMEOUT,
-    Replication, SILENT_NODE_TIMEOUT, UploadError, send_chunks,
+    Replication, SILENT_NODE_TIMEOUT, UploadError, check_timeout, send_chunks,
 };
 
-/// Time that a node has to make an extent durable while its other transfers succeed.
+/// Time that a node has to take more bytes of an extent, or to make it durable, while its other
+/// transfers succeed.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,6 +60,8 @@ pub(super) struct Transfer<'a> {
     replication: Replication,
     id: ExtentId,
     extent: &'a [u8],
+    /// Called while a node is slow, to learn whether the store has lost it.
+    refresh_membership: &'a dyn Fn(),
     pending_copies: Vec<PendingCopy<'a>>,
     exclusions: Exclusions,
     holders: Vec<StoreNodeId>,
@@ -76,6 +79,7 @@ impl<'a> Transfer<'a> {
         replication: Replication,
         id: ExtentId,
         extent: &'a [u8],
+        refresh_membership: &'a dyn Fn(),
     ) -> Self {
         Self {
             pool,
@@ -84,6 +88,7 @@ impl<'a> Transfer<'a> {
             replication,
             id,
             extent,
+            refresh_membership,
             pending_copies: Vec::new(),
             exclusions: Exclusions::default(),
             holders: Vec::new(),
@@ -93,12 +98,8 @@ impl<'a> Transfer<'a> {
     }
 
     /// Sends copies until the extent has all of them or no node is left to try, and returns the
-    /// holders of durable copies. Another call tries the failed nodes again. It calls
-    /// `refresh_membership` while a node is slow, to learn whether the store has lost it.
-    pub(super) fn send_copies(
-        &mut self,
-        refresh_membership: impl Fn(),
-    ) -> Result<&[StoreNodeId], UploadError> {
+    /// holders of durable copies. Another call tries the failed nodes again.
+    pub(super) fn send_copies(&mut self) -> Result<&[StoreNodeId], UploadError> {
         self.exclusions.failed_nodes.clear();
         let control = self.control;
         // A paused publish holds no permit.
@@ -123,7 +124,7 @@ impl<'a> Transfer<'a> {
                 continue;
             }
             if (self.pending_copies.iter()).any(|copy| copy.wait_time >= RESPONSE_TIMEOUT) {
-                refresh_membership();
+                (self.refresh_membership)();
             }
             let start = Instant::now();
             let connections = self.pending_copies.iter().map(|copy| &copy.connection);
@@ -210,6 +211,7 @@ impl<'a> Transfer<'a> {
         match (copy.stage, response) {
             (_, None) if copy.has_timed_out() => return Err(TransportError::Timeout.into()),
             (_, None) => {}
+            (_, Some(BulkResponse::InProgress)) => copy.wait_time = Duration::ZERO,
             (AwaitingCredit, Some(BulkResponse::Throttled)) => return Ok(CopyProgress::Throttled),
             (AwaitingCredit, Some(BulkResponse::CreditGranted { rate })) => {
                 copy.node_rate = rate;
@@ -268,9 +270,26 @@ impl<'a> Transfer<'a> {
                 self.extent,
                 &self.control.scheduler,
                 copy.node_rate,
+                |stall| self.check_send_stall(&copy.lease, stall),
             )?;
         }
         Ok(())
+    }
+
+    fn check_send_stall(
+        &self,
+        lease: &NodeLease<'_>,
+        stall: Duration,
+    ) -> Result<(), TransportError> {
+        (self.control.check_not_cancelled()).map_err(|_| TransportError::Closed)?;
+        if stall < RESPONSE_TIMEOUT {
+            return Ok(());
+        }
+        (self.refresh_membership)();
+        match lease.is_node_silent() {
+            true => Err(TransportError::Timeout),
+            false => check_timeout(stall, ACKNOWLEDGEMENT_TIMEOUT),
+        }
     }
 
     fn unassign_node(&mut self, node: StoreNodeId) {
@@ -284,6 +303,7 @@ impl<'a> Transfer<'a> {
         error: BulkError,
     ) -> Result<(), UploadError> {
         let node = lease.member.id;
+        self.control.check_not_cancelled()?;
         error.check_not_refused()?;
         if let BulkError::Store(StoreError::Corrupt { .. }) = error {
             ExtentIndex::validate(self.extent, true)?;

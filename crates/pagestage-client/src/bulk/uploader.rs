@@ -203,6 +203,7 @@ impl Uploader {
             let members = self.selector.get_members();
             return Ok(members.iter().map(|member| member.id).collect());
         }
+        let refresh_membership = || self.refresh_membership();
         let mut transfer = Transfer::new(
             &self.pool,
             &self.selector,
@@ -210,14 +211,12 @@ impl Uploader {
             self.config.replication,
             id,
             extent,
+            &refresh_membership,
         );
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {
             self.refresh_membership();
-            if self
-                .selector
-                .are_sufficient(transfer.send_copies(|| self.refresh_membership())?)
-            {
+            if self.selector.are_sufficient(transfer.send_copies()?) {
                 return transfer.finish();
             }
             backoff.wait(&self.control, self.selector.has_full_node())?;

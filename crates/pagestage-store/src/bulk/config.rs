@@ -14,7 +14,7 @@ pub struct BulkConfig {
     pub max_extents_in_flight: usize,
     /// The same limit for one build.
     pub max_extents_in_flight_per_build: usize,
-    /// Time after a grant within which the extent must have arrived.
+    /// Time without a byte of its extent after which a credit expires.
     #[serde(with = "humantime_serde")]
     pub credit_timeout: Duration,
     /// New bulk data is refused when the file system has less free space than this, which leaves

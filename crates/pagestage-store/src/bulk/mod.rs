@@ -250,6 +250,11 @@ impl BulkStore {
         self.is_full() && !self.node.has_extent_space.load(Ordering::Relaxed)
     }
 
+    /// Returns for how long the oldest unfinished write of an extent has been pending.
+    pub fn get_longest_write_duration(&self) -> Duration {
+        self.node.storage.pending_writes.get_longest_duration()
+    }
+
     /// Returns the size of the node's extents. On a draining node it reaches zero once other nodes
     /// hold all copies.
     pub fn get_stored_bytes(&self) -> u64 {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{BulkError, RESPONSE_TIMEOUT};
+use pagestage_client::bulk::{BulkError, RESPONSE_TIMEOUT, check_timeout};
 use pagestage_proto::bulk::BulkRequest;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
@@ -101,7 +101,11 @@ pub(super) fn try_fetch_extent(
         return false;
     };
     let request = BulkRequest::TakeRetainedExtent(id);
-    let result = (node.peers).fetch_extent(member, &request, buffer, RESPONSE_TIMEOUT);
+    // The whole fetch is bounded, because the writer's link may be faster than the source's.
+    let start_time = Instant::now();
+    let check_duration = || check_timeout(start_time.elapsed(), RESPONSE_TIMEOUT);
+    let result =
+        (node.peers).fetch_extent(member, &request, buffer, RESPONSE_TIMEOUT, check_duration);
     if let Err(BulkError::Transport(TransportError::Timeout)) = result
         && (failure_times.lock().insert(source, Instant::now())).is_none()
     {

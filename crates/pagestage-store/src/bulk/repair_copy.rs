@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use super::BulkNode;
 use crate::error::build_unavailable_error;
 
-/// Time that one holder has to send its copy for a repair.
+/// Time without a byte after which the transfer of a copy between two nodes fails.
 pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the intact bytes of an extent. It asks the holders only without an intact local copy.
@@ -25,7 +25,7 @@ pub(super) fn fetch_extent(
         *copy.header() == descriptor.into() && node.storage.verify_copy(&copy, &mut extent).is_ok()
     });
     if !is_local {
-        assemble_copy(node, descriptor, &mut extent, &mut take_buffer()?)?;
+        assemble_copy(node, descriptor, &mut extent, &mut take_buffer()?, || {})?;
     }
     Ok(extent.to_vec())
 }
@@ -36,6 +36,7 @@ pub(super) fn assemble_copy(
     descriptor: &ExtentDescriptor,
     extent: &mut [u8],
     peer_copy: &mut [u8],
+    mut on_progress: impl FnMut(),
 ) -> Result<ExtentIndex, StoreError> {
     let id = descriptor.id;
     let local_copy = node.storage.find_extent(id);
@@ -62,6 +63,10 @@ pub(super) fn assemble_copy(
             &BulkRequest::GetExtent(id),
             peer_copy,
             FETCH_TIMEOUT,
+            || {
+                on_progress();
+                Ok(())
+            },
         ) {
             Ok(()) => {
                 merge_copies(extent, peer_copy);

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{RESPONSE_TIMEOUT, receive_chunks, send_chunks};
+use pagestage_client::bulk::{RESPONSE_TIMEOUT, check_timeout, receive_chunks, send_chunks};
 use pagestage_proto::bulk::{
     BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
@@ -18,7 +18,7 @@ use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
 use crate::database::BuildExtents;
-use crate::disk::is_disk_full;
+use crate::disk::{check_write_duration, is_disk_full};
 use crate::error::build_unavailable_error;
 
 /// A connection without a request for this long is closed, which ends its thread.
@@ -26,6 +26,19 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Longest wait for credit. The answer that follows it shows the client that the node is alive.
 const CREDIT_WAIT: Duration = Duration::from_millis(200);
+
+/// Least time between two [`BulkResponse::InProgress`]. It is well below [`RESPONSE_TIMEOUT`].
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Tells the client that bytes have arrived, unless `last_report_time` is recent.
+fn report_progress(connection: &mut Connection, last_report_time: &mut Instant) {
+    if last_report_time.elapsed() >= PROGRESS_INTERVAL {
+        *last_report_time = Instant::now();
+        // A copy for a repair continues without its client, and a put fails at its next read.
+        let _ = (connection.enqueue(&BulkResult::Ok(BulkResponse::InProgress)))
+            .and_then(|()| connection.try_flush());
+    }
+}
 
 /// Why a request did not succeed.
 enum RequestError {
@@ -133,7 +146,7 @@ impl Session<'_> {
             }
             BulkRequest::GetExtent(id) => return self.send_extent(id).map(|()| None),
             BulkRequest::CopyExtent(descriptor) => {
-                copy_extent(node, &descriptor)?;
+                copy_extent(node, &descriptor, &mut self.connection)?;
                 BulkResponse::Done
             }
             BulkRequest::ReleaseExtents(build, extents) => {
@@ -209,8 +222,8 @@ impl Session<'_> {
         build: BuildId,
         extent: &mut [u8],
     ) -> Result<(ExtentIndex, Option<RelayedPut>), RequestError> {
-        let deadline = Instant::now() + self.node.config.credit_timeout;
-        let mut request = self.connection.receive(deadline)?;
+        let timeout = self.node.config.credit_timeout;
+        let mut request = self.connection.receive(Instant::now() + timeout)?;
         if let BulkRequest::PutRelayedExtent(put @ RelayedPut { sequence, .. }) = request
             && let Some(source) = put.source
         {
@@ -222,7 +235,7 @@ impl Session<'_> {
             }
             self.node.metrics.failed_relays.inc();
             self.send_result(Ok(BulkResponse::RelayFailed))?;
-            request = self.connection.receive(deadline)?;
+            request = self.connection.receive(Instant::now() + timeout)?;
         }
         let (verify_pages, put) = match request {
             BulkRequest::PutExtent { verify_pages } => (verify_pages, None),
@@ -231,7 +244,13 @@ impl Session<'_> {
             }
             _ => return Err(self.reject_sequence()),
         };
-        receive_chunks(&mut self.connection, extent, deadline)?;
+        let mut last_report_time = Instant::now();
+        receive_chunks(&mut self.connection, extent, |connection, stall| {
+            if stall.is_zero() {
+                report_progress(connection, &mut last_report_time);
+            }
+            check_timeout(stall, timeout)
+        })?;
         Ok((validate_upload(build, extent, verify_pages)?, put))
     }
 
@@ -251,6 +270,7 @@ impl Session<'_> {
             copy,
             &self.node.scheduler,
             None,
+            |stall| check_timeout(stall, FETCH_TIMEOUT),
         )?)
     }
 
@@ -312,6 +332,11 @@ fn acquire_write_credit(
         return Err(StoreError::StoreFull.into());
     }
     let needs_buffer = matches!(work, Work::Upload(_) | Work::Repair);
+    // Stalled writes keep their slots, and a client would wait for one of those indefinitely.
+    if needs_buffer {
+        check_write_duration(node.storage.pending_writes.get_longest_duration())
+            .map_err(build_unavailable_error)?;
+    }
     let slot_limits = needs_buffer.then(|| node.config.get_slot_limits());
     let credit = (node.scheduler).acquire_with_options(
         work,
@@ -359,7 +384,11 @@ fn has_intact_copy(node: &BulkNode, header: &ExtentHeader) -> Result<bool, Store
 }
 
 /// Stores a copy of an extent that other nodes hold (R7).
-fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), RequestError> {
+fn copy_extent(
+    node: &BulkNode,
+    descriptor: &ExtentDescriptor,
+    connection: &mut Connection,
+) -> Result<(), RequestError> {
     check_not_draining(node)?;
     if has_intact_copy(node, &descriptor.into())? {
         return Ok(());
@@ -367,7 +396,9 @@ fn copy_extent(node: &BulkNode, descriptor: &ExtentDescriptor) -> Result<(), Req
     let _credit = acquire_write_credit(node, Work::Repair, descriptor.stored_bytes, 1)?;
     let mut extent = node.buffers.take_buffer(descriptor.stored_bytes)?;
     let mut peer_copy = node.buffers.take_buffer(descriptor.stored_bytes)?;
-    let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy)?;
+    let mut last_report_time = Instant::now();
+    let on_progress = || report_progress(connection, &mut last_report_time);
+    let index = assemble_copy(node, descriptor, &mut extent, &mut peer_copy, on_progress)?;
     drop(peer_copy);
     node.storage
         .append_extent(index, &extent, &node.scheduler)?;

@@ -48,6 +48,7 @@ pub(crate) use snapshot::receive_snapshot;
 
 use crate::data_directory::DataDirectory;
 use crate::database::CommandResult;
+use crate::disk::PendingWrites;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::{NodeError, ReplicationConfig, StoreConfig};
@@ -56,6 +57,9 @@ use network::Network;
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: usize = 12;
+
+/// An apply that is pending for less than this may only be waiting for a core or a lock.
+const MIN_SLOW_APPLY_DURATION: Duration = Duration::from_millis(100);
 
 /// Writes the state that a state machine had when its snapshot was taken. It may read the
 /// requests that [`StateMachine::restore_snapshot`] writes.
@@ -98,6 +102,8 @@ pub(crate) struct Context {
     pub(crate) log: LogStore,
     pub(crate) network: Network,
     pub(crate) directory: Arc<DataDirectory>,
+    /// The entries that are being applied, which writes to the data directory.
+    pending_applies: PendingWrites,
     /// The `members` of the configuration.
     configured_nodes: Vec<StoreNodeId>,
     is_sending_snapshot: AtomicBool,
@@ -120,6 +126,7 @@ impl Context {
             metrics,
             network,
             directory,
+            pending_applies: PendingWrites::default(),
             configured_nodes: config.members.iter().map(|member| member.id).collect(),
             is_sending_snapshot: AtomicBool::new(false),
         }))
@@ -135,6 +142,14 @@ impl Context {
     /// Returns whether the remaining space is kept for records without page images (R5).
     pub(crate) fn is_low_on_space(&self) -> bool {
         self.directory.get_min_available_bytes() < self.config.min_free_space.as_u64()
+    }
+
+    /// Returns how long the node's disks delay an acknowledgement, which follows a log write and
+    /// an apply.
+    pub(crate) fn get_write_latency(&self) -> Duration {
+        let apply_duration = Some(self.pending_applies.get_longest_duration())
+            .filter(|duration| *duration >= MIN_SLOW_APPLY_DURATION);
+        (self.log.get_write_latency()).max(apply_duration.unwrap_or_default())
     }
 
     /// Returns the interval at which [`Group::tick`] must be called.

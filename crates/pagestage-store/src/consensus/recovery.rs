@@ -59,12 +59,11 @@ pub(super) fn apply_entry(
     } else {
         &[]
     };
-    context
-        .directory
-        .data_volume
-        .retry_while_full(NodeError::is_disk_full, || {
-            machine.apply_entry(entry.index, data)
-        })
+    let (volume, apply) = (&context.directory.data_volume, || {
+        machine.apply_entry(entry.index, data)
+    });
+    (context.pending_applies)
+        .track_write(|| volume.retry_while_full(NodeError::is_disk_full, apply))
         .map(Some)
 }
 

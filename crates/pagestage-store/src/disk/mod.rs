@@ -1,5 +1,6 @@
 //! File system operations that the log, the databases and the extents share.
 
+mod pending_writes;
 mod truncation;
 mod volume;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 
 use pagestage_fault::DurableFile;
 
+pub(crate) use self::pending_writes::{PendingWrites, check_write_duration};
 pub(crate) use self::truncation::free_deleted_file;
 pub(crate) use self::volume::{IDENTITY_FILE_NAME, Volume};
 

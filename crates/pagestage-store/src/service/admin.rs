@@ -9,6 +9,7 @@ use pagestage_transport::Role;
 use super::Service;
 use crate::bulk::ClusterView;
 use crate::config::validate_address;
+use crate::disk::check_write_duration;
 use crate::error::build_unavailable_error;
 use crate::metadata::MetadataCommand;
 
@@ -104,6 +105,17 @@ impl Service {
             && self.bulk.get_stored_bytes() == 0
     }
 
+    /// Adds the state of the disks to [`crate::groups::Groups::check_readiness`].
+    pub(crate) fn check_readiness(&self) -> Result<(), String> {
+        let context = &self.groups.context;
+        // The status names a lack of free space separately.
+        if !context.is_low_on_space() {
+            let extent_duration = self.bulk.get_longest_write_duration();
+            check_write_duration(context.get_write_latency().max(extent_duration))?;
+        }
+        self.groups.check_readiness()
+    }
+
     pub(crate) fn get_status(&self) -> NodeStatus {
         let groups = &self.groups;
         let space = groups.context.directory.data_volume.get_space();
@@ -120,7 +132,7 @@ impl Service {
             .flat_map(|replica| replica.database.list_reader_leases());
         NodeStatus {
             node: groups.config.node_id,
-            unready_reason: groups.check_readiness().err(),
+            unready_reason: self.check_readiness().err(),
             is_drained: self.is_drained(),
             is_full: self.bulk.is_full() || groups.context.is_low_on_space(),
             disk_total_bytes: space.total_bytes,

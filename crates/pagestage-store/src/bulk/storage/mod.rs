@@ -22,6 +22,7 @@ use parking_lot::{Mutex, RwLock};
 use super::BulkConfig;
 use super::buffer::ExtentBuffer;
 use super::metrics::BulkMetrics;
+use crate::disk::PendingWrites;
 use file::{FileAppender, FileId, describe_error};
 use recovery::{BuildListing, UnscannedFile};
 
@@ -99,6 +100,7 @@ pub(super) struct ExtentStorage {
     first_file_number: u64,
     next_file_number: AtomicU64,
     inventory_version: AtomicU64,
+    pub pending_writes: PendingWrites,
     metrics: BulkMetrics,
 }
 
@@ -120,6 +122,7 @@ impl ExtentStorage {
             obsolete_files: Mutex::default(),
             first_file_number: next_file_number,
             next_file_number: AtomicU64::new(next_file_number),
+            pending_writes: PendingWrites::default(),
             inventory_version: AtomicU64::new(rand::random()),
             metrics,
         })
@@ -166,6 +169,15 @@ impl ExtentStorage {
 
     /// Makes the validated, aligned `extent` durable. It replaces any earlier copy.
     pub fn append_extent(
+        &self,
+        index: ExtentIndex,
+        extent: &[u8],
+        scheduler: &Scheduler,
+    ) -> io::Result<()> {
+        (self.pending_writes).track_write(|| self.write_extent(index, extent, scheduler))
+    }
+
+    fn write_extent(
         &self,
         index: ExtentIndex,
         extent: &[u8],

@@ -3,4 +3,5 @@
 mod cluster;
 mod maintenance;
 mod protocol;
+mod slow_links;
 mod upload;

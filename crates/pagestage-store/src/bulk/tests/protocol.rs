@@ -18,11 +18,20 @@ fn encode_extent(build: BuildId, seed: u64) -> Vec<u8> {
     writer.finish().1.to_vec()
 }
 
-fn send_request(connection: &mut Connection, request: &BulkRequest, payload: &[u8]) -> BulkResult {
+fn send_request(
+    connection: &mut Connection,
+    request: &BulkRequest,
+    mut payload: &[u8],
+) -> BulkResult {
     let deadline = Instant::now() + TEST_TIMEOUT;
     connection.send(request, deadline).unwrap();
-    connection.send_raw(payload, deadline).unwrap();
-    connection.receive(deadline).unwrap()
+    connection.send_raw(&mut payload, deadline).unwrap();
+    loop {
+        match connection.receive(deadline).unwrap() {
+            Ok(BulkResponse::InProgress) => {}
+            result => return result,
+        }
+    }
 }
 
 fn request_credit(connection: &mut Connection, byte_count: u32) -> BulkResult {
