@@ -21,6 +21,7 @@ unsafe extern "C-unwind" {
     pub fn RequestCheckpoint(flags: c_int);
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
 
+    pub fn DropRelationFiles(locators: *mut pg_sys::RelFileLocator, count: c_int, is_redo: bool);
     pub fn mdopen(handle: SMgrRelation);
     pub fn mdclose(handle: SMgrRelation, fork: ForkNumber::Type);
     pub fn mdcreate(handle: SMgrRelation, fork: ForkNumber::Type, is_redo: bool);

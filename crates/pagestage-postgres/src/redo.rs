@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use pagestage_pgdata::{TablespaceMapping, create_private_directory, state_file};
+use pagestage_pgdata::{TablespaceMapping, create_private_directory};
 use pagestage_proto::RelationNumber;
 use pgrx::pg_sys::{Oid, RelFileLocator, XLogReaderState};
 use pgrx::prelude::*;
@@ -63,29 +63,12 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
     }
     match record.or_raise() {
         // SAFETY: as above.
-        Record::DropTablespace(tablespace) => unsafe { drop_tablespace(reader, tablespace) },
+        Record::DropTablespace(tablespace) => unsafe {
+            tablespace::redo_drop(reader, tablespace).map(|()| true)
+        },
         record => apply_record(record, start),
     }
     .or_raise()
-}
-
-/// The server's redo keeps the link of a directory with files, such as those of a later tablespace
-/// at the same location. That link would break backups, and a start would take it for a lost disk.
-///
-/// # Safety
-///
-/// `reader` must be positioned on the drop of `tablespace`.
-unsafe fn drop_tablespace(reader: *mut XLogReaderState, tablespace: Oid) -> Result<bool> {
-    if tablespace::is_owned(tablespace) {
-        tablespace::remove_orphaned_files()?;
-    }
-    // SAFETY: the record is of this resource manager.
-    unsafe { pg_sys::tblspc_redo(reader) };
-    let link = tablespace::get_directory(tablespace);
-    if link.is_symlink() {
-        state_file::remove_file(&link)?;
-    }
-    Ok(true)
 }
 
 fn apply_record(record: Record, position: u64) -> Result<bool> {

@@ -237,18 +237,47 @@ pub fn sync_directory(path: &Path) -> Result<()> {
     Ok(result?)
 }
 
-/// Precedes the redo of DROP TABLESPACE, so that its location is unused afterwards. The original
-/// server removed these files without WAL, as a start does with those of a crashed transaction.
-pub fn remove_orphaned_files() -> Result<()> {
-    for locator in list_local_relations(node::get_node().get_tablespace())? {
+/// Redoes DROP TABLESPACE. The server alone would keep the link of a directory with files, which
+/// breaks backups, and which a start later takes for a lost disk.
+///
+/// # Safety
+///
+/// `reader` must be positioned on the drop of `tablespace`.
+pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -> Result<()> {
+    let link = get_directory(tablespace);
+    let is_shared = list_links()?.iter().any(|(other, _)| {
+        *other != tablespace
+            && get_directory(*other).canonicalize().ok() == link.canonicalize().ok()
+    });
+    // A restore has checked that no other server uses the directory. Its files are then orphans,
+    // which the original server removed without WAL.
+    if !is_shared && TablespaceMapping::read(Path::new(""))?.is_some() {
+        discard_relations(list_local_relations(tablespace)?);
+    }
+    // SAFETY: the record is of this resource manager.
+    unsafe { pg_sys::tblspc_redo(reader) };
+    if link.is_symlink() {
+        // The remaining files are those of a later tablespace. Without the link, they stay.
+        let locators = list_local_relations(tablespace)?;
+        state_file::remove_file(&link)?;
+        discard_relations(locators);
+    }
+    Ok(())
+}
+
+/// Discards the buffers, the pending syncs and the local files of `locators` during redo.
+fn discard_relations(mut locators: Vec<pg_sys::RelFileLocator>) {
+    // Redo never drops a relation in the store, and has written its init fork at once.
+    for locator in locators.extract_if(.., |locator| is_owned(locator.spcOid)) {
         let locator = pg_sys::RelFileLocatorBackend {
             locator,
             backend: pg_sys::INVALID_PROC_NUMBER,
         };
-        // SAFETY: has no preconditions. It also cancels the files' pending syncs.
+        // SAFETY: has no preconditions, and tolerates missing files.
         unsafe { ffi::mdunlink(locator, pg_sys::ForkNumber::InvalidForkNumber, true) };
     }
-    Ok(())
+    // SAFETY: the array has that length.
+    unsafe { ffi::DropRelationFiles(locators.as_mut_ptr(), locators.len() as i32, true) };
 }
 
 /// Returns the name of this server version's subdirectory of a tablespace.

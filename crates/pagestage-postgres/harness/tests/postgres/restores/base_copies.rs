@@ -280,11 +280,16 @@ fn unusual_layout_of_the_data_directory_is_restored() -> Result<()> {
     let mut session = testbed.connect()?;
     session.run_statement("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id")?;
     create_local_tablespace(&testbed, &mut session, &directory.join("inside"))?;
+    let table_path: String = session.query_value("SELECT pg_relation_filepath('local')")?;
+    let moved_path = testbed.directory.get_path().join("moved");
+    fs::rename(directory.join(&table_path), &moved_path)?;
+    symlink(&moved_path, directory.join(&table_path))?;
     let binary_path = directory.join(OsStr::from_bytes(b"name\xff"));
     fs::write(&binary_path, "contents")?;
     symlink("..", directory.join("parent"))?;
     renew_base_copy(&mut session)?;
     session.run_statement("DELETE FROM items WHERE id = 1")?;
+    fs::remove_file(moved_path)?;
     testbed.destroy_and_restore()?;
     let mut session = testbed.connect()?;
     assert_eq!(session.count_rows("items")?, 999);
@@ -403,5 +408,25 @@ fn deletion_of_the_running_data_directory_leaves_the_copies_in_the_store() -> Re
     wait_for_log_text(&testbed.server, "could not renew the base copy")?;
     testbed.destroy_and_restore()?;
     assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn restore_redoes_the_drop_of_a_local_tablespace_that_had_orphaned_files() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    session.run_statement("DROP TABLE local")?;
+    renew_base_copy(&mut session)?;
+    session.run_script("BEGIN; CREATE TABLE orphan TABLESPACE disk AS SELECT 1")?;
+    let path: String = session.query_value("SELECT pg_relation_filepath('orphan')")?;
+    (testbed.connect()?).run_statement("CREATE ROLE flushed")?;
+    testbed.server.kill_and_restart()?;
+    fs::remove_file(testbed.server.get_data_directory().join(path))?;
+    (testbed.connect()?).run_statement("DROP TABLESPACE disk")?;
+    testbed.destroy_and_restore()?;
+    assert!(link.symlink_metadata().is_err());
+    assert_eq!(fs::read_dir(location)?.count(), 0);
+    assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
