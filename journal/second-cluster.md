@@ -23,4 +23,5 @@ Explicit founding would also cover a partition, but breaks every existing config
 **Cost.** A new cluster starts two election timeouts (1.2 s) later, and needs all its `members`. After the loss of two of a group's three disks, recovery from the third
 needs an override. A retired founder gets a connection attempt with every report.
 
-**Remaining.** Founders that list only each other, lose their disks together and are cut off from all other members still found a cluster.
+**Remaining.** Founders that list only each other, lose their disks together and are cut off from all other members still found a cluster. A database is founded
+again if all its disks are lost before `founders` is cleared, which takes a report interval.

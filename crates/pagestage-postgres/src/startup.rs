@@ -91,7 +91,7 @@ fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
 /// Returns a client for the startup process, whose waits a shutdown ends.
 pub fn create_client() -> Result<StoreClient> {
     let mut client =
-        StoreClient::new(&node::get_node().config.store).map_err(pagestage::Error::from)?;
+        (node::get_node().config.create_store_client()).map_err(pagestage::Error::from)?;
     client.set_interrupt_check(|| {
         handle_interrupts();
         false

@@ -4,12 +4,13 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagestage_proto::{ClusterId, StoreAddress, StoreNodeId};
+use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
 use pagestage_transport::Server;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
+use crate::metadata::Metadata;
 use crate::node::bind_server;
 use crate::{StoreConfig, StoreNode};
 
@@ -126,6 +127,15 @@ impl TestCluster {
     /// Returns a running node.
     pub fn get_node(&self, index: usize) -> &StoreNode {
         self.nodes[index].as_ref().expect("the node is running")
+    }
+
+    /// Returns whether the node's metadata file records that every replica of `database` has a log.
+    pub fn is_database_replicated(&self, index: usize, database: DatabaseId) -> bool {
+        let path = self.configs[index].data_directory.join("metadata");
+        let metadata = Metadata::open(path, crossbeam_channel::bounded(1).0);
+        let state = metadata.expect("read the metadata").get_state();
+        (state.iterate_databases())
+            .any(|(id, placement)| id == database && placement.founders.is_none())
     }
 
     /// Returns the configuration that the node's next start uses.

@@ -1,24 +1,60 @@
 //! What the service knows about the store's members, in shared memory. With the cluster map, a
 //! process can reach the store after every node that it knew has been retired. With the address
-//! table, it never waits for a name server.
+//! table, it never waits for a name server. A file keeps the members across a reset of the node.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
-use pagestage_client::NameResolver;
-use pagestage_proto::{decode, encode};
+use pagestage_client::{ClientError, NameResolver, StoreClient};
+use pagestage_proto::{ClusterId, StoreAddress, decode, encode};
 use pagestage_shmem::{Shared, SharedBytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::NodeConfig;
 
 /// Enough for hundreds of members and thousands of databases.
 pub(crate) const STORE_MAP_CAPACITY: usize = 256 << 10;
 
 /// The last successful lookup of each `host:port`.
 pub(crate) type AddressTable = BTreeMap<String, SocketAddr>;
+
+impl NodeConfig {
+    /// Returns a client of `store.store_nodes` and of the members that this node last saw, so it
+    /// reaches the store after all of the former have been retired.
+    pub fn create_store_client(&self) -> Result<StoreClient, ClientError> {
+        let mut config = self.store.clone();
+        // The file holds only hints, so a missing or damaged one is ignored.
+        let contents = fs::read(self.get_store_members_path()).unwrap_or_default();
+        if let Ok((cluster_id, mut members)) = decode::<(ClusterId, Vec<StoreAddress>)>(&contents)
+            && cluster_id == config.cluster_id
+        {
+            members.retain(|member| config.store_nodes.iter().all(|node| node.id != member.id));
+            config.store_nodes.extend(members);
+        }
+        StoreClient::new(&config)
+    }
+
+    pub(crate) fn save_store_members(&self, members: &[StoreAddress]) -> io::Result<()> {
+        let path = self.get_store_members_path();
+        let temporary_path = path.with_extension("tmp");
+        (fs::File::options().write(true).create(true).truncate(true))
+            .mode(0o600)
+            .open(&temporary_path)?
+            .write_all(&encode(&(self.store.cluster_id, members)))?;
+        fs::rename(temporary_path, path)
+    }
+
+    fn get_store_members_path(&self) -> PathBuf {
+        self.data_directory.join("store-members")
+    }
+}
 
 /// A value that one thread of the service writes, and any process reads.
 #[derive(Clone)]

@@ -70,6 +70,8 @@ pub enum FaultKind {
     OldDisk,
     EmptyDisk,
     DestroyZone,
+    ReplacedNodeReturns,
+    RemovedNodeReturns,
 }
 
 /// Where a build of the targeted database stood when a fault was injected.

@@ -3,6 +3,7 @@
 mod catalog;
 mod compute;
 mod injection;
+mod membership;
 pub mod mutations;
 mod page_cache;
 pub mod parallel;

@@ -10,7 +10,7 @@ use pagestage_client::Route;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, PowerLoss, Rule};
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{DatabaseId, StoreAddress, StoreNodeId};
+use pagestage_proto::{DatabaseId, StoreNodeId};
 use pagestage_transport::{Direction, get_partition_point};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -67,7 +67,8 @@ impl Testbed {
                     None => return Ok(None),
                 }
             }
-            StoreIoError | StoreBitFlip | OldDisk | EmptyDisk | DestroyZone => faulty_node,
+            StoreIoError | StoreBitFlip | OldDisk | EmptyDisk | DestroyZone
+            | ReplacedNodeReturns | RemovedNodeReturns => faulty_node,
             // A drain of both nodes of a zone would suspend R11.
             DrainStoreNode if self.report.settings.has_zones => {
                 Node::Store(self.choose_item(&[0, 2, 4]))
@@ -137,6 +138,8 @@ impl Testbed {
                 .and_then(Process::exhaust_descriptors),
             OldDisk | EmptyDisk => Some(self.replace_disk(kind == OldDisk)?),
             DestroyZone => self.destroy_zone()?,
+            ReplacedNodeReturns => Some(self.start_duplicate_node(node)?),
+            RemovedNodeReturns => self.remove_node(node)?,
             _ => unreachable!("{kind} is a fault of a compute node"),
         };
         Ok(fault.map(|fault| (fault, node.to_string())))
@@ -188,10 +191,7 @@ impl Testbed {
     /// Starts a drain, which the end of the fault cancels if the store then answers.
     fn drain_node(&self, node: Node) -> Result<Option<Fault>> {
         let mut client = self.create_client()?;
-        let member = StoreAddress {
-            id: StoreNodeId(node.get_index() as u32),
-            address: self.cluster.get_store_address(node.get_index()).to_string(),
-        };
+        let member = self.get_member(node);
         let is_draining = client
             .send_admin_request(Route::AnyNode, AdminRequest::DrainNode(member.id))
             .is_ok();

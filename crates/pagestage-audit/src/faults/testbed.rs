@@ -58,7 +58,9 @@ pub struct Testbed {
     /// A node is not restarted while a [`Fault`] shares its entry.
     restart_blockers: BTreeMap<Node, Rc<()>>,
     next_supervision_time: Instant,
-    executable: PathBuf,
+    pub executable: PathBuf,
+    /// A store node that a fault may have removed from the members.
+    pub removed_node: Option<Node>,
 }
 
 /// Starts a cluster and its load, calls `inject_faults`, requires progress, and checks the history.
@@ -75,6 +77,7 @@ pub fn run_testbed(
     let result = testbed
         .wait_for_commits(1)
         .and_then(|()| inject_faults(&mut testbed))
+        .and_then(|()| testbed.add_removed_node())
         .and_then(|()| testbed.stop_load());
     let mut check_options = CheckOptions {
         timeout: options.timeout,
@@ -118,6 +121,7 @@ impl Testbed {
             restart_blockers: BTreeMap::new(),
             next_supervision_time: Instant::now(),
             executable: options.executable.clone(),
+            removed_node: None,
         };
         fs::create_dir(testbed.get_history_directory())?;
         if testbed.report.settings.has_zones {

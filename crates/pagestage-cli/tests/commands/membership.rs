@@ -69,6 +69,22 @@ fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
 }
 
 #[test]
+fn compute_node_restarts_after_all_store_nodes_of_its_configuration_are_retired() {
+    let cluster = TestCluster::start();
+    let config_path = cluster.get_config_path(Node::Compute(0));
+    let original_config = std::fs::read(&config_path).unwrap();
+    cluster.run_json("cluster up --store-nodes 6");
+    for index in 0..3 {
+        cluster.run_json(&format!("cluster drain-node store-{index}"));
+        cluster.run_json(&format!("cluster remove-node store-{index}"));
+    }
+    cluster.import_pages(7, &generate_pages(1, 5));
+    cluster.kill_node(Node::Compute(0)).unwrap();
+    std::fs::write(config_path, original_config).unwrap();
+    cluster.start_node(Node::Compute(0)).unwrap();
+}
+
+#[test]
 fn status_names_the_missing_peer_and_the_override_restores_service() {
     let cluster = TestCluster::start();
     let pages = generate_pages(1, 5);

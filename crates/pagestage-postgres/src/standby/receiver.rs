@@ -63,7 +63,7 @@ impl Follower {
     /// Returns when the startup process has replayed the last WAL of a fenced primary, or when
     /// the server stops.
     pub fn receive_wal(&mut self, node: &Node, segment_bytes: u64) -> Result<()> {
-        let mut client = StoreClient::new(&node.config.store).map_err(pagestage::Error::from)?;
+        let mut client = self.service.create_client();
         client.set_timeout(Some(REQUEST_TIMEOUT));
         client.set_follower_preference(true);
         // The startup process fetches the WAL up to this LSN.

@@ -61,24 +61,17 @@ fn assert_override_refused(cluster: &TestCluster, node: u32) {
 
 /// Creates `database`, and waits until the metadata records that all its replicas have a log.
 fn create_database(cluster: &TestCluster, node_count: usize, database: DatabaseId) -> Writer {
-    let version = wait_for_full_replication(cluster, &Vec::from_iter(0..node_count)).version;
+    wait_for_full_replication(cluster, &Vec::from_iter(0..node_count));
     let mut writer = Writer::attach(cluster, database);
     writer.append_pages(10);
-    for node in 0..node_count {
-        wait_for_replica(cluster, node, GroupId::Metadata, |replica| {
-            replica.applied_index >= version + 2
-        });
-    }
-    writer
-}
-
-fn drain_node(cluster: &TestCluster, node: usize) {
-    let request = AdminRequest::DrainNode(StoreNodeId(node as u32));
-    send_admin_request(cluster, node as u32, request).unwrap();
     wait_until(|| {
-        let status = cluster.get_node(node).get_status();
-        status.is_drained.then_some(()).ok_or(status.replicas)
+        let is_replicated =
+            (0..node_count).all(|node| cluster.is_database_replicated(node, database));
+        is_replicated
+            .then_some(())
+            .ok_or("the placement has founders")
     });
+    writer
 }
 
 #[test]
@@ -249,13 +242,19 @@ fn one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable() {
 
 #[test]
 fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk() {
-    // Node 3 replaces node 2. No snapshot to node 2 completes after that, because it is stopped.
     let mut cluster = TestCluster::start(3);
     let mut writer = create_database(&cluster, 3, DATABASE);
     let address = cluster.start_new_node(|_| {});
     send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
     drain_node(&cluster, 2);
     cluster.stop_node(2);
+    // Node 3 stays in the placement only if no reachable node can replace it.
+    for node in [0, 1] {
+        wait_until(|| {
+            let member = cluster.get_node(node).get_status().members.remove(2);
+            (!member.is_reachable).then_some(()).ok_or(member)
+        });
+    }
     cluster.stop_node(3);
     let request = AdminRequest::AddNode(cluster.list_addresses().remove(2));
     send_admin_request(&cluster, 0, request).unwrap();

@@ -56,6 +56,16 @@ pub fn send_admin_request(
     create_client(cluster).send_admin_request(Route::Nodes(&[StoreNodeId(node)]), request)
 }
 
+/// Drains `node`, and waits until it holds nothing.
+pub fn drain_node(cluster: &TestCluster, node: usize) {
+    let request = AdminRequest::DrainNode(StoreNodeId(node as u32));
+    send_admin_request(cluster, node as u32, request).unwrap();
+    wait_until(|| {
+        let status = cluster.get_node(node).get_status();
+        status.is_drained.then_some(()).ok_or(status.replicas)
+    });
+}
+
 /// Several election timeouts, in which a stalled group must not answer.
 pub const STALL_DURATION: Duration = Duration::from_secs(3);
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+use pagestage_client::ClientError;
 use pagestage_proto::WriterId;
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_store::StoreNode;
@@ -129,9 +130,18 @@ fn a_database_that_is_requested_during_a_clean_restart_beside_a_dead_node_gets_a
         replica.role == ReplicaRole::Leader
     });
     cluster.stop_node(2);
-    cluster.take_node(1).shutdown();
-    let mut client = create_client(&cluster);
-    let attachment = thread::spawn(move || client.attach_writer(DATABASE, WriterId(1), false));
+    let (mut client, mut node) = (create_client(&cluster), Some(cluster.take_node(1)));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    // The request for the epoch, which precedes this check, would wait for the restart.
+    let shut_down_node = move |_: &mut _| {
+        node.take().expect("the check runs once").shutdown();
+        sender.send(()).unwrap();
+        Ok::<_, ClientError>(())
+    };
+    let attachment = thread::spawn(move || {
+        client.attach_after_check(DATABASE, WriterId(1), |_| false, shut_down_node)
+    });
+    receiver.recv().unwrap();
     thread::sleep(STALL_DURATION / 6);
     cluster.start_node(1);
     attachment.join().unwrap().unwrap();

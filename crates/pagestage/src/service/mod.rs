@@ -96,7 +96,7 @@ impl Service {
         config: &NodeConfig,
         is_interrupted: impl Fn() -> bool + Send + 'static,
     ) -> Result<Self> {
-        let mut client = StoreClient::new(&config.store)?;
+        let mut client = config.create_store_client()?;
         client.set_interrupt_check(is_interrupted);
         Self::start_with_attach(region, config, client, |client, writer| {
             let should_wait_for = |holder| writer_id::have_same_origin(holder, writer);
@@ -112,7 +112,7 @@ impl Service {
         config: &NodeConfig,
         check: impl FnMut(&mut StoreClient) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let client = StoreClient::new(&config.store)?;
+        let client = config.create_store_client()?;
         Self::start_with_attach(region, config, client, |client, writer| {
             client.attach_after_check(config.database, writer, |_| true, check)
         })

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, panic};
 
 use pagestage_client::{NameResolver, SystemResolver};
+use pagestage_proto::StoreAddress;
 
 use crate::node::Node;
 use crate::store_map::AddressTable;
@@ -57,15 +58,25 @@ impl Lookup {
 /// Runs until `wait_for_stop`, which sleeps for at most its argument, returns true.
 pub(crate) fn resolve_names(node: &Node, mut wait_for_stop: impl FnMut(Duration) -> bool) {
     let (mut map_stamp, mut table) = (0, AddressTable::new());
-    let mut addresses = BTreeSet::new();
+    let (mut members, mut saved_members) = (Vec::new(), Vec::new());
     let mut lookups = HashMap::new();
     loop {
         if let Some(map) = node.store_map.read_if_changed(&mut map_stamp) {
-            addresses = BTreeSet::from_iter(map.members.into_iter().map(|member| member.address));
-            table.retain(|address, _| addresses.contains(address));
+            members = Vec::from_iter(map.members.into_iter().map(|member| StoreAddress {
+                id: member.id,
+                address: member.address,
+            }));
+            table.retain(|address, _| members.iter().any(|member| member.address == *address));
         }
+        if members != saved_members {
+            match node.config.save_store_members(&members) {
+                Ok(()) => saved_members.clone_from(&members),
+                Err(error) => tracing::debug!(%error, "cannot save the store's members"),
+            }
+        }
+        let addresses = BTreeSet::from_iter(members.iter().map(|member| &member.address));
         let named_addresses =
-            (addresses.iter()).filter(|address| address.parse::<SocketAddr>().is_err());
+            (addresses.into_iter()).filter(|address| address.parse::<SocketAddr>().is_err());
         lookups = HashMap::from_iter(named_addresses.map(|address| {
             let lookup = lookups.remove(address);
             let lookup = lookup.unwrap_or(Lookup::Scheduled(Instant::now()));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
 use pagestage_proto::StoreError;
 use pagestage_shmem::{Event, ExitWatch};
+use parking_lot::Mutex;
 
 use super::{ReadOnlyConfig, ReadOnlyNode};
 use crate::page_cache::{ReclaimStep, Reclaimer};
@@ -72,6 +73,7 @@ impl Drop for ThreadGroup {
 /// Dropping it releases the lease, and stops a node that has not been promoted.
 pub struct ReadOnlyService {
     node: ReadOnlyNode,
+    client: Mutex<StoreClient>,
     _exit_watch: ExitWatch,
     /// Their work is also that of the [`crate::Service`].
     common_threads: Option<ThreadGroup>,
@@ -84,7 +86,7 @@ impl ReadOnlyService {
     pub fn start(node: ReadOnlyNode, config: &ReadOnlyConfig) -> Result<Self> {
         let shared = &node.manager.inner.node;
         let directories = NodeDirectories::open(&shared.config)?;
-        let mut client = StoreClient::new(&shared.config.store)?;
+        let mut client = shared.config.create_store_client()?;
         let lease = LeaseKeeper::acquire(&client, shared.config.database, None, &config.name)?;
         shared.store_map.publish_value(&client.get_cluster_map()?);
         client.set_timeout(Some(REQUEST_TIMEOUT));
@@ -96,6 +98,7 @@ impl ReadOnlyService {
 
         let (mut common_threads, mut lease_thread) =
             (ThreadGroup::default(), ThreadGroup::default());
+        let service_client = Mutex::new(client.clone());
         let (mut map_client, name) = (client.clone(), config.name.clone());
         lease_thread.spawn_thread("base", &node, move |node, signal| {
             follow_base(node, signal, client, lease, &name)
@@ -145,6 +148,7 @@ impl ReadOnlyService {
         Ok(Self {
             node,
             _exit_watch: exit_watch,
+            client: service_client,
             common_threads: Some(common_threads),
             _lease_thread: lease_thread,
         })
@@ -153,6 +157,11 @@ impl ReadOnlyService {
     /// Fails with [`Error::NodeStopped`] once the node must be reset, as after it lost its lease.
     pub fn check_health(&self) -> Result<()> {
         self.node.manager.inner.node.check_not_stopped()
+    }
+
+    /// Returns a client that learns of added and retired store nodes from this service.
+    pub fn create_client(&self) -> StoreClient {
+        self.client.lock().clone()
     }
 
     /// Registers the node's [`crate::Statistics`].
