@@ -7,7 +7,7 @@ use pagestage_proto::{
     AppendRequest, AppendResponse, Backlog, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record,
     Request, StoreError, StoreNodeId,
 };
-use pagestage_transport::{Channel, Connection, Waker, wait_readable};
+use pagestage_transport::{Channel, Connection, Refusal, TransportError, Waker, wait_readable};
 
 use crate::log_compression::LogCompressor;
 use crate::{ClientError, Route, StoreClient};
@@ -198,8 +198,15 @@ impl LogAppender {
                 Ok(Some(Err(error))) if !error.is_retryable() => {
                     return Err(error.into());
                 }
-                Err(cause) if cause.is_permanent() => {
+                Err(cause @ TransportError::Refused(Refusal::ChannelDenied { .. })) => {
                     return Err(ClientError::Transport { node: *node, cause });
+                }
+                // The cause can be this node's certificate or clock. On a new connection, the lookup
+                // of the leader has another node take over, or fails if all of them refuse.
+                Err(cause) if cause.is_permanent() => {
+                    tracing::debug!(database = %self.database, %node, %cause, "cannot connect to the leader");
+                    self.client.pool.close_connection(*node);
+                    self.disconnect_leader();
                 }
                 failure => {
                     tracing::debug!(database = %self.database, %node, ?failure, "resending the log");

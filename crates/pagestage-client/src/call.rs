@@ -269,6 +269,14 @@ impl<'a> Call<'a> {
             ) => {
                 self.pool.routing.leaders.insert(database, *leader);
                 self.redirect_target = Some(*leader);
+                if self.pool.record_redirect(*leader) {
+                    let request = Request::TakeOverLeadership {
+                        database,
+                        unreachable_leader: *leader,
+                    };
+                    // The next attempt shows the outcome, and the next redirect repeats the request.
+                    let _ = self.pool.send_request(node, &request);
+                }
             }
             (StoreError::NotLeader { .. }, _) => self.pool.routing.is_stale = true,
             // The other replicas would only redirect to this one.

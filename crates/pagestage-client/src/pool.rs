@@ -30,6 +30,16 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a leader may accept no connection before its followers are asked to take over. They
+/// replace a dead leader sooner by themselves.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
+
+/// The first and the latest of the redirects to a node that has accepted no connection meanwhile.
+struct FailedRedirects {
+    first_time: Instant,
+    last_time: Instant,
+}
+
 /// Identifies one sent request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Ticket {
@@ -62,6 +72,7 @@ pub(crate) struct ConnectionPool {
     pub(crate) leader_latency: LeaderLatency,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
+    failed_redirects: BTreeMap<StoreNodeId, FailedRedirects>,
     prefetches: VecDeque<Prefetch>,
     next_sequence: u64,
     last_idle_check_time: Instant,
@@ -85,6 +96,7 @@ impl ConnectionPool {
             leader_latency: LeaderLatency::default(),
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),
+            failed_redirects: BTreeMap::new(),
             prefetches: VecDeque::new(),
             next_sequence: 0,
             last_idle_check_time: Instant::now(),
@@ -174,6 +186,7 @@ impl ConnectionPool {
                 // A node that has just resumed would stall reads while it catches up.
                 self.failure_times.insert(ticket.node, Instant::now());
             }
+            self.failed_redirects.remove(&ticket.node);
             let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);
@@ -244,6 +257,24 @@ impl ConnectionPool {
 
     pub(crate) fn penalize_node(&mut self, node: StoreNodeId) {
         self.failure_times.insert(node, Instant::now());
+    }
+
+    /// Records a redirect to `leader`, and returns whether this client has been unable to connect
+    /// to it for [`TAKEOVER_DELAY`]. A leader that is only slow still accepts connections.
+    pub(crate) fn record_redirect(&mut self, leader: StoreNodeId) -> bool {
+        let (previous, now) = (self.failed_redirects.remove(&leader), Instant::now());
+        if (self.connections.get(&leader)).is_some_and(|entry| entry.connection.is_accepted()) {
+            return false;
+        }
+        let first_time = previous
+            .filter(|redirects| now - redirects.last_time < SILENCE_TIMEOUT)
+            .map_or(now, |redirects| redirects.first_time);
+        let redirects = FailedRedirects {
+            first_time,
+            last_time: now,
+        };
+        self.failed_redirects.insert(leader, redirects);
+        now - first_time >= TAKEOVER_DELAY
     }
 
     /// Like [`Self::is_silent`], as of the last receive.

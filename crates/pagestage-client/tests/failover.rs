@@ -402,6 +402,54 @@ fn appender_resends_unacknowledged_batches_to_the_new_leader() {
 }
 
 #[test]
+fn appender_outlives_a_leader_that_refuses_new_connections() {
+    let leader = AtomicU32::new(0);
+    let (_servers, mut client) = start_nodes(move |node, channel, mut connection| {
+        if channel == Channel::Foreground {
+            return serve_requests(connection, |request| match (request, leader.load(SeqCst)) {
+                (Request::TakeOverLeadership { .. }, _) => {
+                    let _ = leader.compare_exchange(0, node, SeqCst, SeqCst);
+                    Ok(Response::Done)
+                }
+                (_, leader) if leader == node => Ok(Response::Relation {
+                    lsn: Lsn(0),
+                    info: None,
+                }),
+                (_, leader) => Err(StoreError::NotLeader {
+                    leader: Some(StoreNodeId(leader)),
+                }),
+            });
+        }
+        while let Ok(request) = connection.receive::<AppendRequest>(Instant::now() + TIMEOUT) {
+            (connection.enqueue::<AppendResponse>(&Ok(request.first_lsn))).unwrap();
+        }
+    });
+    // The first connection to node 0 is the appender's lookup. Node 1 refuses the later ones.
+    let mut map = client.poll_cluster_map().clone();
+    let addresses = [0, 1].map(|index| map.members[index].address.clone());
+    let resolved_count = AtomicU32::new(0);
+    map.members[0].address = "store-0:1".to_owned();
+    map.version += 1;
+    client.update_cluster_map(&map);
+    client.set_name_resolver(SequenceResolver(addresses, resolved_count));
+    let mut appender = LogAppender::new(&client, DATABASE, Epoch(1), Lsn(10));
+    let records = vec![Record::DropRelation { relation: RELATION }];
+    assert_eq!(appender.append_records(records, TIMEOUT).unwrap(), Lsn(11));
+    assert_ne!(appender.get_leader(), Some(StoreNodeId(0)));
+}
+
+/// Resolves any name to the first address once, and to the second from then on.
+#[derive(Debug)]
+struct SequenceResolver([String; 2], AtomicU32);
+
+impl pagestage_transport::NameResolver for SequenceResolver {
+    fn resolve_address(&self, _: &str) -> std::io::Result<std::net::SocketAddr> {
+        let index = self.1.swap(1, SeqCst) as usize;
+        Ok(self.0[index].parse().unwrap())
+    }
+}
+
+#[test]
 fn client_announces_each_change_of_read_pacing_once() {
     let changes = Arc::new(Mutex::new(Vec::new()));
     let recorded_changes = changes.clone();

@@ -37,3 +37,13 @@ fn a_leader_whose_data_disk_stalls_or_refuses_writes_resigns_and_is_unready() {
         store.wait_for_preferred_leader();
     }
 }
+
+#[test]
+fn a_follower_takes_over_for_a_writer_that_cannot_reach_the_leader() {
+    let mut store = Store::start(None);
+    let point = get_partition_point(Direction::Send, None);
+    let _partition = store.arm_point(LEADER, &point, Rule::always(Action::Trigger));
+    let lsn = store.append_records();
+    assert_eq!(store.client.get_latest_lsn(DATABASE).unwrap(), lsn);
+    assert_ne!(store.appender.get_leader(), Some(StoreNodeId(0)));
+}
