@@ -18,7 +18,8 @@ use pagestage_fault::{
     discard_unsynced_writes,
 };
 use pagestage_proto::bulk::{BulkRequest, BulkResponse};
-use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationNumber};
+use pagestage_proto::{BlockNumber, DatabaseId, Fork, PAGE_SIZE, RelationNumber};
+use pagestage_transport::{Direction, get_partition_point};
 use rustix::io::Errno;
 
 /// Only ends a test that hangs.
@@ -464,4 +465,31 @@ fn publish_commits_while_the_disk_of_one_node_stalls() {
     assert!(String::from_utf8_lossy(&status.stdout).contains("the disk is stalled"));
     drop(fault);
     wait_for_three_copies(&cluster, &build_id);
+}
+
+#[test]
+fn publish_commits_while_the_leader_cannot_reach_two_holders() {
+    let cluster = start_cluster(|options| options.store_node_count = 5);
+    cluster.import_pages(LIVE_RELATION, &generate_pages(LIVE_RELATION, 1));
+    let map = cluster.create_client().unwrap().get_cluster_map().unwrap();
+    let replicas = &map.placements[&DatabaseId(0)];
+    let rule = Rule::always(Action::Pause);
+    let uploaded = arm_point(&cluster, Node::Compute(0), "manager.finish.uploaded", rule);
+    let publish = Publish::start(&cluster);
+    uploaded.wait_for_hit(TEST_TIMEOUT).unwrap();
+    let mut partitions = Vec::new();
+    for holder in (map.members.iter()).filter(|member| !replicas.contains(&member.id)) {
+        for replica in replicas {
+            let point = get_partition_point(Direction::Send, Some(*replica));
+            let rule = Rule::always(Action::Trigger);
+            partitions.push(arm_point(
+                &cluster,
+                Node::Store(holder.id.0 as usize),
+                &point,
+                rule,
+            ));
+        }
+    }
+    drop(uploaded);
+    publish.assert_commits(&cluster);
 }

@@ -85,6 +85,12 @@ pub enum StoreError {
     /// The attach must be repeated. With `force`, it has already fenced the previous writer.
     #[error("the previous writer of database {0} can still answer reads")]
     ReadLeaseLive(DatabaseId),
+    /// An extent of `build` has enough copies only with those on `nodes`.
+    #[error("the leader cannot confirm the extents of build {build} on store nodes {nodes:?}")]
+    HoldersUnreachable {
+        build: BuildId,
+        nodes: Vec<StoreNodeId>,
+    },
 }
 
 impl StoreError {

@@ -19,6 +19,8 @@ struct Failure {
 struct Node {
     member: StoreMember,
     is_silent: bool,
+    /// When the database's leader last reported that it cannot reach the node.
+    unreachable_time: Option<Instant>,
     in_flight_count: usize,
     failure: Option<Failure>,
 }
@@ -56,7 +58,8 @@ struct State {
     cursor: usize,
 }
 
-/// Selects the node with the fewest extents in flight, so that a slow node receives fewer.
+/// Selects the node with the fewest extents in flight, so that a slow node receives fewer. A node
+/// whose copy the leader may be unable to confirm is the last resort.
 #[derive(Debug)]
 pub(super) struct NodeSelector(Mutex<State>);
 
@@ -84,12 +87,21 @@ impl NodeSelector {
             let known = state.nodes.iter().find(|node| node.member.id == member.id);
             Node {
                 is_silent: silent_nodes.contains(&member.id),
+                unreachable_time: known.and_then(|node| node.unreachable_time),
                 member,
                 in_flight_count: known.map_or(0, |node| node.in_flight_count),
                 failure: known.and_then(|node| node.failure),
             }
         };
         state.nodes = members.into_iter().map(to_node).collect();
+    }
+
+    /// Records that the database's leader cannot reach `nodes`.
+    pub(super) fn mark_unreachable(&self, nodes: &[StoreNodeId]) {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        (state.nodes.iter_mut())
+            .filter(|node| nodes.contains(&node.member.id))
+            .for_each(|node| node.unreachable_time = Some(now));
     }
 
     pub(super) fn get_members(&self) -> Vec<StoreMember> {
@@ -126,7 +138,10 @@ impl NodeSelector {
         let index = (0..nodes.len())
             .map(|offset| (*cursor + offset) % nodes.len())
             .filter(|index| exclusions.permits_node(&nodes[*index], zones))
-            .min_by_key(|index| nodes[*index].in_flight_count)?;
+            .min_by_key(|index| {
+                let node = &nodes[*index];
+                (node.unreachable_time, node.is_silent, node.in_flight_count)
+            })?;
         *cursor = index + 1;
         nodes[index].in_flight_count += 1;
         Some(NodeLease {

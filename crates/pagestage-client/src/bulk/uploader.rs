@@ -135,12 +135,16 @@ impl Uploader {
 
     /// Asks the holders what they have, and returns the ranges of the extents that lack the copies
     /// to commit. After a refused prepare, another pass over these ranges completes the upload.
-    pub fn find_lost_ranges(&self) -> Vec<BlockRange> {
+    /// Copies on `unreachable_nodes`, which the leader has named, do not count, and later passes
+    /// avoid those nodes.
+    pub fn find_lost_ranges(&self, unreachable_nodes: &[StoreNodeId]) -> Vec<BlockRange> {
         // The refusal may follow from a change of zones that the cached membership lacks.
         self.membership.lock().1 = None;
         self.refresh_membership();
         let extents = self.get_extents();
-        let members = self.selector.get_members();
+        self.selector.mark_unreachable(unreachable_nodes);
+        let mut members = self.selector.get_members();
+        members.retain(|member| !unreachable_nodes.contains(&member.id));
         let inventory = Inventory::fetch(&self.pool, &members, &[], self.build, &extents);
         (extents.iter())
             .filter(|extent| {

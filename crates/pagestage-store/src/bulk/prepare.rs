@@ -29,6 +29,12 @@ pub(super) fn verify_manifest(
         build,
         &manifest.extents,
     );
+    let is_holder =
+        |node: &_| (manifest.extents.iter()).any(|extent| extent.holders.contains(node));
+    let unreachable_nodes = Vec::from_iter(
+        (members.iter().map(|member| member.id))
+            .filter(|node| !inventory.has_answered(*node) && is_holder(node)),
+    );
     for extent in &mut manifest.extents {
         let confirmed_holders = inventory.get_confirmed_holders(extent);
         let copy_count = zones.count_domains(&confirmed_holders);
@@ -36,23 +42,21 @@ pub(super) fn verify_manifest(
             extent.holders = confirmed_holders;
             continue;
         }
-        let unreachable_holders = Vec::from_iter(
-            (members.iter().map(|member| member.id))
-                .filter(|node| extent.holders.contains(node) && !inventory.has_answered(*node)),
-        );
+        let mut unreachable_holders = unreachable_nodes.clone();
+        unreachable_holders.retain(|node| extent.holders.contains(node));
         let unreachable_count = unreachable_holders.len();
         let possible_count =
             zones.count_domains(&[confirmed_holders, unreachable_holders].concat());
+        if possible_count >= min_copy_count {
+            let nodes = unreachable_nodes;
+            return Err(StoreError::HoldersUnreachable { build, nodes });
+        }
         let detail = format!(
             "extent {} (fork {}, {} blocks from block {}) has {copy_count} of {min_copy_count} \
              required copies in distinct failure domains, and {unreachable_count} unreachable holders",
             extent.id.sequence, extent.fork, extent.block_count, extent.first_block
         );
-        return Err(if possible_count >= min_copy_count {
-            StoreError::Unavailable { detail }
-        } else {
-            StoreError::BuildIncomplete { build, detail }
-        });
+        return Err(StoreError::BuildIncomplete { build, detail });
     }
     Ok(())
 }

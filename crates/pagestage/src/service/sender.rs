@@ -13,7 +13,7 @@ use pagestage_client::{ClientError, StoreClient};
 use pagestage_fault::{hit, is_triggered};
 use pagestage_proto::{
     AbortReason, BlockNumber, BuildOutcome, BuildPage, BuildPhase, Digest, Fork, Lsn, Manifest,
-    PAGE_SIZE, PageHash, PageImage, Record, StoreError, WaitReason,
+    PAGE_SIZE, PageHash, PageImage, Record, StoreError, StoreNodeId, WaitReason,
 };
 
 use super::early_upload::UploadPlanner;
@@ -27,6 +27,10 @@ use crate::{Error, PublishMode, Result};
 
 /// After this long without an answer to a prepare, the sender checks for lost extents.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long the leader may fail to reach holders before their extents go to other nodes. It doubles
+/// each time, because a repeated upload may find no better node, and its predecessor takes space.
+const INITIAL_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Uploads of lost extents after which a refused prepare aborts the build.
 const MAX_UPLOAD_RETRIES: u32 = 8;
@@ -240,6 +244,7 @@ impl<'a> PageSender<'a> {
         }
         let mut uploader = self.take_uploader(extent_page_count as u32)?;
         let mut retry_count = 0;
+        let (mut holder_timeout, mut first_refusal_time) = (INITIAL_HOLDER_TIMEOUT, None);
         loop {
             build.set_phase(BuildPhase::Uploading);
             self.upload_pages(&mut uploader, &unsent)?;
@@ -250,7 +255,22 @@ impl<'a> PageSender<'a> {
                 break;
             };
             build.check_running(&self.core.node)?;
-            unsent = self.find_lost_pages(&uploader)?;
+            if let ClientError::Store(StoreError::HoldersUnreachable { nodes, .. }) = &error {
+                build.set_wait_reason(Some(WaitReason::Store));
+                if first_refusal_time
+                    .get_or_insert_with(Instant::now)
+                    .elapsed()
+                    < holder_timeout
+                {
+                    unsent.0.clear();
+                    self.core.node.wait_for_stop(WAIT_SLICE);
+                } else {
+                    (holder_timeout, first_refusal_time) = (2 * holder_timeout, None);
+                    unsent = self.find_lost_pages(&uploader, nodes)?;
+                }
+                continue;
+            }
+            unsent = self.find_lost_pages(&uploader, &[])?;
             match error {
                 ClientError::Timeout { .. } => build.set_wait_reason(Some(WaitReason::Store)),
                 ClientError::Store(StoreError::BuildIncomplete { .. })
@@ -269,11 +289,15 @@ impl<'a> PageSender<'a> {
 
     /// Returns the blocks of the extents that lack copies. While the database has no reachable
     /// leader, silent holders prove no loss, and the whole build would be uploaded again.
-    fn find_lost_pages(&self, uploader: &Uploader) -> Result<UnsentPages> {
+    fn find_lost_pages(
+        &self,
+        uploader: &Uploader,
+        unreachable_nodes: &[StoreNodeId],
+    ) -> Result<UnsentPages> {
         let mut client = self.create_client();
         client.set_timeout(Some(RESPONSE_TIMEOUT));
         let mut has_leader = || client.find_leader(self.build.id.database).is_ok();
-        let ranges = has_leader().then(|| uploader.find_lost_ranges());
+        let ranges = has_leader().then(|| uploader.find_lost_ranges(unreachable_nodes));
         Ok(UnsentPages(
             ranges.filter(|_| has_leader()).unwrap_or_default(),
         ))

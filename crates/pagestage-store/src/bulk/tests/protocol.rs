@@ -151,7 +151,7 @@ fn writer_is_limited_to_uploads_of_its_database() {
 
     *cluster.role.lock() = Role::Writer(BUILD.database);
     let uploader = cluster.upload_pages(8);
-    assert_eq!(uploader.find_lost_ranges(), []);
+    assert_eq!(uploader.find_lost_ranges(&[]), []);
     let request = BulkRequest::CopyExtent(uploader.get_extents().remove(0));
     let result = send_request(&mut cluster.connect(0), &request, &[]);
     assert!(matches!(result, Err(StoreError::PermissionDenied { .. })));

@@ -122,7 +122,7 @@ fn prepare_refuses_lost_extents_until_they_are_uploaded_again() {
             )
         })
         .collect();
-    assert_eq!(uploader.find_lost_ranges(), expected_ranges);
+    assert_eq!(uploader.find_lost_ranges(&[]), expected_ranges);
     uploader
         .upload_pass(&expected_ranges, &GeneratedPages(0))
         .unwrap();
@@ -150,12 +150,11 @@ fn prepare_does_not_trust_the_manifest() {
     }
     cluster.stop_node(1);
     cluster.stop_node(2);
-    assert!(
-        cluster
-            .prepare_build(vec![extent])
-            .unwrap_err()
-            .is_retryable()
-    );
+    let expected_error = StoreError::HoldersUnreachable {
+        build: BUILD,
+        nodes: vec![StoreNodeId(1), StoreNodeId(2)],
+    };
+    assert_eq!(cluster.prepare_build(vec![extent]), Err(expected_error));
 }
 
 #[test]
