@@ -5,7 +5,7 @@ use std::io;
 use std::time::Instant;
 
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{DatabaseId, PageImage, StoreNodeId};
+use pagestage_proto::{DatabaseId, PageImage, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 use rand::seq::SliceRandom;
 
@@ -16,12 +16,15 @@ use crate::database_replica::DatabaseReplica;
 use crate::groups::Groups;
 use crate::service::{MAX_REPAIR_IMAGES, REQUEST_TIMEOUT};
 
+/// The result of [`crate::database::Database::read_image_copy`] on a peer, for each key.
+type Answer = Vec<Result<Option<PageImage>, StoreError>>;
+
 fn fetch_images(
     context: &Context,
     peer: StoreNodeId,
     database: DatabaseId,
     keys: &[ImageKey],
-) -> Result<Vec<Option<PageImage>>, TransportError> {
+) -> Result<Answer, TransportError> {
     let mut connection = context.network.connect(peer)?;
     let (keys, deadline) = (keys.to_vec(), Instant::now() + REQUEST_TIMEOUT);
     connection.send(&PeerRequest::ReadImages { database, keys }, deadline)?;
@@ -30,10 +33,7 @@ fn fetch_images(
 
 /// Returns the answers of the leader's responsive followers, for a snapshot. It fails if one does not
 /// answer: the receiver may replace that voter, and with it the only good copy.
-pub(crate) fn fetch_from_voters(
-    group: &Group,
-    keys: &[ImageKey],
-) -> io::Result<Vec<Vec<Option<PageImage>>>> {
+pub(crate) fn fetch_from_voters(group: &Group, keys: &[ImageKey]) -> io::Result<Vec<Answer>> {
     let GroupId::Database(database) = group.id else {
         return Ok(Vec::new());
     };
@@ -83,8 +83,8 @@ fn repair_from_peer(
     let images = fetch_images(&groups.context, peer, replica.id, keys)?;
     for (key, image) in std::mem::take(keys).into_iter().zip(images) {
         match image {
-            Some(image) => replica.database.repair_image(&key, image)?,
-            None => keys.push(key),
+            Ok(Some(image)) => replica.database.repair_image(&key, image)?,
+            _ => keys.push(key),
         }
     }
     Ok(())

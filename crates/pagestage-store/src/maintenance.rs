@@ -305,10 +305,11 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     }
     let now = Instant::now();
     // A full store keeps no history beyond the retention period (R12).
-    let lease_limit_bytes = match service.is_low_on_space(replica.id) || service.bulk.is_full() {
-        true => 0,
-        false => groups.config.database.reader_lease_limit.as_u64(),
-    };
+    let lease_limit_bytes =
+        match service.is_low_on_space(replica.id) || service.bulk.is_store_full() {
+            true => 0,
+            false => groups.config.database.reader_lease_limit.as_u64(),
+        };
     let commands = [
         replica.database.poll_horizon(now),
         replica.poll_reader_leases(replica.database.get_expired_lsn(), lease_limit_bytes),

@@ -3,6 +3,7 @@
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use pagestage_cluster::Node;
 use pagestage_proto::{DatabaseId, Lsn};
 
 use crate::harness::{TestCluster, create_command, generate_pages, wait_until};
@@ -84,6 +85,27 @@ fn export_that_starts_in_an_outage_has_a_lease() {
     // This exceeds the timeout of one attempt to acquire the lease.
     std::thread::sleep(Duration::from_secs(6));
     cluster.up().unwrap();
+    wait_for_export_lease(&cluster);
+    cluster.import_pages(7, &generate_pages(2, 1));
+    assert_export_completes(export, &pages);
+}
+
+#[test]
+fn leader_at_its_quota_keeps_the_leases_of_a_store_with_space() {
+    let cluster = start_cluster_without_retention(5);
+    let pages = generate_pages(1, 2000);
+    cluster.import_pages(7, &pages);
+    let map = cluster.create_client().unwrap().get_cluster_map().unwrap();
+    let leader = map.placements[&DATABASE][0];
+    let node = Node::Store(leader.0 as usize);
+    cluster
+        .override_config(node, &toml::toml! { bulk.min_free_space = "1PiB" })
+        .unwrap();
+    cluster.stop_node(node).unwrap();
+    cluster.start_node(node).unwrap();
+    cluster.wait_for_status(|status| status["groups"][1]["leader"] == leader.0);
+
+    let export = spawn_export(&cluster, "");
     wait_for_export_lease(&cluster);
     cluster.import_pages(7, &generate_pages(2, 1));
     assert_export_completes(export, &pages);

@@ -15,7 +15,7 @@ pub struct BulkConfig {
     /// The same limit for one build.
     pub max_extents_in_flight_per_build: usize,
     /// Time without a byte of its extent after which a credit expires.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub credit_timeout: Duration,
     /// New bulk data is refused when the file system has less free space than this, which leaves
     /// room for the logs.
@@ -25,13 +25,13 @@ pub struct BulkConfig {
     /// Extent files that are kept open for reads.
     pub max_open_files: usize,
     /// Time between two rounds of reclamation, and between two rounds of repair.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub maintenance_interval: Duration,
     /// Time after which the copies of an unreachable node are rebuilt elsewhere.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub node_loss_timeout: Duration,
     /// Time from the start of the node, or the end of a scrub, to the next scrub.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "pagestage_proto::duration")]
     pub scrub_interval: Duration,
 }
 

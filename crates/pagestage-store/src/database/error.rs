@@ -42,6 +42,10 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. })
     }
 
+    pub(super) fn is_end_of_file(&self) -> bool {
+        self.get_io_kind() == io::ErrorKind::UnexpectedEof
+    }
+
     fn get_io_kind(&self) -> io::ErrorKind {
         match self {
             Self::Io { source, .. } => source.kind(),

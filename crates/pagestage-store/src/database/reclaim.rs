@@ -126,7 +126,7 @@ impl Storage {
                 .iter()
                 .zip(self.read_images_for_copy(version, id, &entries))
             {
-                let Some(image) = image else {
+                let Ok(Some(image)) = image else {
                     kept_file_ids.insert(entry.1.file);
                     continue;
                 };

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pagestage_proto::{PageHash, PageImage, RelationId, StoreError};
 use serde::{Deserialize, Serialize};
 
+use super::Database;
 use super::error::StorageResult;
 use super::images::StoredImage;
 use super::page_index::{PageEntry, PageVersion};
@@ -45,6 +46,16 @@ impl ImageKey {
     }
 }
 
+/// A replica's copy of an image: `None` if it is absent or damaged, and an error if its read failed.
+pub(crate) type ImageCopy = Result<Option<PageImage>, StoreError>;
+
+impl Database {
+    /// Like [`Self::read_image`], and tells a failed read from damage.
+    pub(crate) fn read_image_copy(&self, key: &ImageKey) -> ImageCopy {
+        self.storage.read_image_copy(key)
+    }
+}
+
 /// The last image that a running scrub has verified.
 pub(super) type ScrubCursor = (RelationId, PageVersion);
 
@@ -57,6 +68,17 @@ impl Storage {
         relation: RelationId,
         entries: &'a [PageEntry],
     ) -> impl Iterator<Item = Result<PageImage, StoreError>> + 'a {
+        self.read_runs(version, relation, entries)
+            .map(Result::flatten)
+    }
+
+    /// The outer error is a failed read, which may be transient. The inner one is damage.
+    fn read_runs<'a>(
+        &'a self,
+        version: &'a Version,
+        relation: RelationId,
+        entries: &'a [PageEntry],
+    ) -> impl Iterator<Item = Result<Result<PageImage, StoreError>, StoreError>> + 'a {
         entries
             .chunk_by(|first, second| first.1.is_followed_by(&second.1))
             .flat_map(move |run| {
@@ -65,38 +87,59 @@ impl Storage {
                     .read_range(first.offset..run[run.len() - 1].1.get_end_offset())
                     .map(Bytes::from);
                 run.iter().map(move |entry| {
-                    let data = data
-                        .as_ref()
-                        .map_err(|error| self.report_corruption(relation, entry, error))?;
+                    let data = match &data {
+                        Ok(data) => data,
+                        Err(error) => {
+                            let report = self.report_corruption(relation, entry, error);
+                            return if error.is_end_of_file() {
+                                Ok(Err(report))
+                            } else {
+                                Err(report)
+                            };
+                        }
+                    };
                     let start = (entry.1.offset - first.offset) as usize;
                     let data = data.slice(start..start + usize::from(entry.1.length));
-                    Some(PageImage {
+                    Ok(Some(PageImage {
                         hash: entry.1.hash,
                         data,
                     })
                     .filter(PageImage::is_intact)
                     .ok_or_else(|| {
                         self.report_corruption(relation, entry, "the image does not match its hash")
-                    })
+                    }))
                 })
             })
     }
 
-    /// Like [`Self::read_images`], for a copy. A bad image is `None`.
+    /// Like [`Self::read_images`], for a copy.
     pub fn read_images_for_copy(
         &self,
         version: &Version,
         relation: RelationId,
         entries: &[PageEntry],
-    ) -> Vec<Option<PageImage>> {
+    ) -> Vec<ImageCopy> {
         (self.read_images(version, relation, entries).zip(entries))
+            // One failed read fails its whole run.
             .map(|(image, entry)| {
-                // One failed read fails its whole run.
-                let read_single_image =
-                    || self.read_images(version, relation, &[*entry]).next()?.ok();
-                image.ok().or_else(read_single_image)
+                image
+                    .map(Some)
+                    .or_else(|_| self.read_single_image(version, relation, *entry))
             })
             .collect()
+    }
+
+    fn read_single_image(
+        &self,
+        version: &Version,
+        relation: RelationId,
+        entry: PageEntry,
+    ) -> ImageCopy {
+        let result = self
+            .read_runs(version, relation, &[entry])
+            .next()
+            .transpose()?;
+        Ok(result.and_then(Result::ok))
     }
 
     /// Queues an image for repair, and returns the error for its reader.
@@ -141,15 +184,20 @@ impl Storage {
     }
 
     pub fn read_image(&self, key: &ImageKey) -> Option<PageImage> {
+        self.read_image_copy(key).ok()?
+    }
+
+    fn read_image_copy(&self, key: &ImageKey) -> ImageCopy {
         let version = self.get_version();
-        let entries = [(key.version, key.find_image(&version.state)?)];
-        let image = self
-            .read_images(&version, key.relation, &entries)
-            .next()?
-            .ok()?;
-        // An earlier failure of the read was transient.
-        self.corrupt_images.lock().remove(key);
-        Some(image)
+        let Some(stored) = key.find_image(&version.state) else {
+            return Ok(None);
+        };
+        let image = self.read_single_image(&version, key.relation, (key.version, stored))?;
+        if image.is_some() {
+            // An earlier failure of the read was transient.
+            self.corrupt_images.lock().remove(key);
+        }
+        Ok(image)
     }
 
     /// Stores `image` at a new position, because the old one may be on a bad sector.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use pagestage_proto::{PAGE_SIZE, PageImage, RelationId};
+use pagestage_proto::{PageImage, RelationId};
 
 use super::checkpoint::remove_unreferenced_files;
 use super::error::{IoContext, StorageError, StorageResult};
@@ -20,7 +20,7 @@ use super::format;
 use super::header::read_array;
 use super::images::{FileId, ImageFile};
 use super::page_index::{PageEntry, PageIndex};
-use super::repair::ImageKey;
+use super::repair::{ImageCopy, ImageKey};
 use super::state::State;
 use super::storage::{Appender, Storage, Version};
 
@@ -65,12 +65,13 @@ impl Snapshot {
     /// its `requests` select.
     ///
     /// `fetch_copies` returns each peer's answers for the images that are bad on this replica. An image
-    /// that no peer has is sent as zeros under its hash, so that it is detectably bad and can be repaired.
+    /// that is damaged everywhere is sent as zeros under its hash, so that it stays detectably bad. If a
+    /// read of it has failed, so does the transfer: that copy may be intact, and a move would delete it.
     pub fn write_difference(
         &self,
         mut requests: impl Read,
         mut output: impl Write,
-        fetch_copies: impl Fn(&[ImageKey]) -> io::Result<Vec<Vec<Option<PageImage>>>>,
+        fetch_copies: impl Fn(&[ImageKey]) -> io::Result<Vec<Vec<ImageCopy>>>,
     ) -> Result<(), StorageError> {
         let (state, path) = (&self.version.state, Path::new(STREAM_NAME));
         format::write_state(state, CATALOG_CHUNK_BYTES, |chunk| {
@@ -87,7 +88,7 @@ impl Snapshot {
                 .read_images_for_copy(&self.version, relation, &entries);
             let bad_keys = Vec::from_iter(
                 (entries.iter().zip(&images))
-                    .filter(|(_, image)| image.is_none())
+                    .filter(|(_, image)| !matches!(image, Ok(Some(_))))
                     .map(|(entry, _)| ImageKey::new(relation, entry)),
             );
             let answers = match bad_keys.is_empty() {
@@ -98,16 +99,25 @@ impl Snapshot {
             let mut data = Vec::new();
             for ((_, stored), image) in entries.iter().zip(&images) {
                 let length = usize::from(stored.length);
-                let image = image.as_ref().or_else(|| {
-                    let (index, key) = bad_keys.next()?;
-                    (answers
-                        .iter()
-                        .filter_map(|answer| answer.get(index)?.as_ref()))
-                    .find(|copy| key.is_matched_by(copy) && copy.data.len() == length)
-                });
-                data.extend_from_slice(
-                    image.map_or(&[0; PAGE_SIZE][..length], |image| &image.data),
-                );
+                if let Ok(Some(image)) = image {
+                    data.extend_from_slice(&image.data);
+                    continue;
+                }
+                let (index, key) = bad_keys.next().expect("each bad image has a key");
+                let copies = answers.iter().filter_map(|answer| answer.get(index));
+                let intact_copy = (copies.clone().flatten().flatten())
+                    .find(|copy| key.is_matched_by(copy) && copy.data.len() == length);
+                match (
+                    intact_copy,
+                    copies.chain([image]).find_map(|copy| copy.as_ref().err()),
+                ) {
+                    (Some(copy), _) => data.extend_from_slice(&copy.data),
+                    (None, Some(error)) => {
+                        return Err(io::Error::other(error.clone()))
+                            .with_path("read an image for", path);
+                    }
+                    (None, None) => data.resize(data.len() + length, 0),
+                }
             }
             output.write_all(&data).with_path("write", path)?;
         }

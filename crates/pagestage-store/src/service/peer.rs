@@ -45,7 +45,10 @@ impl Service {
             }
             PeerRequest::ReadImages { database, keys } => {
                 let replica = self.groups.get_database(database);
-                let read_image = |key| replica.as_ref()?.database.read_image(key);
+                let read_image = |key| {
+                    (replica.as_ref())
+                        .map_or(Ok(None), |replica| replica.database.read_image_copy(key))
+                };
                 let images: Vec<_> = keys
                     .iter()
                     .take(MAX_REPAIR_IMAGES)

@@ -376,6 +376,27 @@ fn compaction_keeps_the_file_of_unreadable_images_until_it_can_copy_them() {
 }
 
 #[test]
+fn snapshot_fails_while_the_only_copy_of_an_image_may_be_intact() {
+    let mut replica = Replica::new();
+    replica.create_relation(1, &[1]);
+    let write_snapshot = |peer_copy: Result<Option<PageImage>, StoreError>| {
+        let (snapshot, requests) = (replica.database.export_snapshot(), std::io::repeat(u8::MAX));
+        snapshot.write_difference(requests, std::io::sink(), |_| {
+            Ok(vec![vec![peer_copy.clone()]])
+        })
+    };
+    let fault = inject_error(&replica, "database.images.read", Errno::IO);
+    write_snapshot(Ok(None)).unwrap_err();
+    write_snapshot(Ok(Some(make_image(1)))).unwrap();
+    drop(fault);
+
+    overwrite_byte(&replica.list_image_files()[0], PAGE_SIZE + 17);
+    let detail = "the peer's read failed".to_owned();
+    write_snapshot(Err(StoreError::Corrupt { detail })).unwrap_err();
+    write_snapshot(Ok(None)).unwrap();
+}
+
+#[test]
 fn bad_images_beyond_the_repair_queue_are_counted_and_found_again() {
     const IMAGE_COUNT: u32 = 4200;
     let mut replica = Replica::new();
@@ -383,9 +404,11 @@ fn bad_images_beyond_the_repair_queue_are_counted_and_found_again() {
     for block in (0..IMAGE_COUNT).step_by(100) {
         replica.append_records([make_write(relation, block, &[1; 100])]);
     }
-    let fault = inject_error(&replica, "database.images.read", Errno::IO);
+    for path in replica.list_image_files() {
+        let file = File::options().write(true).open(path).unwrap();
+        file.set_len(PAGE_SIZE as u64).unwrap();
+    }
     let damaged = replica.copy_by_snapshot();
-    drop(fault);
     wait_until(|| {
         for key in damaged.database.list_corrupt_images() {
             damaged.database.repair_image(&key, make_image(1)).unwrap();
