@@ -13,7 +13,7 @@ connections. A cache grew until `EMFILE`, and could close only its own files. Th
 
 - `staging/file_cache.rs`: all caches of a process share one budget, at most a quarter of the soft limit. Any open can close any
   unused file. If none exists, the call releases the fence and waits. One cache under one lock was rejected: every page
-  access would take that lock, and a `fork` could inherit it.
+  access would take that lock, and a `fork` could inherit it. A connection at the limit closes a cached file too.
 - `bulk/budget.rs`: one extent per 16 descriptors is read or sent at a time, and an eighth of the limit is for idle connections.
 - The extension sizes the budget by the real limit, and takes all of it from the server's `max_safe_fds`. The WAL shipper
   waits for a descriptor.

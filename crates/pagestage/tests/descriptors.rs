@@ -120,3 +120,28 @@ fn concurrent_publishes_leave_descriptors_to_the_host() {
         assert_eq!(node.read_published(number, MAIN), Some(vec![1; 400]));
     }
 }
+
+#[test]
+fn publish_connects_after_the_host_took_every_free_descriptor() {
+    let processes = ProcessTest::start(1 << 30, |region, argument| {
+        let config: NodeConfig = serde_json::from_str(argument).unwrap();
+        set_descriptor_limit(256);
+        initialize_memory(region, &config).unwrap();
+        let _service = Service::start(region, &config).unwrap();
+        let manager = StorageManager::attach(region, &config).unwrap();
+        let start_time = std::time::Instant::now();
+        manager.set_interrupt_callback(move || start_time.elapsed() > TIMEOUT);
+        let build = manager
+            .begin_build(NUMBER, BuildOptions::default())
+            .unwrap();
+        manager.zero_extend(build.relation(), MAIN, 400).unwrap();
+        write_pages(&manager, build.relation(), 0..400, 1).unwrap();
+        let _files = take_free_descriptors();
+        build.finish(|_| Ok(())).unwrap();
+    });
+    let mut node = TestNode::start(|config| config.upload.worker_count = 2);
+    node.service.take().unwrap().shutdown().unwrap();
+    let argument = serde_json::to_string(&node.config).unwrap();
+    assert!(processes.spawn_child(&argument).wait_for_exit().success());
+    assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 400]));
+}

@@ -50,6 +50,7 @@ use self::registry::Registry;
 pub(crate) use self::sender::PageSender;
 use crate::log::{LogClass, LogWriter, Reservation};
 use crate::node::Node;
+use crate::staging::file_cache::DescriptorBudget;
 use crate::{Error, NodeConfig, Result, writer_id};
 
 /// How long [`Service::shutdown`] waits for the store to acknowledge the log.
@@ -283,6 +284,7 @@ impl Core {
         // From here on only the threads of `names` wait for a name server.
         node.store_map.publish_value(client.poll_cluster_map());
         client.set_name_resolver(node.store_addresses.clone());
+        client.set_descriptor_reclaimer(|| DescriptorBudget::get_current().release_descriptor());
         let mut filter = LateRecordFilter::new(&node.catalog, &relations);
         let log_writer = LogWriter::start(
             &node.log,
