@@ -11,3 +11,7 @@ Found by an independent test by a model. With the service stopped by SIGSTOP, `c
 **Cost.** An interrupted call can fail with `Interrupted` where a busy service would have executed it after more than 50 ms.
 
 **Not covered.** A request that the service took before its pause, and the release of a build: only the service can tell their outcome.
+
+The same test showed that a paused extender of a permanent relation blocks its other extenders. That is not fixed. The lock covers the log append and the size change,
+and one pending extension per relation is what lets any process resolve a killed extender's record. Without the lock, each process needs its own pending extension, and
+every reader of a size must resolve all of them. That wait can be interrupted, and ends when the process continues or dies.
