@@ -2,7 +2,7 @@ groups:
   - name: pagestage
     rules:
       - alert: PagestageNodeDown
-        expr: up{job="pagestage"} == 0
+        expr: up{job=~"pagestage|pagestage-standbys"} == 0
         for: 1m
         labels:
           severity: critical
@@ -16,7 +16,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: '{{ $labels.instance }} cannot attach to the store. Its log names the cause.'
+          summary: '{{ $labels.instance }} cannot attach to the store, or has lost it. Its log names the cause.'
 
       - alert: PagestageCertificateExpiresSoon
         expr: pagestage_tls_expiry_timestamp_seconds - time() < 30 * 86400

@@ -1,4 +1,4 @@
-# Put the `reader` directory that `pagestage cluster init` wrote, and alerts.yml, beside this file.
+# Put the `monitor` directory that `pagestage cluster init` wrote, and alerts.yml, beside this file.
 rule_files:
   - alerts.yml
 
@@ -7,8 +7,20 @@ scrape_configs:
     scrape_interval: 15s
     scheme: https
     tls_config:
-      ca_file: reader/tls/ca.pem
-      cert_file: reader/tls/reader.pem
-      key_file: reader/tls/reader.key
+      ca_file: monitor/tls/ca.pem
+      cert_file: monitor/tls/monitor.pem
+      key_file: monitor/tls/monitor.key
     file_sd_configs:
-      - files: [reader/targets.json]
+      - files: [monitor/targets.json]
+
+  # Standbys that have the reader's certificate, which names no host.
+  - job_name: pagestage-standbys
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: monitor/tls/ca.pem
+      cert_file: monitor/tls/monitor.pem
+      key_file: monitor/tls/monitor.key
+      server_name: reader.pagestage.internal
+    static_configs:
+      - targets: []  # such as ['standby-0:7402']

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use pagestage_proto::bulk::EXTENT_COPY_COUNT;
 use pagestage_proto::{
-    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, Generation, PageRange, Request,
+    BlockNumber, BuildId, Digest, ExtentDescriptor, ExtentId, Fork, Generation, PageRange, Request,
     StoreNodeId,
 };
 
-/// A full listing takes 32 KiB and covers 4 GiB of pages, so this is 16 MiB for 2 TiB.
+/// A full listing takes 40 KiB and covers 4 GiB of pages, so this is 20 MiB for 2 TiB.
 const MAX_LISTING_COUNT: usize = 512;
 
 /// The part of an [`ExtentDescriptor`] that a read needs.
@@ -20,6 +20,7 @@ pub(crate) struct ExtentLocation {
     /// That of the relation's build, or of a rewrite (R10).
     generation: Generation,
     sequence: u32,
+    digest: Digest,
     first_block: u32,
     end_block: u32,
     /// A shorter list of holders is repeated to fill the array.
@@ -33,6 +34,7 @@ impl ExtentLocation {
         (!holders.is_empty()).then(|| Self {
             generation: extent.id.build.generation,
             sequence: extent.id.sequence,
+            digest: extent.digest,
             first_block: extent.first_block.0,
             end_block: extent.first_block.0.saturating_add(extent.block_count),
             holders: std::array::from_fn(|index| holders[index % holders.len()]),
@@ -48,13 +50,18 @@ impl ExtentLocation {
             },
             sequence: self.sequence,
         };
-        create_read_request(extent, range.intersect(self.first_block..self.end_block))
+        create_read_request(
+            extent,
+            self.digest,
+            range.intersect(self.first_block..self.end_block),
+        )
     }
 }
 
-pub(crate) fn create_read_request(extent: ExtentId, range: PageRange) -> Request {
+pub(crate) fn create_read_request(extent: ExtentId, digest: Digest, range: PageRange) -> Request {
     Request::ReadExtent {
         extent,
+        digest,
         first_block: range.first_block,
         block_count: range.block_count,
     }
@@ -139,7 +146,7 @@ impl ExtentCache {
 
 #[cfg(test)]
 mod tests {
-    use pagestage_proto::{DatabaseId, Digest, Generation, RelationId, RelationNumber};
+    use pagestage_proto::{DatabaseId, Generation, RelationId, RelationNumber};
 
     use super::*;
 

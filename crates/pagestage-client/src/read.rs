@@ -248,7 +248,8 @@ impl StoreClient {
         let mut uncached_block = None;
         for run in runs {
             if let PageRun::InExtent { extent, .. } = run {
-                let request = create_read_request(extent.id, intersect_extent(range, extent));
+                let request =
+                    create_read_request(extent.id, extent.digest, intersect_extent(range, extent));
                 self.pool.start_prefetch(&extent.holders, request);
                 if !self.extent_cache.update_extent(range.get_build(), extent) {
                     uncached_block = Some(extent.first_block);
@@ -310,7 +311,7 @@ impl StoreClient {
         extent: &ExtentDescriptor,
         range: PageRange,
     ) -> Result<Vec<PageImage>, ClientError> {
-        let request = create_read_request(extent.id, range);
+        let request = create_read_request(extent.id, extent.digest, range);
         match self.send_to_nodes(&extent.holders, &request)? {
             Response::ExtentPages(images) => Ok(images),
             _ => Err(ClientError::UnexpectedResponse),

@@ -82,7 +82,8 @@ impl CertificateAuthority {
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if matches!(role, Role::Store(_) | Role::Writer(_)) {
+        // A standby serves its monitoring endpoints with a reader's certificate.
+        if matches!(role, Role::Store(_) | Role::Writer(_) | Role::Reader) {
             parameters
                 .extended_key_usages
                 .push(ExtendedKeyUsagePurpose::ServerAuth);

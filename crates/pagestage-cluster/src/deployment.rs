@@ -124,7 +124,7 @@ pub struct DeployedNode {
 }
 
 impl Deployment {
-    /// Writes one directory per node to `output_directory`, and `admin`, `reader` and `ca`.
+    /// Writes one directory per node to `output_directory`, and `admin`, `reader`, `monitor` and `ca`.
     ///
     /// A second call with hosts appended to the lists adds their directories and keeps the others.
     pub fn write_files(&self, output_directory: &Path) -> Result<Vec<DeployedNode>> {
@@ -140,7 +140,8 @@ impl Deployment {
         writer.renew_certificates = self.renew_certificates;
         writer.write_client_files(&admin_directory, Role::Admin, None)?;
         writer.write_client_files(&output_directory.join("reader"), Role::Reader, None)?;
-        self.write_scrape_targets(&output_directory.join("reader/targets.json"))?;
+        writer.write_client_files(&output_directory.join("monitor"), Role::Monitor, None)?;
+        self.write_scrape_targets(&output_directory.join("monitor/targets.json"))?;
         self.iter_nodes()
             .map(|(node, host)| self.write_node_files(&writer, output_directory, node, host))
             .collect()

@@ -33,7 +33,7 @@ pub struct Monitor {
     startup_reason: &'static str,
     /// The metrics that exist before the node has started.
     process_registry: Registry,
-    is_started: Gauge,
+    is_ready: Gauge,
     tls: Option<Arc<TlsCredentials>>,
     started_node: RwLock<Option<(Registry, ReadinessCheck)>>,
 }
@@ -45,7 +45,7 @@ impl Monitor {
         address: Option<SocketAddr>,
         tls: Option<Arc<TlsCredentials>>,
         mut process_registry: Registry,
-        is_started: Gauge,
+        is_ready: Gauge,
         startup_reason: &'static str,
     ) -> io::Result<Arc<Self>> {
         process_registry.register_collector(Box::new(CertificateCollector(tls.clone())));
@@ -58,7 +58,7 @@ impl Monitor {
         let monitor = Arc::new(Self {
             startup_reason,
             process_registry,
-            is_started,
+            is_ready,
             tls,
             started_node: RwLock::default(),
         });
@@ -81,7 +81,7 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// Starts the endpoints of a compute node. They report it as attached after [`Self::set_node`].
+    /// Starts the endpoints of a compute node. They report it as attached while it is ready.
     pub fn start_for_compute_node(
         address: Option<SocketAddr>,
         tls: Option<Arc<TlsCredentials>>,
@@ -96,7 +96,7 @@ impl Monitor {
         let is_attached = <Gauge>::default();
         registry.register(
             "compute_attached",
-            "0 until the compute node has attached to the store as its database's writer",
+            "0 while the compute node is not ready: it has not attached, or the store does not answer it",
             is_attached.clone(),
         );
         Self::start(
@@ -130,7 +130,6 @@ impl Monitor {
         check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) {
         *self.started_node.write() = Some((registry, Box::new(check_readiness)));
-        self.is_started.set(1);
     }
 
     fn accept_connections(&self, listener: &TcpListener) {
@@ -191,6 +190,7 @@ impl Monitor {
     }
 
     fn encode_metrics(&self) -> io::Result<String> {
+        self.is_ready.set(self.get_health().ready.into());
         let mut text = String::new();
         encode_registry(&mut text, &self.process_registry).map_err(io::Error::other)?;
         if let Some((registry, _)) = &*self.started_node.read() {
@@ -312,22 +312,25 @@ mod tests {
                 .issue_certificate(role, Some("localhost"), &directory)
                 .unwrap()
         };
-        let node_tls = issue_certificate("cluster", Role::Writer(DatabaseId(0)));
-        let monitor = Monitor {
-            startup_reason: "starting",
-            process_registry: Registry::default(),
-            is_started: Gauge::default(),
-            tls: Some(TlsCredentials::load(&node_tls).unwrap()),
-            started_node: RwLock::default(),
-        };
-        let response =
-            request_health(&monitor, &issue_certificate("cluster", Role::Reader)).unwrap();
-        assert!(response.contains(r#""reason":"starting""#), "{response}");
+        // A standby has a reader's certificate.
+        for role in [Role::Writer(DatabaseId(0)), Role::Reader] {
+            let node_tls = issue_certificate("cluster", role);
+            let monitor = Monitor {
+                startup_reason: "starting",
+                process_registry: Registry::default(),
+                is_ready: Gauge::default(),
+                tls: Some(TlsCredentials::load(&node_tls).unwrap()),
+                started_node: RwLock::default(),
+            };
+            let response =
+                request_health(&monitor, &issue_certificate("cluster", Role::Monitor)).unwrap();
+            assert!(response.contains(r#""reason":"starting""#), "{response}");
 
-        let foreign_tls = TlsConfig {
-            ca_certificate: node_tls.ca_certificate,
-            ..issue_certificate("foreign", Role::Reader)
-        };
-        request_health(&monitor, &foreign_tls).unwrap_err();
+            let foreign_tls = TlsConfig {
+                ca_certificate: node_tls.ca_certificate,
+                ..issue_certificate("foreign", Role::Monitor)
+            };
+            request_health(&monitor, &foreign_tls).unwrap_err();
+        }
     }
 }

@@ -43,6 +43,11 @@ impl ComputeNode {
         self.service.check_health()
     }
 
+    /// Also fails while the store does not answer the node's heartbeats.
+    pub fn check_readiness(&self) -> pagestage::Result<()> {
+        self.service.create_readiness_check()()
+    }
+
     /// Applies `pacing` and `publish.rate_cap` of `config` to the running node.
     pub fn set_rates(&self, config: &ComputeConfig) -> pagestage::Result<()> {
         self.service

@@ -225,6 +225,7 @@ pub fn create_data_directory_target() -> Target {
         },
         Request::ReadExtent {
             extent: fixture.manifest.extents[0].id,
+            digest: fixture.manifest.extents[0].digest,
             first_block: BlockNumber(0),
             block_count: PAGE_COUNT,
         },

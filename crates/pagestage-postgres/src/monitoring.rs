@@ -31,12 +31,18 @@ impl Endpoints {
         Self(monitor.ok())
     }
 
-    /// Reports the node as ready from now on: the process exits as soon as its service fails.
-    pub fn register_service(&self, register_metrics: impl FnOnce(&mut Registry)) {
+    /// Connects the endpoints to a started service, in place of any earlier one.
+    pub fn register_service(
+        &self,
+        register_metrics: impl FnOnce(&mut Registry),
+        check_readiness: impl Fn() -> pagestage::Result<()> + Send + Sync + 'static,
+    ) {
         if let Some(monitor) = &self.0 {
             let mut registry = Registry::with_prefix(METRIC_PREFIX);
             register_metrics(&mut registry);
-            monitor.set_node(registry, || Ok(()));
+            monitor.set_node(registry, move || {
+                check_readiness().map_err(|error| error.to_string())
+            });
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::error::{Error, Result};
 use crate::monitoring::Endpoints;
 use crate::node::{self, Flag, Node};
 use crate::standby::receiver::Follower;
+use crate::standby::statistics::check_store_contact;
 use crate::wal_files::WalFiles;
 use crate::{settings, wal_shipper};
 
@@ -94,7 +95,10 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     }
     match get_thread_result(starter) {
         Ok((service, threads)) => {
-            endpoints.register_service(|registry| service.register_metrics(registry));
+            endpoints.register_service(
+                |registry| service.register_metrics(registry),
+                service.create_readiness_check(),
+            );
             supervise_service(node, service, threads)
         }
         // A standby starts again from the store's latest state, or completes its promotion.
@@ -146,7 +150,10 @@ fn start_service(
         .map(|_| Follower::start(node))
         .transpose()?;
     if let Some(follower) = &mut follower {
-        endpoints.register_service(|registry| follower.register_metrics(node, registry));
+        endpoints.register_service(
+            |registry| follower.register_metrics(node, registry),
+            move || check_store_contact(node),
+        );
         if let Err(error) = follower.receive_wal(node, segment_bytes) {
             crate::standby::stop_node(node, &error)?;
             return Err(error);

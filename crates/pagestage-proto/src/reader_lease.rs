@@ -16,7 +16,7 @@ pub const MAX_READER_NAME_BYTES: usize = 128;
 pub const MAX_READER_LEASE_TIMEOUT: Duration = Duration::from_hours(1);
 
 /// A claim on all that reads of `database` at `lsn` or later need. It is not tied to a connection,
-/// so any process can renew it.
+/// so any process that knows `id` can renew or release it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderLease {
     pub database: DatabaseId,
@@ -39,6 +39,7 @@ pub struct ReaderLeaseTerms {
 /// A lease as an operator sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderLeaseStatus {
+    /// Its `id` is 0 unless the requester may administer the store (R9).
     pub lease: ReaderLease,
     pub name: String,
     /// The pages that were written, truncated or dropped after the lease's LSN, before compression.

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
     BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseId,
-    Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, Lsn, Manifest, PageImage,
-    ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
-    WriterId,
+    Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, Lsn, Manifest,
+    PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId,
+    Visibility, WriterId,
 };
 
 /// Most blocks in one read request.
@@ -190,6 +190,9 @@ pub enum Request {
     /// A holder of the extent answers [`Response::ExtentPages`].
     ReadExtent {
         extent: ExtentId,
+        /// That of the [`ExtentDescriptor`], which a replica gives only to roles that may read the
+        /// relation (R9). The holder does not know the relation.
+        digest: Digest,
         first_block: BlockNumber,
         block_count: u32,
     },

@@ -1,23 +1,27 @@
 //! Certificates and keys that follow their files (R9).
 
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use crate::tls::TlsFiles;
-use crate::{TlsConfig, TlsError};
+use crate::{TlsConfig, TlsError, TransportError};
 
 static PROCESS_CREDENTIALS: OnceLock<Arc<TlsCredentials>> = OnceLock::new();
 
 /// The last usable contents of the files of a [`TlsConfig`].
 ///
 /// Each new connection reads the files again, so every process uses a renewed certificate without a
-/// signal or a thread. An established connection is not affected.
+/// signal or a thread. An established connection continues while its peer's authority is trusted.
 pub struct TlsCredentials {
     config: TlsConfig,
     state: Mutex<State>,
+    /// Counts the changes of `ca_certificate`.
+    authority_version: AtomicU64,
 }
 
 struct State {
@@ -54,7 +58,11 @@ impl TlsCredentials {
             return Ok(Arc::clone(shared));
         }
         let state = Mutex::new(State::new(config.read_files()?)?);
-        Ok(Arc::new(Self { config, state }))
+        Ok(Arc::new(Self {
+            config,
+            state,
+            authority_version: AtomicU64::new(0),
+        }))
     }
 
     /// Makes the later listeners and clients of this process use `self`, so that one
@@ -73,7 +81,9 @@ impl TlsCredentials {
         let result = self.config.read_files().and_then(|files| {
             if files != state.files {
                 files.verify_renewal(&state.files, UnixTime::now())?;
+                let has_new_authorities = files.ca_certificates != state.files.ca_certificates;
                 *state = State::new(files)?;
+                (self.authority_version).fetch_add(has_new_authorities.into(), Ordering::SeqCst);
                 tracing::info!(%path, "loaded a new TLS certificate");
             }
             Ok(())
@@ -106,5 +116,64 @@ impl TlsCredentials {
     /// Returns the contents of `ca_certificate` that are in use.
     pub fn get_ca_certificates(&self) -> Vec<CertificateDer<'static>> {
         self.state.lock().files.ca_certificates.clone()
+    }
+}
+
+/// The TLS state of one connection.
+#[derive(Debug)]
+pub(crate) struct TlsSession {
+    pub(crate) connection: rustls::Connection,
+    credentials: Arc<TlsCredentials>,
+    /// The peer's certificate was verified with the authorities of this version, or of a later one.
+    authority_version: u64,
+    start_time: UnixTime,
+}
+
+impl TlsSession {
+    pub(crate) fn accept(credentials: &Arc<TlsCredentials>) -> Result<Self, TransportError> {
+        Self::start(credentials, || {
+            ServerConnection::new(credentials.get_server_config()).map(Into::into)
+        })
+    }
+
+    pub(crate) fn connect(
+        credentials: &Arc<TlsCredentials>,
+        name: ServerName<'static>,
+    ) -> Result<Self, TransportError> {
+        Self::start(credentials, || {
+            ClientConnection::new(credentials.get_client_config(), name).map(Into::into)
+        })
+    }
+
+    fn start(
+        credentials: &Arc<TlsCredentials>,
+        create_connection: impl FnOnce() -> Result<rustls::Connection, rustls::Error>,
+    ) -> Result<Self, TransportError> {
+        let authority_version = credentials.authority_version.load(Ordering::SeqCst);
+        Ok(Self {
+            connection: create_connection().map_err(TransportError::Tls)?,
+            credentials: Arc::clone(credentials),
+            authority_version,
+            start_time: UnixTime::now(),
+        })
+    }
+
+    /// Fails once the authority of the peer's certificate has been removed from `ca_certificate`.
+    /// The error is transient: the peer may have a new certificate for its next connection.
+    pub(crate) fn check_authority(&mut self) -> io::Result<()> {
+        let version = self.credentials.authority_version.load(Ordering::SeqCst);
+        if version != self.authority_version
+            && let Some(chain) = self.connection.peer_certificates()
+        {
+            let files = &self.credentials.state.lock().files;
+            files
+                .verify_chain(chain, self.start_time)
+                .map_err(|error| {
+                    let detail = format!("ca_certificate no longer covers the peer: {error}");
+                    io::Error::new(io::ErrorKind::ConnectionAborted, detail)
+                })?;
+            self.authority_version = version;
+        }
+        Ok(())
     }
 }

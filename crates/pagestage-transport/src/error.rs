@@ -23,6 +23,11 @@ pub enum Refusal {
     },
     #[error("role {role} may not open the {channel:?} channel")]
     ChannelDenied { role: Role, channel: Channel },
+    #[error(
+        "the client runs as user {client_user} and the listener as user {server_user}; different \
+         users require a cluster with TLS"
+    )]
+    UserDenied { client_user: u32, server_user: u32 },
 }
 
 /// A failure to listen, connect, send or receive.
@@ -60,6 +65,8 @@ pub enum TransportError {
     TlsRequired(SocketAddr),
     #[error("the server requires TLS, and the client configuration has no [tls] section")]
     ServerRequiresTls,
+    #[error("a listener without a [tls] section requires sock_diag to identify its clients: {0}")]
+    UsersUnknown(io::Error),
 }
 
 impl TransportError {

@@ -6,12 +6,13 @@ use std::time::Instant;
 
 use pagestage_proto::{ClusterId, PROTOCOL_VERSION, StoreNodeId};
 use rustix::io::Errno;
-use rustls::ClientConnection;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+use crate::credentials::TlsSession;
 use crate::input_buffer::InputBuffer;
 use crate::partition::PartitionFilter;
+use crate::socket_owner;
 use crate::stream::Stream;
 use crate::{
     Connection, NameResolver, Refusal, Role, SystemResolver, TlsConfig, TlsCredentials,
@@ -146,8 +147,11 @@ impl Connector {
     ) -> Result<Connection, TransportError> {
         let socket_address: SocketAddr =
             (address.parse()).or_else(|_| self.resolver.resolve_address(address))?;
-        if self.tls.is_none() && !socket_address.ip().is_loopback() {
-            return Err(TransportError::TlsRequired(socket_address));
+        if self.tls.is_none() {
+            if !socket_address.ip().is_loopback() {
+                return Err(TransportError::TlsRequired(socket_address));
+            }
+            socket_owner::check_listener(socket_address)?;
         }
         let socket = Socket::new(
             Domain::for_address(socket_address),
@@ -175,7 +179,7 @@ impl Connector {
         Ok(connection)
     }
 
-    fn start_tls(&self, node: StoreNodeId) -> Result<Option<rustls::Connection>, TransportError> {
+    fn start_tls(&self, node: StoreNodeId) -> Result<Option<TlsSession>, TransportError> {
         let Some(credentials) = &self.tls else {
             return Ok(None);
         };
@@ -183,10 +187,6 @@ impl Connector {
             .to_certificate_name()
             .try_into()
             .expect("role names are DNS names");
-        Ok(Some(
-            ClientConnection::new(credentials.get_client_config(), name)
-                .map_err(TransportError::Tls)?
-                .into(),
-        ))
+        TlsSession::connect(credentials, name).map(Some)
     }
 }

@@ -13,6 +13,7 @@ mod partition;
 mod poll;
 mod role;
 mod server;
+mod socket_owner;
 mod stream;
 mod tls;
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 const NAME_SUFFIX: &str = ".pagestage.internal";
 
-/// The authority of a peer. Every role may read every database. A listener without TLS is on
-/// loopback and treats each peer as [`Role::Local`].
+/// The authority of a peer. A listener without TLS is on loopback, admits only its own user and
+/// root, and treats them as [`Role::Local`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Reader,
@@ -16,6 +16,8 @@ pub enum Role {
     Admin,
     Store(StoreNodeId),
     Local,
+    /// Opens only the monitoring endpoints.
+    Monitor,
 }
 
 impl Role {
@@ -24,7 +26,13 @@ impl Role {
         self == Self::Writer(database) || self == Self::Local
     }
 
-    /// Returns whether the peer may change membership and control any build.
+    /// Returns whether the peer may read the provisional relations of `database`, which include a
+    /// PostgreSQL server's WAL, base copy and configuration.
+    pub fn can_read_provisional(self, database: DatabaseId) -> bool {
+        self == Self::Reader || self.can_write(database) || self.can_administer()
+    }
+
+    /// Returns whether the peer may change membership, and control any build or reader lease.
     pub fn can_administer(self) -> bool {
         matches!(self, Self::Admin) || self.can_replicate()
     }
@@ -43,6 +51,7 @@ impl Role {
         match name.strip_suffix(NAME_SUFFIX)? {
             "reader" => Some(Self::Reader),
             "admin" => Some(Self::Admin),
+            "monitor" => Some(Self::Monitor),
             label => match label.split_once('-')? {
                 ("writer", database) => database.parse().ok().map(Self::Writer),
                 ("store", node) => node.parse().ok().map(Self::Store),
@@ -60,6 +69,7 @@ impl fmt::Display for Role {
             Self::Admin => write!(formatter, "admin"),
             Self::Store(node) => write!(formatter, "store-{node}"),
             Self::Local => write!(formatter, "local"),
+            Self::Monitor => write!(formatter, "monitor"),
         }
     }
 }

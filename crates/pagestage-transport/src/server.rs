@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{ClusterId, MAX_APPEND_BYTES, PROTOCOL_VERSION, StoreNodeId};
 use parking_lot::{Condvar, Mutex};
-use rustls::{CertificateError, ServerConnection};
+use rustls::CertificateError;
 use socket2::SockRef;
 
+use crate::credentials::TlsSession;
 use crate::handshake::{Hello, HelloReply};
 use crate::input_buffer::{BufferBudget, InputBuffer};
 use crate::partition::PartitionFilter;
+use crate::socket_owner;
 use crate::stream::Stream;
 use crate::{
     Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, TlsCredentials, TransportError,
@@ -92,6 +94,9 @@ impl Server {
         let listener = TcpListener::bind(config.listen_address)?;
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         config.listen_address = listener.local_addr()?;
+        if tls.is_none() {
+            socket_owner::check_support(config.listen_address)?;
+        }
         let shared = Shared {
             config,
             tls,
@@ -199,13 +204,8 @@ fn open_connection(
     is_reserved: bool,
 ) -> Result<(Connection, Peer), TransportError> {
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-    let tls = shared
-        .tls
-        .as_ref()
-        .map(|credentials| ServerConnection::new(credentials.get_server_config()))
-        .transpose()
-        .map_err(TransportError::Tls)?;
-    let stream = Stream::new(socket, tls.map(Into::into))?;
+    let tls = shared.tls.as_ref().map(TlsSession::accept).transpose()?;
+    let stream = Stream::new(socket, tls)?;
     let mut connection = Connection::new(stream, InputBuffer::new(Some(shared.budget.clone())));
     connection.max_frame_bytes = MAX_HELLO_BYTES;
     let hello: Hello = connection.receive(deadline)?;
@@ -220,7 +220,11 @@ fn open_connection(
         .ok_or(TransportError::Tls(
             CertificateError::NotValidForName.into(),
         ))?;
-    let reply = check_hello(&shared.config, &hello, role);
+    let user_result = match shared.tls {
+        Some(_) => Ok(()),
+        None => socket_owner::check_client(&connection.stream.socket)?,
+    };
+    let reply = user_result.and_then(|()| check_hello(&shared.config, &hello, role));
     connection.send(&reply, deadline)?;
     reply.map_err(TransportError::Refused)?;
     Ok((
@@ -248,7 +252,7 @@ fn check_hello(config: &ServerConfig, hello: &Hello, role: Role) -> HelloReply {
         });
     }
     let is_allowed = match hello.channel {
-        Channel::Foreground => true,
+        Channel::Foreground => role != Role::Monitor,
         Channel::Log | Channel::Bulk => matches!(role, Role::Writer(_)) || role.can_replicate(),
         Channel::Peer => role.can_replicate(),
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::credentials::TlsSession;
 use crate::partition::{Direction, PartitionFilter};
 use crate::{Role, TransportError};
 
@@ -22,7 +23,7 @@ const TLS_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) struct Stream {
     pub(crate) socket: Arc<TcpStream>,
     pub(crate) partition: PartitionFilter,
-    tls: Option<Box<rustls::Connection>>,
+    tls: Option<Box<TlsSession>>,
     /// Decrypted bytes that `tls` holds, which `poll` cannot see.
     plaintext_bytes: usize,
 }
@@ -51,15 +52,12 @@ fn check_read(result: io::Result<usize>) -> Result<usize, TransportError> {
 }
 
 impl Stream {
-    pub(crate) fn new(
-        socket: Arc<TcpStream>,
-        mut tls: Option<rustls::Connection>,
-    ) -> io::Result<Self> {
+    pub(crate) fn new(socket: Arc<TcpStream>, mut tls: Option<TlsSession>) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
         SockRef::from(&*socket).set_tcp_keepalive(&KEEPALIVE)?;
         if let Some(tls) = &mut tls {
-            tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+            tls.connection.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         }
         Ok(Self {
             socket,
@@ -74,11 +72,15 @@ impl Stream {
     }
 
     pub(crate) fn has_buffered_output(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.tls
+            .as_ref()
+            .is_some_and(|tls| tls.connection.wants_write())
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+        self.tls
+            .as_ref()
+            .is_some_and(|tls| tls.connection.is_handshaking())
     }
 
     /// Returns the role that the peer's verified certificate names.
@@ -86,7 +88,7 @@ impl Stream {
         let Some(tls) = &self.tls else {
             return Some(Role::Local);
         };
-        crate::tls::get_role(tls.peer_certificates()?)
+        crate::tls::get_role(tls.connection.peer_certificates()?)
     }
 
     /// Reads into the non-empty `buffer`; returns 0 if no data is available.
@@ -98,9 +100,10 @@ impl Stream {
 
     fn read_plaintext(&mut self, buffer: &mut [u8]) -> Result<usize, TransportError> {
         let mut socket = &*self.socket;
-        let Some(tls) = &mut self.tls else {
+        let Some(session) = &mut self.tls else {
             return check_read(socket.read(buffer));
         };
+        let tls = &mut session.connection;
         while self.plaintext_bytes == 0 {
             if check_read(tls.read_tls(&mut socket))? == 0 {
                 return Ok(0);
@@ -113,7 +116,8 @@ impl Stream {
                 .plaintext_bytes_to_read();
             write_result?;
         }
-        let byte_count = tls.reader().read(buffer)?;
+        session.check_authority()?;
+        let byte_count = session.connection.reader().read(buffer)?;
         self.plaintext_bytes -= byte_count;
         Ok(byte_count)
     }
@@ -124,9 +128,11 @@ impl Stream {
             return Ok(data.len());
         }
         let mut socket = &*self.socket;
-        let Some(tls) = &mut self.tls else {
+        let Some(session) = &mut self.tls else {
             return Ok(filter_would_block(socket.write(data))?.unwrap_or(0));
         };
+        session.check_authority()?;
+        let tls = &mut session.connection;
         write_ciphertext(tls, socket)?;
         if tls.is_handshaking() {
             return Ok(0);

@@ -101,12 +101,23 @@ impl TlsFiles {
     /// Fails unless the certificate is valid at `time`, is signed by the authority, and names the
     /// role of `previous`. Peers would refuse any other, which a client does not retry.
     pub(crate) fn verify_renewal(&self, previous: &Self, time: UnixTime) -> Result<(), TlsError> {
-        let (certificate, intermediates) =
-            (self.certificates.split_first()).ok_or(rustls::Error::NoCertificatesPresented)?;
-        (self.create_verifier()?).verify_client_cert(certificate, intermediates, time)?;
+        self.verify_chain(&self.certificates, time)?;
         if get_role(&self.certificates) != get_role(&previous.certificates) {
             return Err(TlsError::RoleChanged);
         }
+        Ok(())
+    }
+
+    /// Fails unless `chain` is valid at `time` and signed by an authority. The certificate of every
+    /// role, that of a store node included, is valid for a client.
+    pub(crate) fn verify_chain(
+        &self,
+        chain: &[CertificateDer<'_>],
+        time: UnixTime,
+    ) -> Result<(), TlsError> {
+        let (certificate, intermediates) =
+            (chain.split_first()).ok_or(rustls::Error::NoCertificatesPresented)?;
+        (self.create_verifier()?).verify_client_cert(certificate, intermediates, time)?;
         Ok(())
     }
 

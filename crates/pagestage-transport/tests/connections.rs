@@ -359,9 +359,90 @@ fn new_connections_use_renewed_files_once_they_are_consistent() {
     let new_tls = new_authority.issue_certificate(writer);
     let new_connector = Connector::new(CLUSTER, Some(&new_tls)).unwrap();
     connect(&new_connector).unwrap_err();
+    check_echo(&mut old_connection, writer);
 
     fs::copy(&new_tls.ca_certificate, &server_tls.ca_certificate).unwrap();
     check_echo(&mut connect(&new_connector).unwrap(), writer);
     check_echo(&mut connect(&connector).unwrap(), writer);
-    check_echo(&mut old_connection, writer);
+    // The client no longer trusts the authority of the server's previous certificate.
+    old_connection.send(&"text", get_deadline()).unwrap_err();
+}
+
+#[test]
+fn removal_of_an_authority_ends_the_open_connections_of_its_certificates() {
+    let (old_authority, new_authority) = (Authority::new(), Authority::new());
+    let old_tls = old_authority.issue_certificate(Role::Admin);
+    let [server_tls, new_tls] =
+        [Role::Store(NODE), Role::Reader].map(|role| new_authority.issue_certificate(role));
+    let [old_pem, new_pem] =
+        [&old_tls, &new_tls].map(|tls| fs::read_to_string(&tls.ca_certificate).unwrap());
+    for tls in [&old_tls, &new_tls] {
+        fs::write(&tls.ca_certificate, format!("{old_pem}{new_pem}")).unwrap();
+    }
+    let server = start_echo_server(create_config(Some(server_tls.clone())));
+    let connect = |tls| connect_to(&server, Some(tls), Channel::Foreground);
+    let [mut old_connection, mut new_connection] =
+        [&old_tls, &new_tls].map(|tls| connect(tls).unwrap());
+    check_echo(&mut old_connection, Role::Admin);
+
+    fs::write(&server_tls.ca_certificate, new_pem).unwrap();
+    // This makes the server read its files.
+    assert!(connect(&old_tls).unwrap_err().is_permanent());
+    old_connection.send(&"text", get_deadline()).unwrap();
+    let error = (old_connection.receive::<(Role, String)>(get_deadline())).unwrap_err();
+    assert!(!error.is_permanent(), "{error}");
+    check_echo(&mut new_connection, Role::Reader);
+}
+
+/// Runs `run` in a thread of `user`, whose own threads inherit that user. It requires root.
+fn run_as_user<T: Send>(user: u32, run: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(user)).unwrap();
+            run()
+        });
+        thread.join().unwrap()
+    })
+}
+
+#[test]
+fn without_tls_both_ends_refuse_another_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can run threads as two users");
+    }
+    let (client_user, server_user) = (61234, 61235);
+    let expected = Refusal::UserDenied {
+        client_user,
+        server_user,
+    };
+    let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+    for address in ["127.0.0.1:0", "[::1]:0"]
+        .into_iter()
+        .take(1 + usize::from(has_ipv6))
+    {
+        let config = ServerConfig {
+            listen_address: address.parse().unwrap(),
+            ..create_config(None)
+        };
+        let server = run_as_user(server_user, || start_echo_server(config));
+        let connect = || connect_to(&server, None, Channel::Foreground);
+        for user in [server_user, 0] {
+            check_echo(&mut run_as_user(user, connect).unwrap(), Role::Local);
+        }
+        let hello = encode_hello(pagestage_proto::PROTOCOL_VERSION);
+        let reply = run_as_user(client_user, || exchange_bytes(&server, &hello));
+        assert_eq!(
+            decode::<Result<(), Refusal>>(&reply[8..]).unwrap(),
+            Err(expected.clone())
+        );
+
+        // This listener checks nothing, and must receive nothing.
+        let listener = run_as_user(server_user, || std::net::TcpListener::bind(address)).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let connector = Connector::new(CLUSTER, None).unwrap();
+        let result = run_as_user(client_user, || {
+            connector.start_connect(NODE, &address, Channel::Log)
+        });
+        assert!(matches!(result, Err(TransportError::Refused(refusal)) if refusal == expected));
+    }
 }

@@ -188,6 +188,7 @@ fn check_rewritten_copies(
 fn is_readable(client: &mut StoreClient, node: StoreNodeId, header: &ExtentHeader) -> bool {
     let request = Request::ReadExtent {
         extent: header.id,
+        digest: header.digest,
         first_block: header.first_block,
         block_count: header.block_count.min(MAX_READ_BLOCKS),
     };

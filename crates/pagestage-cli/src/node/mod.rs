@@ -90,7 +90,7 @@ impl RunningNode for ComputeNode {
     }
 
     fn check_readiness(&self) -> Result<(), String> {
-        self.check_health().map_err(|error| error.to_string())
+        ComputeNode::check_readiness(self).map_err(|error| error.to_string())
     }
 
     fn check_failure(&self) -> Result<()> {

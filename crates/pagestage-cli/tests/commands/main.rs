@@ -14,6 +14,7 @@ mod membership;
 mod monitoring;
 mod processes;
 mod relations;
+mod roles;
 mod setup;
 mod tls;
 mod zones;

@@ -98,3 +98,21 @@ fn only_a_paced_scan_takes_credits() {
     );
     wait_until("a node has granted credit", || count_granted_bytes() > 0);
 }
+
+#[test]
+fn compute_node_is_ready_only_while_the_store_answers() {
+    let cluster = TestCluster::start();
+    let address = cluster.get_monitoring_address(Node::Compute(0));
+    for (command, status, gauge) in [
+        ("down --node store-0 --node store-1", 503, 0),
+        ("up", 200, 1),
+    ] {
+        cluster.run_json(&format!("cluster {command}"));
+        wait_until("the readiness changes", || {
+            let response = send_request(address, "GET /ready HTTP/1.1\r\n\r\n");
+            let metrics = fetch_metrics(address).unwrap();
+            response.starts_with(&format!("HTTP/1.1 {status}"))
+                && metrics.contains(&format!("\npagestage_compute_attached {gauge}\n"))
+        });
+    }
+}

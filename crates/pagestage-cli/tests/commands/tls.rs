@@ -186,6 +186,9 @@ fn generated_deployment_runs_grows_and_renews_certificates() {
         "relation export --cluster site/reader --database 0 --relation 7 --output output",
     );
     assert!(workspace.read_file("output") == pages);
+    workspace
+        .run_command("relation list --cluster site/monitor --database 0")
+        .assert_error(1, "role monitor may not open");
 }
 
 #[test]
@@ -225,11 +228,11 @@ fn init_refuses_a_changed_compute_host_until_its_directory_is_deleted() {
     let read_file = |path| std::fs::read_to_string(directory.path().join(path)).unwrap();
     initialize_deployment("127.0.0.4").assert_success();
     initialize_deployment("127.0.0.4:7402,127.0.0.5").assert_success();
-    let targets = read_file("site/reader/targets.json");
+    let targets = read_file("site/monitor/targets.json");
     for compute_hosts in ["127.0.0.6", "127.0.0.4:9000", "127.0.0.5,127.0.0.4"] {
         initialize_deployment(compute_hosts).assert_error(1, "compute-0 is 127.0.0.4:7402");
     }
-    assert_eq!(read_file("site/reader/targets.json"), targets);
+    assert_eq!(read_file("site/monitor/targets.json"), targets);
 
     std::fs::remove_dir_all(directory.path().join("site/compute-0")).unwrap();
     initialize_deployment("127.0.0.6,127.0.0.5").assert_success();

@@ -29,8 +29,8 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_client::bulk::{BulkPool, RESPONSE_TIMEOUT};
 use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::{
-    BlockNumber, BuildId, ClusterMap, DatabaseId, ExtentDescriptor, ExtentId, Manifest, PageImage,
-    StoreError, StoreNodeId,
+    BlockNumber, BuildId, ClusterMap, DatabaseId, Digest, ExtentDescriptor, ExtentId, Manifest,
+    PageImage, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::{Scheduler, TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, Connector, Role};
@@ -223,6 +223,11 @@ impl BulkStore {
         block_count: u32,
     ) -> Result<Vec<PageImage>, StoreError> {
         (self.node.storage).read_pages(extent, first_block, block_count)
+    }
+
+    /// Returns the digest of the local copy of an extent.
+    pub fn get_extent_digest(&self, extent: ExtentId) -> Option<Digest> {
+        Some(self.node.storage.find_extent(extent)?.header().digest)
     }
 
     /// Returns the intact bytes of an extent, from the local copy or its holders.

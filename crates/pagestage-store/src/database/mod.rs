@@ -46,7 +46,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, Lsn, Manifest,
-    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError,
+    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError, Visibility,
 };
 use parking_lot::Mutex;
 
@@ -272,6 +272,12 @@ impl Database {
             .get_version()
             .state
             .get_build_extents(build.generation)
+    }
+
+    /// Returns whether `relation` is retained and not provisional.
+    pub fn is_public(&self, relation: RelationId) -> bool {
+        (self.storage.get_version().state.get_relation(relation))
+            .is_some_and(|relation| relation.visibility == Visibility::Public)
     }
 
     /// Returns the newest extents of the part of a fork that contains `block`.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
-use pagestage_proto::{StoreError, StoreNodeId};
+use pagestage_proto::{ReaderLeaseId, StoreError, StoreNodeId};
 use pagestage_transport::Role;
 
 use super::Service;
@@ -21,7 +21,16 @@ impl Service {
         deadline: Instant,
     ) -> Result<AdminResponse, StoreError> {
         let command = match request {
-            AdminRequest::GetNodeStatus => return Ok(AdminResponse::NodeStatus(self.get_status())),
+            AdminRequest::GetNodeStatus => {
+                let mut status = self.get_status();
+                // The id of a lease is the credential that moves or ends it (R9).
+                if !role.can_administer() {
+                    for lease_status in &mut status.reader_leases {
+                        lease_status.lease.id = ReaderLeaseId(0);
+                    }
+                }
+                return Ok(AdminResponse::NodeStatus(status));
+            }
             AdminRequest::GetCurrentClusterMap => {
                 self.groups.wait_for_current_metadata(deadline)?;
                 return Ok(AdminResponse::ClusterMap(self.groups.get_cluster_map()));

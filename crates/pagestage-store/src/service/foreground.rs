@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request, Response,
-    ResponseResult,
+    BuildId, DatabaseId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request,
+    Response, ResponseResult, StoreError,
 };
 use pagestage_scheduler::{RequestKind, Scheduler, Work};
 use pagestage_transport::{Connection, Peer, Role, TransportError};
@@ -38,6 +38,21 @@ fn is_urgent(request: &Request) -> bool {
             | Request::RenewReaderLease(_)
             | Request::TakeOverLeadership { .. }
     )
+}
+
+fn check_read_permission(
+    role: Role,
+    database: DatabaseId,
+    at: ReadPoint,
+) -> Result<(), StoreError> {
+    if matches!(at, ReadPoint::Latest | ReadPoint::At(_)) || role.can_read_provisional(database) {
+        return Ok(());
+    }
+    Err(StoreError::PermissionDenied {
+        detail: format!(
+            "role {role} may not read the provisional relations of database {database}"
+        ),
+    })
 }
 
 /// Paced reads take credit in steps of this size. A single page would otherwise wait for a whole extent.
@@ -163,11 +178,20 @@ impl Service {
                 check_write_permission(role, build.database)?;
                 self.prepare_build(build, manifest, deadline)
             }
-            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline, pacing),
+            Request::ReadPages { range, at } => {
+                check_read_permission(role, range.database, at)?;
+                self.read_pages(&range, at, deadline, pacing)
+            }
+            Request::ReadExtent { extent, digest, .. }
+                if self.bulk.get_extent_digest(extent) != Some(digest) =>
+            {
+                Err(StoreError::ExtentNotFound(extent))
+            }
             Request::ReadExtent {
                 extent,
                 first_block,
                 block_count,
+                ..
             } => self
                 .measure_read(extent.build, block_count, pacing, || {
                     self.bulk
@@ -180,7 +204,11 @@ impl Service {
                 fork,
                 block,
             } => {
+                let can_read_provisional = role.can_read_provisional(database);
                 let database = &find_replica(database)?.database;
+                if !can_read_provisional && !database.is_public(relation) {
+                    return Ok(Response::Extents(Vec::new()));
+                }
                 Ok(Response::Extents(
                     database.list_extents(relation, fork, block),
                 ))
@@ -190,6 +218,7 @@ impl Service {
                 number,
                 at,
             } => {
+                check_read_permission(role, database, at)?;
                 let replica = find_replica(database)?;
                 let view = replica.open_view(at, deadline)?;
                 Ok(Response::Relation {
@@ -202,6 +231,7 @@ impl Service {
                 after,
                 at,
             } => {
+                check_read_permission(role, database, at)?;
                 let replica = find_replica(database)?;
                 let view = replica.open_view(at, deadline)?;
                 let (relations, has_more) = view.list_relations(after)?;

@@ -3,13 +3,16 @@
 //! The store lets no other writer start before the lease has expired. All processes share its
 //! end, because the service can be paused.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagestage_proto::READ_LEASE_DURATION;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::Service;
 use crate::node::Node;
+use crate::{Error, Result};
 
 /// Returns a time that all processes share, and that includes a suspension of the machine.
 #[inline]
@@ -36,5 +39,22 @@ impl Node {
     pub fn wait_for_read_lease(&self, timeout: Duration) -> bool {
         let has_ended = || self.has_read_lease() || self.is_stopped();
         self.header.lifecycle_changed.wait_until(timeout, has_ended) && self.has_read_lease()
+    }
+}
+
+impl Service {
+    /// Returns a check that fails unless the node serves: it runs, and the store has confirmed a
+    /// recent heartbeat. The check does not keep a stopped node's memory and locks.
+    pub fn create_readiness_check(&self) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let core = Arc::downgrade(&self.core);
+        move || {
+            let core = core.upgrade().ok_or_else(|| Error::NodeStopped {
+                detail: "its service shut down".to_owned(),
+            })?;
+            core.node.check_not_stopped()?;
+            (core.node.has_read_lease().then_some(())).ok_or_else(|| Error::StoreUnavailable {
+                detail: format!("no heartbeat of the last {READ_LEASE_DURATION:?} was confirmed"),
+            })
+        }
     }
 }

@@ -98,3 +98,27 @@ fn overlapped_build_appears_in_the_metrics_and_in_the_history_after_a_restart() 
     assert_eq!(row_count, 1);
     testbed.check_consistency()
 }
+
+#[test]
+fn primary_and_standby_are_ready_only_while_the_store_answers() -> Result<()> {
+    // No other test listens on these loopback addresses, so the ports stay free.
+    let select_address = |host| std::net::TcpListener::bind((host, 0))?.local_addr();
+    let addresses = [select_address("127.0.0.4")?, select_address("127.0.0.5")?];
+    let settings = addresses.map(|address| format!("pagestage.monitoring_address = '{address}'"));
+    let testbed = Testbed::start(&settings[0])?;
+    let _standby = testbed.start_standby("standby", &settings[1])?;
+    let wait_for_readiness = |expected| {
+        pagestage_postgres_harness::retry_until_ok(|| {
+            for address in addresses {
+                let health = pagestage_cluster::fetch_health(address)?;
+                anyhow::ensure!(health.ready == expected, "{address}: {health:?}");
+            }
+            Ok(())
+        })
+    };
+    wait_for_readiness(true)?;
+    testbed.cluster.kill_all_nodes()?;
+    wait_for_readiness(false)?;
+    testbed.cluster.up()?;
+    wait_for_readiness(true)
+}

@@ -1,0 +1,113 @@
+//! The users at both ends of a loopback connection without TLS (R9), from `sock_diag(7)`.
+
+use std::io::{self, Read};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
+
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, netlink};
+use rustix::process::geteuid;
+
+use crate::{Refusal, TransportError};
+
+const ROOT_USER: u32 = 0;
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const NLM_F_REQUEST: u16 = 1;
+const IPPROTO_TCP: u8 = 6;
+const TCP_LISTEN: u8 = 10;
+
+/// The sizes of `nlmsghdr`, and of it with `inet_diag_req_v2`.
+const HEADER_BYTES: usize = 16;
+const REQUEST_BYTES: u32 = 72;
+
+/// Offsets in a reply: the fields of `inet_diag_msg`, or the negative `errno` of `nlmsgerr`.
+const ERROR_OFFSET: usize = HEADER_BYTES;
+const STATE_OFFSET: usize = HEADER_BYTES + 1;
+const USER_OFFSET: usize = HEADER_BYTES + 64;
+const INODE_OFFSET: usize = HEADER_BYTES + 68;
+
+/// Returns the owner of the socket at `local` that is connected to `remote`, or with `None` that of
+/// the listener. Returns `None` if no process has such a socket open.
+fn find_owner(local: SocketAddr, remote: Option<SocketAddr>) -> io::Result<Option<u32>> {
+    let (family, any_address) = match local {
+        SocketAddr::V4(_) => (AddressFamily::INET, IpAddr::from(Ipv4Addr::UNSPECIFIED)),
+        SocketAddr::V6(_) => (AddressFamily::INET6, IpAddr::from(Ipv6Addr::UNSPECIFIED)),
+    };
+    let addresses = [local, remote.unwrap_or((any_address, 0).into())];
+    let encode_ip = |address: SocketAddr| match address.ip() {
+        IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
+        IpAddr::V6(ip) => ip.octets(),
+    };
+    let request = [
+        &REQUEST_BYTES.to_ne_bytes()[..],
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &NLM_F_REQUEST.to_ne_bytes(),
+        &[0; 8], // nlmsg_seq, nlmsg_pid
+        &[family.as_raw() as u8, IPPROTO_TCP, 0, 0],
+        &[0xff; 4], // idiag_states
+        addresses
+            .map(|address| address.port().to_be_bytes())
+            .as_flattened(),
+        addresses.map(encode_ip).as_flattened(),
+        &[0; 4],    // idiag_if
+        &[0xff; 8], // INET_DIAG_NOCOOKIE
+    ]
+    .concat();
+    // The kernel queues its reply during the write, so the read does not wait.
+    let mut socket = socket2::Socket::from(rustix::net::socket_with(
+        AddressFamily::NETLINK,
+        SocketType::DGRAM,
+        SocketFlags::CLOEXEC | SocketFlags::NONBLOCK,
+        Some(netlink::SOCK_DIAG),
+    )?);
+    socket.send(&request)?;
+    let mut reply = [0; 512];
+    let reply_bytes = socket.read(&mut reply)?;
+    let get_field = |offset: usize| u32::from_ne_bytes(reply.as_chunks().0[offset / 4]);
+    if reply[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
+        return match (get_field(ERROR_OFFSET) as i32).wrapping_neg() {
+            errno if errno == Errno::NOENT.raw_os_error() => Ok(None),
+            errno => Err(io::Error::from_raw_os_error(errno)),
+        };
+    }
+    // A closed socket has no inode and is reported as root's. Without a connection, the kernel
+    // returns a listener at `local`.
+    let is_match = reply_bytes >= INODE_OFFSET + 4
+        && get_field(INODE_OFFSET) != 0
+        && (reply[STATE_OFFSET] == TCP_LISTEN) == remote.is_none();
+    Ok(is_match.then(|| get_field(USER_OFFSET)))
+}
+
+/// Fails unless the kernel reports the owner of this process's listener at `address`.
+pub(crate) fn check_support(address: SocketAddr) -> Result<(), TransportError> {
+    (find_owner(address, None).and_then(|owner| owner.ok_or(Errno::NOENT.into())))
+        .map(drop)
+        .map_err(TransportError::UsersUnknown)
+}
+
+/// Returns a refusal unless the client of the accepted `socket` runs as this user or as root.
+pub(crate) fn check_client(socket: &TcpStream) -> Result<Result<(), Refusal>, TransportError> {
+    let owner = find_owner(socket.peer_addr()?, Some(socket.local_addr()?))?;
+    let (client_user, server_user) = (owner.ok_or(TransportError::Closed)?, geteuid().as_raw());
+    let is_allowed = [server_user, ROOT_USER].contains(&client_user);
+    Ok(is_allowed.then_some(()).ok_or(Refusal::UserDenied {
+        client_user,
+        server_user,
+    }))
+}
+
+/// Fails if another user listens at `address`, as anyone can while its store node is stopped. Root
+/// trusts every listener, and every user trusts root's.
+pub(crate) fn check_listener(address: SocketAddr) -> Result<(), TransportError> {
+    let client_user = geteuid().as_raw();
+    if client_user == ROOT_USER {
+        return Ok(());
+    }
+    match find_owner(address, None)? {
+        None => Err(io::Error::from(Errno::CONNREFUSED).into()),
+        Some(user) if [client_user, ROOT_USER].contains(&user) => Ok(()),
+        Some(server_user) => Err(TransportError::Refused(Refusal::UserDenied {
+            client_user,
+            server_user,
+        })),
+    }
+}
