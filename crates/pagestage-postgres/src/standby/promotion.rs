@@ -6,10 +6,11 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagestage_client::StoreClient;
+use pagestage_client::{ClientError, Route, StoreClient};
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Attachment, Control, RunId, Snapshot};
-use pagestage_proto::{Epoch, Lsn, ReaderLease};
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{DatabaseId, Epoch, Lsn, ReaderLease};
 use pgrx::prelude::*;
 
 use super::startup::get_control;
@@ -64,6 +65,17 @@ fn get_restorable_control(snapshot: &Snapshot, system_id: u64) -> Result<Control
         .ok_or(pagestage_pgdata::Error::NoBaseCopy(snapshot.database).into())
 }
 
+/// A full store would refuse the control page, and only the running primary can drop a relation.
+fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<()> {
+    match client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus)? {
+        AdminResponse::NodeStatus(status) if status.full_databases.contains(&database) => {
+            Err(Error::StoreFull(database))
+        }
+        AdminResponse::NodeStatus(_) => Ok(()),
+        _ => Err(ClientError::UnexpectedResponse.into()),
+    }
+}
+
 /// The result of the attach that has ended the primary's epoch.
 struct Fence {
     client: StoreClient,
@@ -87,6 +99,7 @@ fn fence_primary() -> Result<Fence> {
     if position < get_restorable_control(&latest, system_id)?.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
+    retry_on_timeout(|| check_store_space(&mut client, database))?;
     // The service may not have noticed yet that its lease has expired.
     let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
     LEASE.set(Some(retry_on_timeout(|| {

@@ -144,6 +144,10 @@ impl Service {
             unready_reason: self.check_readiness().err(),
             is_drained: self.is_drained(),
             is_full: self.bulk.is_full() || groups.context.is_low_on_space(),
+            full_databases: (groups.list_databases().iter())
+                .map(|replica| replica.id)
+                .filter(|&database| self.is_low_on_space(database))
+                .collect(),
             disk_total_bytes: space.total_bytes,
             disk_available_bytes: space.available_bytes,
             raft_log_bytes: groups.context.log.get_used_bytes(),
