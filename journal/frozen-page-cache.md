@@ -11,5 +11,6 @@ Queueing the whole fill was rejected: a later write of one page would void its n
 **Test.** `stalled_cache_disk_blocks_no_write_and_no_read`.
 
 **Cost.** One more copy of each page, and one thread writes for all processes. A read directly after a write can wait for that thread.
+Three runs on an overloaded machine gave medians of 50 µs per logged write without the cache, and 62 µs with it; they differed by more than that.
 
 **Not covered.** A device that also stalls reads blocks the hits that the kernel has not cached.
