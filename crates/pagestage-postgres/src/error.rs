@@ -108,6 +108,12 @@ pub enum Error {
     )]
     RecoverySkipped,
     #[error(
+        "a server without the extension has written {0:?} in the store's tablespace, where the \
+         extension cannot read it; move such relations to another tablespace with that server, or \
+         give up its changes with `pagestage postgres restore`"
+    )]
+    LocalPages(std::path::PathBuf),
+    #[error(
         "file \"pagestage/tablespace\" is damaged or missing: it names tablespace {tablespace}, but \
          smgr_tablespace links to {target:?}; write \"v1 OID\" with the link's OID to it"
     )]
@@ -177,6 +183,7 @@ impl Error {
             | Self::TimelineSwitch(_)
             | Self::ConfigurationMissing(_)
             | Self::RecoverySkipped
+            | Self::LocalPages(_)
             | Self::TablespaceMismatch { .. }
             | Self::RunMismatch(_) => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         }

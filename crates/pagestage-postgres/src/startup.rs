@@ -205,10 +205,12 @@ impl<'a> DataDirectory<'a> {
             && control
                 .base_copy
                 .is_some_and(|copy| !self.has_own_checkpoint(copy))
-            && Path::new(lifecycle::RUNNING_FILE).exists()
             && tablespace::get_link_path().exists()
         {
-            return Err(Error::RecoverySkipped);
+            if Path::new(lifecycle::RUNNING_FILE).exists() {
+                return Err(Error::RecoverySkipped);
+            }
+            tablespace::check_no_local_pages()?;
         }
         // Otherwise the missing WAL may create or drop a tablespace.
         if store_wal_end <= self.wal.end {

@@ -207,6 +207,20 @@ fn list_local_relations(tablespace: Oid) -> Result<Vec<pg_sys::RelFileLocator>> 
     Ok(locators)
 }
 
+/// Fails if a logged relation of the store's tablespace has pages in a local file.
+pub fn check_no_local_pages() -> Result<()> {
+    for locator in list_local_relations(node::get_node().get_tablespace())? {
+        let name = locator.relNumber.to_u32().to_string();
+        let path = relation::get_database_directory(locator.dbOid).join(&name);
+        if path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+            && !path.with_file_name(name + "_init").exists()
+        {
+            return Err(Error::LocalPages(path));
+        }
+    }
+    Ok(())
+}
+
 /// Makes the tablespaces' directories durable. The server relies on the syncs of
 /// relation files for the latter, and the store's tablespace has none.
 pub fn sync_directories() -> Result<()> {

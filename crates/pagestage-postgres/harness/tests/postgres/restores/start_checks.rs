@@ -170,3 +170,26 @@ fn crash_recovery_by_an_unpatched_server_is_refused_and_a_restore_has_all_commit
     assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT + 10);
     Ok(())
 }
+
+#[test]
+fn table_that_an_unpatched_server_wrote_in_the_tablespace_is_refused_until_it_moves() -> Result<()>
+{
+    let (mut testbed, _) = start_with_items("")?;
+    testbed.server.stop()?;
+    let mut unpatched = Server::new(testbed.server.get_directory().to_owned())?;
+    unpatched.use_unpatched_program();
+    let settings_path = unpatched.get_data_directory().join("postgresql.auto.conf");
+    let mut run_unpatched = |script: &str| {
+        fs::write(&settings_path, "shared_preload_libraries = ''")?;
+        unpatched.start()?;
+        unpatched.connect()?.run_script(script)?;
+        unpatched.stop()?;
+        anyhow::Ok(fs::write(&settings_path, "")?)
+    };
+    run_unpatched("CREATE TABLE offline AS SELECT 1")?;
+    assert_fails_with(testbed.server.start(), "where the extension cannot read it");
+    run_unpatched("ALTER TABLE offline SET TABLESPACE pg_default")?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items, offline")?, ITEM_COUNT);
+    Ok(())
+}
