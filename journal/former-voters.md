@@ -9,8 +9,11 @@ the replica, which elected a leader without a committed build.
 empty voters releases nobody. The newest reported configuration no longer expires with its summary. A replica that already followed a leader also
 accepted an incomplete set of summaries, which could lower its required position; it no longer does.
 
+A second independent test revived the metadata group in the same way, with one empty and one stale former voter. That group has no placement elsewhere, so after an empty
+answer it waits for all known members and for the nodes in `members`. It cannot wait for added nodes that are down and that `members` omits.
+
 Silence of former voters was rejected, because a dead voter that returns with an empty disk must be able to end a stall.
 
-**Tests.** `an_old_disk_is_not_released_by_former_voters`, and `quarantine_membership_model.rs`.
+**Tests.** `an_old_disk_is_not_released_by_former_voters`, `an_old_disk_and_former_voters_do_not_revive_the_metadata_group` and `quarantine_membership_model.rs`.
 
-**Cost.** A group without a leader that has an empty voter waits for the metadata group's quorum.
+**Cost.** A group without a leader that has an empty voter waits for the metadata group's quorum and for its whole placement; the metadata group then waits for all nodes.

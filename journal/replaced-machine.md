@@ -11,11 +11,15 @@ table before its next message, so the quorum that admits a replacement has fence
 time closes the connections to that node, and a replaced process that learns of it exits. A new process whose clock is behind takes
 the next higher value. Reports also name the peers that their sender does not hear, which reopens connections that a one-way fault left stale.
 
+A second independent test found that clients and the extent audit kept their connections to the old machine: commits hung, and its extents counted as the replacement's. A client
+now replaces a connection whose node has known no leader for 5 s, bulk connections are reused for 10 s at most, and the audit closes them when a process changes. Telling the
+old process to exit on its own connection was rejected, because two supervised machines would then restart each other forever.
+
 Ordering by arrival was rejected, because a restarted peer could then fence the replacement. A counter in the metadata group is circular.
 
-**Tests.** `crates/pagestage-store/tests/cluster/replaced_nodes.rs`.
+**Tests.** `crates/pagestage-store/tests/cluster/replaced_nodes.rs`, and `connection_to_a_replaced_machine_that_knows_no_leader_is_reopened`.
 
 **Cost.** One more peer message per connection and restart. If the old machine reboots, the replacement exits once.
 
 **Remaining.** The table is in memory, so it is lost if all peers restart while the replacement is down or cut off. The old machine accepts
-extents from a client that still has its address; those copies are lost with it.
+extents from a client until that has its new address; those copies are lost with it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{Request, Response, ResponseResult, StoreNodeId};
+use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 
 use crate::call::LeaderLatency;
@@ -34,6 +34,10 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// replace a dead leader sooner by themselves.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
+/// How long a node may know no leader before its connection is replaced. A machine that another has
+/// replaced keeps answering so, and only a new connection looks up the name again.
+const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The first and the latest of the redirects to a node that has accepted no connection meanwhile.
 struct FailedRedirects {
     first_time: Instant,
@@ -54,6 +58,8 @@ struct NodeConnection {
     /// When a request was abandoned, if the node has been silent since.
     silent_since: Option<Instant>,
     last_request_time: Instant,
+    /// The first and the latest of a series of answers that the node knows no leader.
+    leaderless_times: Option<(Instant, Instant)>,
     /// The value of the last [`Request::SetReadPacing`].
     is_paced: bool,
 }
@@ -127,6 +133,13 @@ impl ConnectionPool {
     ) -> Result<Ticket, TransportError> {
         let now = Instant::now();
         self.close_idle_connections(node, now);
+        if (self.connections.get(&node)).is_some_and(|entry| {
+            entry.pending.is_empty()
+                && (entry.leaderless_times)
+                    .is_some_and(|(first, last)| last - first >= LEADERLESS_TIMEOUT)
+        }) {
+            self.remove_connection(node);
+        }
         if !self.connections.contains_key(&node) {
             let connection = self.open_connection(node, Channel::Foreground)?;
             self.connections.insert(
@@ -136,6 +149,7 @@ impl ConnectionPool {
                     pending: VecDeque::new(),
                     silent_since: None,
                     last_request_time: now,
+                    leaderless_times: None,
                     is_paced: false,
                 },
             );
@@ -190,6 +204,12 @@ impl ConnectionPool {
             let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);
+            }
+            if let Err(StoreError::NotLeader { leader: None }) = response {
+                let now = Instant::now();
+                let series =
+                    (entry.leaderless_times).filter(|(_, last)| now - *last < LEADERLESS_TIMEOUT);
+                entry.leaderless_times = Some((series.map_or(now, |(first, _)| first), now));
             }
             if answered == ticket {
                 return Ok(Some(response));

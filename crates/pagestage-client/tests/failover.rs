@@ -500,3 +500,18 @@ fn stopped_former_holder_named_by_a_lagging_replica_does_not_fail_the_read() {
     servers.remove(1);
     check_read(&mut client, 4, 1).unwrap();
 }
+
+#[test]
+fn connection_to_a_replaced_machine_that_knows_no_leader_is_reopened() {
+    let connection_count = AtomicU32::new(0);
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        let is_replaced = node == 0 && connection_count.fetch_add(1, SeqCst) == 0;
+        serve_requests(connection, |request| match node {
+            0 if !is_replaced => answer_read(request),
+            _ => Err(StoreError::NotLeader {
+                leader: (node != 0).then_some(StoreNodeId(0)),
+            }),
+        });
+    });
+    check_read(&mut client, 0, 1).unwrap();
+}

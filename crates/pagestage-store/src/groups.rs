@@ -286,6 +286,12 @@ impl Groups {
             .copied()
             .filter(|node| !metadata_target.voters.contains(node))
             .collect();
+        // No other group has this one's placement, but the configuration is not on the data disk.
+        metadata_target.informed_nodes = (self.config.members.iter().map(|member| member.id))
+            .filter(|node| !state.former_members.contains(node))
+            .chain(state.members.keys().copied())
+            .collect();
+        metadata_target.is_current = true;
         self.metadata_group.set_target(metadata_target);
 
         // A quarantined copy may come from an old disk, and name placements that ended long ago.
@@ -316,6 +322,7 @@ impl Groups {
             learners: Vec::new(),
             slow_node: self.liveness.find_slow_node(replicas),
             zones: zones.clone(),
+            informed_nodes: replicas.to_vec(),
             is_current: self.has_current_metadata.load(Ordering::Relaxed),
         }
     }

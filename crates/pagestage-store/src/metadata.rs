@@ -72,7 +72,7 @@ pub(crate) struct ClusterState {
     pub(crate) members: BTreeMap<StoreNodeId, StoreMember>,
     pub(crate) placements: BTreeMap<GroupId, Placement>,
     /// Nodes that have been removed. A repeated removal of one succeeds.
-    former_members: BTreeSet<StoreNodeId>,
+    pub(crate) former_members: BTreeSet<StoreNodeId>,
     /// Their last addresses. A removed node remains a voter until its groups have replaced it.
     pub(crate) former_addresses: BTreeMap<StoreNodeId, String>,
 }

@@ -36,6 +36,7 @@ pub struct Connection {
     pub(crate) max_frame_bytes: usize,
     /// Set on a client until the server's reply to its hello has arrived.
     pub(crate) awaits_hello_reply: bool,
+    open_time: Instant,
     input: InputBuffer,
     frame_deadline: Option<Instant>,
     output: Vec<u8>,
@@ -62,8 +63,14 @@ fn check_frame_size(frame_bytes: usize, limit_bytes: usize) -> Result<(), Transp
 }
 
 impl Connection {
+    /// Returns when the connection was opened.
+    pub fn get_open_time(&self) -> Instant {
+        self.open_time
+    }
+
     pub(crate) fn new(stream: Stream, input: InputBuffer) -> Self {
         Self {
+            open_time: Instant::now(),
             stream,
             max_frame_bytes: MAX_FRAME_BYTES,
             awaits_hello_reply: false,

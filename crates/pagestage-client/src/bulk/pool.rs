@@ -15,6 +15,9 @@ use super::{BulkError, CANCELLATION_CHECK_INTERVAL, check_timeout, receive_chunk
 /// Age at which [`BulkPool::close_idle_connections`] closes a connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Age from which a connection is not reused, because another machine may have the node's name.
+const MAX_CONNECTION_AGE: Duration = Duration::from_secs(10);
+
 /// Sends bulk requests to store nodes from any number of threads. It keeps at most as many
 /// connections to a node as were in use at one time.
 #[derive(Debug)]
@@ -53,6 +56,11 @@ impl BulkPool {
         for connections in self.idle_connections.lock().values_mut() {
             connections.retain(|(_, last_use, _)| last_use.elapsed() < IDLE_TIMEOUT);
         }
+    }
+
+    /// Makes the next requests look up their addresses again.
+    pub fn close_all_idle_connections(&self) {
+        self.idle_connections.lock().clear();
     }
 
     /// Sends `request` to `member` and waits for the response.
@@ -155,7 +163,9 @@ impl BulkPool {
     fn take_idle_connection(&self, node: StoreNodeId) -> Option<Connection> {
         loop {
             let (mut connection, ..) = self.idle_connections.lock().get_mut(&node)?.pop()?;
-            if let Ok(None) = connection.try_receive::<BulkResult>() {
+            if connection.get_open_time().elapsed() < MAX_CONNECTION_AGE
+                && let Ok(None) = connection.try_receive::<BulkResult>()
+            {
                 return Some(connection);
             }
         }

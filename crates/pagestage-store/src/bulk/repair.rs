@@ -66,6 +66,10 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
     loop {
         node.sleep(node.config.maintenance_interval)?;
         let topology_version = node.cluster.get_topology_version();
+        if *node.audited_topology.lock() != Some(topology_version) {
+            // They may lead to a machine that another has replaced.
+            node.peers.close_all_idle_connections();
+        }
         let builds = node.cluster.list_led_builds();
         let mut previous_audits = std::mem::take(&mut audits);
         let mut balancers = HashMap::<DatabaseId, Balancer>::new();

@@ -101,7 +101,9 @@ pub(crate) struct Target {
     /// A voter whose writes are far slower than the others'. It should not lead.
     pub(crate) slow_node: Option<StoreNodeId>,
     pub(crate) zones: ZoneMap,
-    /// The placement is no older than the start of this process.
+    /// The nodes that know the current voters, even if this replica's are from an old disk.
+    pub(crate) informed_nodes: Vec<StoreNodeId>,
+    /// `informed_nodes` is no older than the start of this process.
     pub(crate) is_current: bool,
 }
 
@@ -267,12 +269,14 @@ impl Replica {
         }
     }
 
-    /// Starts a transfer to one of the target's first `candidate_count` voters, if one is suitable.
+    /// Starts a transfer to one of the first `candidate_count` voters, if one is suitable. Those of the
+    /// target come first, but during overlapping moves none of them may vote yet.
     pub(super) fn transfer_leadership(&mut self, candidate_count: usize) {
         let successor = self
             .target
             .voters
             .iter()
+            .chain(&self.get_configuration().voters)
             .copied()
             .take(candidate_count)
             .find(|node| self.is_suitable_successor(*node));

@@ -138,6 +138,7 @@ impl Replica {
     pub(super) fn send_probes(&self) {
         let mut receivers = self.list_required_peers();
         receivers.extend(&self.target.voters);
+        receivers.extend(self.list_missing_peers());
         // An empty replica of the metadata group knows only the nodes that have contacted it.
         receivers.extend(self.peers.keys().filter(|peer| self.is_responsive(**peer)));
         receivers.sort();
@@ -358,15 +359,14 @@ impl Replica {
     fn list_awaited_peers(&self) -> Vec<StoreNodeId> {
         let mut peers = self.list_required_peers();
         // A former voter loses its record of the group's move with its disk.
-        let needs_placement =
-            self.id != GroupId::Metadata && peers.iter().any(|peer| self.is_empty_node(*peer));
-        if needs_placement {
-            peers.extend(&self.target.voters);
+        let has_empty_peer = peers.iter().any(|peer| self.is_empty_node(*peer));
+        if has_empty_peer {
+            peers.extend(&self.target.informed_nodes);
             peers.sort();
             peers.dedup();
         }
         let accepts_empty_peers =
-            !self.has_empty_majority() && (self.target.is_current || !needs_placement);
+            !self.has_empty_majority() && (self.target.is_current || !has_empty_peer);
         peers.retain(|peer| {
             *peer != self.context.node_id
                 && (self.get_summary(*peer).is_none()

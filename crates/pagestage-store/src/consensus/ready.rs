@@ -490,6 +490,38 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_that_must_leave_hands_over_to_a_voter_that_leaves_later() {
+        let nodes = [0, 1, 2, 3, 4, 5, 6].map(StoreNodeId);
+        let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+        let mut replica = create_replica(&mut cluster, &lifecycle, &nodes[1..4]);
+        replica.node.raft.become_candidate();
+        replica.node.raft.become_leader();
+        let target = Target {
+            voters: nodes[4..].into(),
+            ..Target::default()
+        };
+        for _ in 0..10 {
+            complete_writes(&mut replica);
+            let last_index = replica.get_last_position().index;
+            for node in &nodes[1..4] {
+                step_response(
+                    &mut replica,
+                    *node,
+                    MessageType::MsgAppendResponse,
+                    last_index,
+                );
+            }
+            replica.record_applied_index(replica.node.raft.raft_log.committed);
+            replica.set_target(target.clone());
+        }
+        lifecycle.join_threads();
+        assert_eq!(
+            replica.node.raft.lead_transferee,
+            Some(to_raft_id(nodes[1]))
+        );
+    }
+
+    #[test]
     fn a_restarted_replica_skips_a_term_while_a_peer_can_elect_a_removed_voter() {
         const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
         let to_position = |index| LogPosition { term: 2, index };

@@ -17,6 +17,16 @@ fn unmount_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
     path
 }
 
+fn back_up_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
+    cluster.stop_node(node);
+    let directory = &cluster.get_config_mut(node).data_directory;
+    let path = directory.with_extension("backup");
+    copy_directory(directory, &path);
+    cluster.start_node(node);
+    cluster.wait_until_ready();
+    path
+}
+
 fn restart_with_empty_disks(cluster: &mut TestCluster, nodes: &[usize]) -> Vec<PathBuf> {
     nodes.iter().for_each(|node| cluster.stop_node(*node));
     let paths = Vec::from_iter(nodes.iter().map(|node| unmount_disk(cluster, *node)));
@@ -201,15 +211,7 @@ fn an_old_disk_is_not_released_by_former_voters() {
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(10);
     writer.verify_replicas(0..3);
-    let backups = [0, 1].map(|node| {
-        cluster.stop_node(node);
-        let directory = &cluster.get_config_mut(node).data_directory;
-        let path = directory.with_extension("backup");
-        copy_directory(directory, &path);
-        cluster.start_node(node);
-        cluster.wait_until_ready();
-        path
-    });
+    let backups = [0, 1].map(|node| back_up_disk(&mut cluster, node));
     drain_node(&cluster, 1);
     drain_node(&cluster, 2);
     writer.append_pages(10);
@@ -221,6 +223,32 @@ fn an_old_disk_is_not_released_by_former_voters() {
     cluster.stop_node(4);
     restart_with_disks(&mut cluster, &[0, 1], &backups);
     assert_quarantined(&cluster, &[0, 1], GROUP);
+    cluster.start_node(3);
+    cluster.start_node(4);
+    writer.verify_replicas([0, 3, 4]);
+}
+
+#[test]
+fn an_old_disk_and_former_voters_do_not_revive_the_metadata_group() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    // The backup of node 2 stands for a disk that was down while the groups left it.
+    let backups = [0, 2].map(|node| back_up_disk(&mut cluster, node));
+    for node in [2, 1] {
+        let address = cluster.start_new_node(|_| {});
+        send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
+        drain_node(&cluster, node);
+    }
+    writer.append_pages(10);
+    writer.client.get_cluster_map().unwrap();
+    for node in 0..5 {
+        cluster.get_config_mut(node).members = cluster.list_addresses();
+    }
+    cluster.stop_node(3);
+    cluster.stop_node(4);
+    restart_with_empty_disks(&mut cluster, &[1]);
+    restart_with_disks(&mut cluster, &[0, 2], &backups);
+    assert_quarantined(&cluster, &[0, 2], GroupId::Metadata);
     cluster.start_node(3);
     cluster.start_node(4);
     writer.verify_replicas([0, 3, 4]);
@@ -270,6 +298,7 @@ fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk()
         replica.missing_peers == [StoreNodeId(3)]
     });
     unmount_disk(&mut cluster, 3);
+    cluster.start_node(2);
     cluster.start_node(3);
     writer.append_pages(10);
     writer.verify_replicas(0..2);
