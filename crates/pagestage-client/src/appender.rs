@@ -45,6 +45,7 @@ pub struct LogAppender {
     /// The current connection has made a record durable.
     has_acknowledgement: bool,
     is_store_full: bool,
+    admission_lsn: Lsn,
     last_progress_time: Instant,
     next_leader_check_time: Instant,
 }
@@ -66,6 +67,7 @@ impl LogAppender {
             leader: None,
             has_acknowledgement: false,
             is_store_full: false,
+            admission_lsn: Lsn(0),
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
         }
@@ -95,6 +97,11 @@ impl LogAppender {
     /// then submit all its records, because a later drop or abort can get those pages accepted.
     pub fn is_store_full(&self) -> bool {
         self.is_store_full
+    }
+
+    /// Asks a full store to accept the records up to `lsn`, because a drop waits for them.
+    pub fn set_admission_lsn(&mut self, lsn: Lsn) {
+        self.admission_lsn = lsn;
     }
 
     /// Compresses the images of `records`, gives the records the next LSNs, starts to send them
@@ -221,28 +228,34 @@ impl LogAppender {
         self.disconnect_leader();
         self.is_store_full = true;
         self.next_leader_check_time += FULL_STORE_DELAY;
-        if let Some(backlog) = self.describe_backlog() {
-            // The next append shows the outcome.
-            let result = self.client.send_request(
-                Route::Leader(self.database),
-                &Request::AdmitBacklog(backlog),
-            );
-            tracing::debug!(database = %self.database, ?result, "asked a full store to admit the backlog");
-        }
-    }
-
-    /// Returns `None` if no unacknowledged record is a drop or an abort.
-    fn describe_backlog(&self) -> Option<Backlog> {
         let frees_space = |record: &Record| {
             matches!(
                 record,
                 Record::DropRelation { .. } | Record::AbortBuild { .. }
             )
         };
-        let last_index = self
-            .in_flight
-            .iter()
-            .rposition(|batch| batch.request.records.iter().any(frees_space))?;
+        let last_indexes = [
+            (self.in_flight.iter())
+                .rposition(|batch| batch.request.records.iter().any(frees_space)),
+            (self.in_flight.iter())
+                .rposition(|batch| batch.request.first_lsn <= self.admission_lsn),
+        ];
+        for last_index in last_indexes.into_iter().flatten() {
+            let backlog = self.describe_backlog(last_index);
+            // The next append shows the outcome.
+            let result = self.client.send_request(
+                Route::Leader(self.database),
+                &Request::AdmitBacklog(backlog),
+            );
+            tracing::debug!(database = %self.database, ?result, "asked a full store to admit the backlog");
+            if result.is_ok() {
+                break;
+            }
+        }
+    }
+
+    /// Describes the unacknowledged batches up to `last_index`.
+    fn describe_backlog(&self, last_index: usize) -> Backlog {
         let mut backlog = Backlog {
             database: self.database,
             epoch: self.epoch,
@@ -262,7 +275,7 @@ impl LogAppender {
                 _ => backlog.page_count += record.count_pages() as u64,
             }
         }
-        Some(backlog)
+        backlog
     }
 
     fn acknowledge_lsn(&mut self, lsn: Lsn) {

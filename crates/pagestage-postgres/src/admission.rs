@@ -10,8 +10,8 @@ use pagestage::{Persistence, StorageManager};
 use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
 use pgrx::prelude::*;
 
-use crate::error::OrRaise;
-use crate::interrupt::WaitEvent;
+use crate::error::{OrRaise, Result};
+use crate::interrupt::{self, WaitEvent};
 use crate::{node, relation, standby, tablespace};
 
 /// An admitted write takes two pages, so 256 processes can be between admission and append. Any
@@ -96,11 +96,20 @@ pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
 
 /// Precedes a logged drop. On a full store it uses the headroom, because the refused pages leave the
 /// log only after a drop has followed them (R5).
-pub fn prepare_drop(manager: &StorageManager) -> pagestage::Result<()> {
-    if !manager.is_store_full() {
-        wait_for_headroom(manager)?;
-    }
-    wait_for_wal(manager)
+pub fn prepare_drop(manager: &StorageManager) -> Result<()> {
+    interrupt::repeat_wait(|_| match manager.is_store_full() {
+        true => Ok(()),
+        false => Ok(wait_for_headroom(manager)?),
+    })?;
+    let progress = &node::get_node().header.wal;
+    let end = progress.get_written_end();
+    interrupt::repeat_wait(|is_repeated| {
+        // The WAL ahead of the drop does not fit into the node's log.
+        if is_repeated && manager.is_store_full() {
+            manager.request_log_admission();
+        }
+        Ok(progress.wait_for_position(manager, end)?)
+    })
 }
 
 /// Precedes a logged page write. The page must not change afterwards, because a hint bit depends

@@ -18,9 +18,6 @@ use crate::{service, transaction};
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How often a commit that drops relations checks whether the store is full.
-const STORE_FULL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-
 /// The delay after an error of a commit's wait, such as a failed attach.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -177,20 +174,47 @@ fn retry_wait(end: u64, dropped: &[RelationNumber]) -> Result<()> {
 /// follows it (R5). The transaction still holds their locks.
 fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
     if !dropped.is_empty() {
-        while !node::get_manager()?.is_store_full() {
-            let timeout = Some(STORE_FULL_CHECK_INTERVAL);
-            match interrupt::run_with_timeout(timeout, || wait_until_stored(end)) {
-                Err(Error::StoreTimeout(_)) if !interrupt::is_interrupted() => {}
-                Err(Error::StoreTimeout(_)) => return Err(pagestage::Error::Interrupted.into()),
-                result => return result,
-            }
+        let is_stored = interrupt::repeat_wait(|_| match node::get_manager()?.is_store_full() {
+            true => Ok(false),
+            false => wait_until_stored(end).map(|()| true),
+        })?;
+        if is_stored {
+            return Ok(());
         }
         let _event = WaitEvent::report(WAIT_EVENT);
         for &number in dropped {
             resolve::drop_relation(number, Phase::Running)?;
         }
     }
-    wait_until_stored(end)
+    interrupt::repeat_wait(|is_repeated| {
+        // The statement that would free space may be waiting for this transaction's locks.
+        if is_repeated
+            && let Some(manager) = node::get_attached_manager()
+            && manager.is_store_full()
+            && has_exclusive_lock_waiter()
+        {
+            manager.request_log_admission();
+        }
+        wait_until_stored(end)
+    })
+}
+
+/// Returns whether a process waits for the lock that `DROP` and `TRUNCATE` take on a relation.
+fn has_exclusive_lock_waiter() -> bool {
+    // SAFETY: the processes and locks are in shared memory, which is never unmapped. Without the
+    // lock manager's locks a value can be stale, and the caller repeats the check.
+    unsafe {
+        let header = pg_sys::ProcGlobal;
+        (0..(*header).allProcCount as usize).any(|index| {
+            let process = (*header).allProcs.add(index);
+            let lock = (&raw const (*process).waitLock).read_volatile();
+            !lock.is_null()
+                && (&raw const (*process).waitLockMode).read_volatile()
+                    == pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE
+                && (&raw const (*lock).tag.locktag_type).read_volatile()
+                    == pg_sys::LockTagType::LOCKTAG_RELATION as u8
+        })
+    }
 }
 
 /// Needs no storage manager for WAL that is known to be stored, so it works after the service's exit.

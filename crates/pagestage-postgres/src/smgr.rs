@@ -253,11 +253,11 @@ pub fn remove_storage(
     {
         return Err(Error::StoreTimeout(timeout));
     }
-    let drop_relation = || {
+    let drop_relation = || -> Result<()> {
         if descriptor.persistence == Persistence::Permanent {
             admission::prepare_drop(&manager)?;
         }
-        manager.drop_relation(descriptor.relation)
+        Ok(manager.drop_relation(descriptor.relation)?)
     };
     match interrupt::run_with_timeout(timeout, drop_relation) {
         // The checkpointer and the transaction's backend can both get here.

@@ -84,7 +84,8 @@ impl WalProgress {
         Ok(())
     }
 
-    fn wait_for_position(&self, manager: &StorageManager, end: u64) -> pagestage::Result<()> {
+    /// Waits until the WAL up to `end` is in the node's log.
+    pub fn wait_for_position(&self, manager: &StorageManager, end: u64) -> pagestage::Result<()> {
         let is_shipped = || self.get_shipped_end() >= end;
         if !is_shipped() {
             self.required_end.fetch_max(end, SeqCst);

@@ -145,7 +145,7 @@ pub struct ClusterMap {
     pub silent_nodes: Vec<StoreNodeId>,
 }
 
-/// A writer's unacknowledged records, up to its last one that frees space.
+/// A writer's unacknowledged records, up to its last one that frees space or that a drop waits for.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {
     pub database: DatabaseId,

@@ -22,9 +22,6 @@ const DATABASES_DIRECTORY_NAME: &str = "databases";
 /// Exists in `data_directory` if the last start had a `log_directory`.
 const SEPARATE_LOG_FILE_NAME: &str = "separate-log";
 
-/// Time that an operator has to inspect corrupt data that the peers have replaced.
-const CORRUPT_COPY_LIFETIME: Duration = Duration::from_hours(24);
-
 /// The exclusively locked directories of a node.
 pub(crate) struct DataDirectory {
     pub(crate) data_volume: Arc<Volume>,
@@ -104,8 +101,8 @@ impl DataDirectory {
             .and(self.log_volume.refresh_space())
     }
 
-    /// Deletes what [`open_or_replace`] renamed more than [`CORRUPT_COPY_LIFETIME`] ago.
-    pub(crate) fn remove_old_corrupt_copies(&self) -> io::Result<()> {
+    /// Deletes what [`open_or_replace`] renamed more than `min_age` ago.
+    pub(crate) fn remove_corrupt_copies(&self, min_age: Duration) -> io::Result<()> {
         let parse_rename_time = |path: &Path| {
             let milliseconds = path.extension()?.to_str()?.strip_prefix("corrupt-")?;
             milliseconds.parse().ok().map(Duration::from_millis)
@@ -118,9 +115,7 @@ impl DataDirectory {
         ] {
             for entry in fs::read_dir(parent)? {
                 let path = entry?.path();
-                match parse_rename_time(&path)
-                    .map(|time| time + CORRUPT_COPY_LIFETIME < get_unix_time())
-                {
+                match parse_rename_time(&path).map(|time| time + min_age < get_unix_time()) {
                     Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
                     Some(true) => fs::remove_file(path)?,
                     _ => {}

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagestage_proto::{StoreNodeId, encode};
+use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::GroupId;
 
 use crate::NodeError;
 use crate::consensus::{LeaderReport, NodeReport, PeerMessage};
@@ -29,6 +30,9 @@ const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
 /// `raft-engine` copies the entries that outlive ten purges, so purges are spaced more widely.
 const COMPACTIONS_PER_PURGE: u64 = 4;
 const DATABASE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Time that an operator has to inspect corrupt data that the peers have replaced.
+const CORRUPT_COPY_LIFETIME: Duration = Duration::from_hours(24);
 
 /// Starts the threads. A signal on `wakeups` makes the placement thread run a round.
 pub(crate) fn start_threads(
@@ -286,13 +290,41 @@ fn run_database_maintenance(service: &Service) {
             .set(corrupt_counts.sum::<u64>() as i64);
         let status = service.get_status();
         context.metrics.update_gauges(&status);
-        // Until the replicas have caught up, a corrupt copy may be all that is left of some record.
-        if status.unready_reason.is_none()
-            && let Err(error) = context.directory.remove_old_corrupt_copies()
+        // Without a leader, a corrupt copy may be all that is left of some record.
+        let min_age = if lacks_space_for_replicas(groups) && has_all_leaders(groups) {
+            Some(Duration::ZERO)
+        } else {
+            (status.unready_reason.is_none()).then_some(CORRUPT_COPY_LIFETIME)
+        };
+        if let Some(min_age) = min_age
+            && let Err(error) = context.directory.remove_corrupt_copies(min_age)
         {
             tracing::warn!(%error, "cannot delete a copy of corrupt data");
         }
     }
+}
+
+/// Returns whether the node is full, or will be once its replicas are as large as their peers.
+fn lacks_space_for_replicas(groups: &Groups) -> bool {
+    let usage = groups.liveness.collect_disk_usage();
+    let missing_bytes: u64 = (groups.replica_bytes.lock().iter())
+        .filter_map(|(database, own_bytes)| {
+            let largest_bytes = usage.replica_bytes.get(&GroupId::Database(*database))?;
+            largest_bytes.checked_sub(*own_bytes)
+        })
+        .sum();
+    let spare_bytes = usage.spare_bytes.get(&groups.config.node_id);
+    groups.context.is_low_on_space() || spare_bytes.is_some_and(|bytes| *bytes < missing_bytes)
+}
+
+/// Returns whether each group of this node has a reachable leader, which has every committed record.
+fn has_all_leaders(groups: &Groups) -> bool {
+    let leaders = groups.liveness.collect_leader_reports();
+    groups.metadata_group.is_serving()
+        && leaders.contains_key(&GroupId::Metadata)
+        && (groups.metadata.get_state().placements.iter())
+            .filter(|(_, placement)| placement.replicas.contains(&groups.config.node_id))
+            .all(|(group, _)| leaders.contains_key(group))
 }
 
 fn maintain_database(service: &Service, replica: &DatabaseReplica) {
@@ -317,7 +349,7 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     ];
     for command in commands.iter().flatten() {
         // Followers refuse this, and the leader polls the command again until it is applied.
-        let _ = replica.group.submit_proposal(encode(command), now, drop);
+        let _ = replica.group.submit_maintenance_command(command);
     }
     repair_images(groups, replica);
 }

@@ -176,6 +176,27 @@ fn check_shutdown_is_witnessed_after_a_slow_fsync(faults: &FaultController) {
     writer.verify_replicas(0..2);
 }
 
+fn check_saturated_leader_proposes_the_horizon(faults: &FaultController) {
+    const PAGE_COUNT: u32 = 12;
+    let cluster = TestCluster::start_with_config(1, |config| {
+        use_small_log(config);
+        config.database.retention = Duration::from_secs(3);
+    });
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let last_index = wait_for_replica(&cluster, 0, GROUP, |_| true).last_index;
+    // One append is applied, so the horizon falls due. The others exceed `max_unapplied_log`.
+    let rule = Rule::always(Action::Pause).with_skip_count(1);
+    let pause = faults.arm_point("store.apply.before", rule).unwrap();
+    writer.submit_pages(PAGE_COUNT);
+    // The leader repeats the command until it is applied.
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.last_index > last_index + u64::from(PAGE_COUNT) + 1
+    });
+    drop(pause);
+    writer.append_pages(1);
+    writer.verify_replicas([0]);
+}
+
 #[test]
 fn disk_faults_lose_no_acknowledged_page() {
     let directory = tempfile::tempdir().unwrap();
@@ -186,4 +207,5 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_full_disks_serve_reads_and_recover(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
+    check_saturated_leader_proposes_the_horizon(&faults);
 }

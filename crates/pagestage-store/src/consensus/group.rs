@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::{GroupId, ReplicaStatus};
-use pagestage_proto::{StoreError, StoreNodeId, encode};
+use pagestage_proto::{MAX_APPEND_BYTES, StoreError, StoreNodeId, encode};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 
@@ -223,7 +223,28 @@ impl Group {
         deadline: Instant,
         callback: impl FnOnce(CommandResult) + Send + 'static,
     ) -> Result<(), StoreError> {
-        let max_unapplied_bytes = self.context.config.max_unapplied_log.as_u64();
+        self.propose_within_limit(data, 0, deadline, callback)
+    }
+
+    /// Proposes a small periodic command without waiting. Appends cannot starve it: they exceed
+    /// `max_unapplied_log` by at most one append, and this may exceed it by two.
+    pub(crate) fn submit_maintenance_command(
+        &self,
+        command: &impl Serialize,
+    ) -> Result<(), StoreError> {
+        let extra_bytes = 2 * MAX_APPEND_BYTES as u64;
+        self.propose_within_limit(encode(command), extra_bytes, Instant::now(), drop)
+    }
+
+    fn propose_within_limit(
+        &self,
+        data: Vec<u8>,
+        extra_bytes: u64,
+        deadline: Instant,
+        callback: impl FnOnce(CommandResult) + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let max_unapplied_bytes =
+            (self.context.config.max_unapplied_log.as_u64()).saturating_add(extra_bytes);
         let mut replica = self.wait_until(deadline, "a leader with log capacity", |replica| {
             // During a transfer the successor would only redirect the client back here.
             replica.get_leader().is_some()

@@ -13,7 +13,7 @@ use pagestage_scheduler::{Truncation, Work};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::compaction_pace::{AppendLimit, CompactionPace};
-use super::compaction_policy::FileUsage;
+use super::compaction_policy::{FileUsage, Urgency};
 use super::error::{IoContext, StorageError, StorageResult};
 use super::images::ImageFile;
 use super::repair::ScrubCursor;
@@ -123,8 +123,8 @@ struct Maintainer {
     storage: Arc<Storage>,
     wakeups: Receiver<()>,
     /// The horizon and the numbers of ended builds and rewrites at the last reclamation. Garbage
-    /// arises when one changes. The last value is `can_defer`, on which the choice of files depends.
-    reclaimed_position: Option<(Lsn, usize, u32, bool)>,
+    /// arises when one changes. The choice of files depends on the last value.
+    reclaimed_position: Option<(Lsn, usize, u32, Urgency)>,
     scan_start_time: Instant,
     scan_cpu_time: Duration,
     append_limit: Arc<AppendLimit>,
@@ -135,6 +135,9 @@ struct Maintainer {
     reclaimed_appended_bytes: u64,
     /// Whether space may be freed later: an image was written in the last tick, and the disk has room (R5).
     can_defer: bool,
+    /// Whether the disk has been low on space ever since it was full. Reclamation that stopped at
+    /// the limit would let the next writes fill it again.
+    was_disk_full: bool,
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
     /// [`Storage::unlisted_image_count`] at the start of the running scrub.
@@ -155,6 +158,7 @@ impl Maintainer {
             unpaced_bytes: 0,
             reclaimed_appended_bytes: 0,
             can_defer: false,
+            was_disk_full: false,
             scrub_cursor: None,
             scrub_end_time: now,
             scrubbed_report_count: 0,
@@ -177,6 +181,7 @@ impl Maintainer {
         self.can_defer =
             self.storage.get_appended_bytes() != appended_bytes && !self.is_low_on_space();
         let needs_space = self.is_low_on_space();
+        self.was_disk_full = needs_space && (self.was_disk_full || self.is_disk_full());
         (self.storage).discard_received_images(&mut self.storage.appender.lock(), needs_space);
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
@@ -189,7 +194,7 @@ impl Maintainer {
                 state.horizon_lsn,
                 state.ended_builds.len(),
                 state.rewrites.count_ended(),
-                self.can_defer,
+                self.get_urgency(),
             ))
         };
         if position != self.reclaimed_position && self.is_scan_due() {
@@ -209,6 +214,21 @@ impl Maintainer {
 
     fn is_low_on_space(&self) -> bool {
         self.measure_free_bytes() <= self.storage.space.low_space_bytes
+    }
+
+    /// `low_space_bytes` is twice the free space below which the node refuses writes.
+    fn is_disk_full(&self) -> bool {
+        self.measure_free_bytes() <= self.storage.space.low_space_bytes / 2
+    }
+
+    fn get_urgency(&self) -> Urgency {
+        if self.was_disk_full {
+            Urgency::DiskFull
+        } else if self.can_defer {
+            Urgency::Deferrable
+        } else {
+            Urgency::Normal
+        }
     }
 
     fn is_scan_due(&self) -> bool {
@@ -278,8 +298,8 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Compacts, or without space for the copies frees the garbage where it is (R5). Returns false
-    /// if files that are mostly garbage remain.
+    /// Compacts, and frees the garbage where it is if the copies do not fit or the disk stays full
+    /// (R5). Returns false if files that are mostly garbage remain.
     fn reclaim_space(&mut self) -> Result<bool, Interruption> {
         let result = self.compact_files();
         self.pace = None;
@@ -292,6 +312,9 @@ impl Maintainer {
             Err(Interruption::Storage(error)) if error.is_disk_full() => {
                 self.storage.punch_garbage()?;
             }
+            Ok(true) if self.is_disk_full() => {
+                self.storage.punch_garbage()?;
+            }
             _ => {}
         }
         result
@@ -302,7 +325,7 @@ impl Maintainer {
     fn compact_files(&mut self) -> Result<bool, Interruption> {
         let (start_time, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
         self.storage.prune_catalog()?;
-        let files = self.storage.plan_compaction(self.can_defer);
+        let files = self.storage.plan_compaction(self.get_urgency());
         self.scan_start_time = start_time;
         self.scan_cpu_time = get_thread_cpu_time() - start_cpu_time;
         if files.is_empty() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pagestage_proto::RelationId;
 
-use super::compaction_policy::{FileUsage, select_files};
+use super::compaction_policy::{FileUsage, Urgency, select_files};
 use super::error::StorageResult;
 use super::images::{DiskBlockSet, FileId, ImageFile};
 use super::page_index::PageEntry;
@@ -80,7 +80,7 @@ impl Storage {
     }
 
     /// Returns the files to compact, emptiest first. They are sealed, so they gain no reference.
-    pub fn plan_compaction(&self, can_defer: bool) -> Vec<FileUsage> {
+    pub fn plan_compaction(&self, urgency: Urgency) -> Vec<FileUsage> {
         // The sizes are read first, or images appended during the scan would count as garbage.
         let files = self.get_version().files.clone();
         let file_sizes: Vec<_> = files
@@ -96,7 +96,7 @@ impl Storage {
             image_bytes,
             live_bytes: live_sizes.get(&id).map_or(0, |size| image_bytes.min(*size)),
         });
-        let selected_files = select_files(usages.collect(), can_defer);
+        let selected_files = select_files(usages.collect(), urgency);
 
         let mut appender = self.appender.lock();
         if selected_files

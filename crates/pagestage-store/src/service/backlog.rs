@@ -17,11 +17,23 @@ use super::Service;
 /// image file, and the rest of the space must still hold the records that reclaim the drop.
 const BUDGET_DIVISOR: u64 = 4;
 
+/// The same for backlogs that free less than they take: those of small drops, and those that a drop
+/// waits for. Their budget is separate, so that they cannot block a drop that frees more.
+const UNCOVERED_BUDGET_DIVISOR: u64 = 8;
+
+/// The budget that a backlog is charged to.
+#[derive(Clone, Copy)]
+enum Budget {
+    /// It has an abort, or drops at least as many pages as it writes.
+    Covered,
+    Uncovered,
+}
+
 #[derive(Default, Clone, Copy)]
 struct Admission {
     end: (Epoch, Lsn),
-    /// All that the database was granted since it ran out of space.
-    total_bytes: u64,
+    /// All that the database was granted since it ran out of space, by [`Budget`].
+    total_bytes: [u64; 2],
 }
 
 /// The backlogs that this node admitted, for the databases that are still low on space.
@@ -42,9 +54,22 @@ impl AdmittedBacklogs {
         }
     }
 
-    fn add_backlog(&self, backlog: &Backlog, budget_bytes: u64) -> Result<(), StoreError> {
+    fn add_backlog(
+        &self,
+        backlog: &Backlog,
+        budget: Budget,
+        min_free_bytes: u64,
+    ) -> Result<(), StoreError> {
+        let budget_bytes = min_free_bytes
+            / match budget {
+                Budget::Covered => BUDGET_DIVISOR,
+                Budget::Uncovered => UNCOVERED_BUDGET_DIVISOR,
+            };
         let mut admissions = self.0.lock();
-        let used_bytes: u64 = admissions.values().map(|other| other.total_bytes).sum();
+        let used_bytes: u64 = admissions
+            .values()
+            .map(|other| other.total_bytes[budget as usize])
+            .sum();
         let admission = admissions.entry(backlog.database).or_default();
         let size_bytes = backlog.page_count.saturating_mul(PAGE_SIZE as u64);
         if (backlog.epoch, backlog.last_lsn) > admission.end {
@@ -52,7 +77,7 @@ impl AdmittedBacklogs {
                 return Err(StoreError::StoreFull);
             }
             admission.end = (backlog.epoch, backlog.last_lsn);
-            admission.total_bytes += size_bytes;
+            admission.total_bytes[budget as usize] += size_bytes;
         }
         Ok(())
     }
@@ -83,12 +108,12 @@ impl Service {
                     .sum::<u64>();
             }
         }
-        // Routine drops of small relations must not use up the budget before the one that helps.
-        if freed_page_count < backlog.page_count && !backlog.has_abort {
-            return Err(StoreError::StoreFull);
-        }
-        let budget_bytes = self.groups.config.replication.min_free_space.as_u64() / BUDGET_DIVISOR;
-        self.backlogs.add_backlog(backlog, budget_bytes)
+        let budget = match freed_page_count >= backlog.page_count || backlog.has_abort {
+            true => Budget::Covered,
+            false => Budget::Uncovered,
+        };
+        let min_free_bytes = self.groups.config.replication.min_free_space.as_u64();
+        self.backlogs.add_backlog(backlog, budget, min_free_bytes)
     }
 
     /// Returns the budget of the databases that have space again.
@@ -104,7 +129,7 @@ mod tests {
     #[test]
     fn all_databases_share_the_budget_and_a_repeated_request_is_free() {
         let backlogs = AdmittedBacklogs::default();
-        let is_admitted = |(database, last_lsn, page_count)| {
+        let is_admitted = |budget, (database, last_lsn, page_count)| {
             let backlog = Backlog {
                 database: DatabaseId(database),
                 epoch: Epoch(1),
@@ -114,10 +139,19 @@ mod tests {
                 has_abort: true,
             };
             backlogs
-                .add_backlog(&backlog, 10 * PAGE_SIZE as u64)
+                .add_backlog(&backlog, budget, 40 * PAGE_SIZE as u64)
                 .is_ok()
         };
+        // The exhaustion of this budget leaves the other one whole.
+        let requests = [(0, 1, 6), (0, 1, 3), (1, 1, 3), (1, 1, 2), (0, 2, 1)];
+        assert_eq!(
+            requests.map(|request| is_admitted(Budget::Uncovered, request)),
+            [false, true, false, true, false]
+        );
         let requests = [(0, 5, 6), (0, 5, 6), (1, 5, 5), (0, 9, 4), (1, 5, 1)];
-        assert_eq!(requests.map(is_admitted), [true, true, false, true, false]);
+        assert_eq!(
+            requests.map(|request| is_admitted(Budget::Covered, request)),
+            [true, true, false, true, false]
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use pagestage_proto::admin::ReplicaRole;
 use pagestage_proto::*;
-use pagestage_store::testing::TestCluster;
+use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
 
@@ -95,4 +95,30 @@ fn a_latest_read_reports_an_image_that_is_corrupt_on_every_replica() {
     (0..3).for_each(|node| corrupt_image(&mut cluster, node, &pages, 1));
     let result = (writer.client).read_pages(range, ReadPoint::Latest, &mut pages);
     assert!(matches!(get_refusal(result), StoreError::Corrupt { .. }));
+}
+
+#[test]
+fn a_full_node_deletes_a_corrupt_copy_only_once_its_groups_have_leaders() {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(100);
+    writer.verify_replicas(0..3);
+    let path = (cluster.get_config_mut(2).data_directory).join("databases");
+    wait_until(|| fs::metadata(path.join("0/checkpoint")));
+    (0..3).for_each(|node| cluster.stop_node(node));
+    let mut checkpoint = fs::read(path.join("0/checkpoint")).unwrap();
+    *checkpoint.last_mut().unwrap() ^= 1;
+    fs::write(path.join("0/checkpoint"), checkpoint).unwrap();
+    let has_corrupt_copy = || {
+        let mut entries = fs::read_dir(&path).unwrap().map(Result::unwrap);
+        entries.any(|entry| entry.file_name().to_string_lossy().contains("corrupt"))
+    };
+
+    cluster.get_config_mut(2).replication.min_free_space = bytesize::ByteSize::pib(1);
+    cluster.start_node(2);
+    assert_stalled(&cluster);
+    assert!(has_corrupt_copy());
+    (0..2).for_each(|node| cluster.start_node(node));
+    wait_until(|| (!has_corrupt_copy()).then_some(()).ok_or("the copy exists"));
+    writer.verify_replicas(0..3);
 }

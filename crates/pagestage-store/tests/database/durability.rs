@@ -480,3 +480,29 @@ fn compaction_outruns_a_writer_that_exceeds_its_rate() {
     });
     assert_eq!(replica.read_latest(relation, 0..200), Ok(vec![1; 200]));
 }
+
+#[test]
+fn full_disk_frees_a_drop_that_leaves_its_file_mostly_live() {
+    // Compaction selects the first file and lacks space for its copies. It skips the second.
+    for dropped_count in [80, 8] {
+        let mut replica = Replica::new();
+        let [live, dropped] = [1, 2].map(|number| replica.allocate_relation(number));
+        let create_relation = |relation| Record::CreateRelation {
+            relation,
+            visibility: Visibility::Public,
+        };
+        let lsn = replica.append_records([
+            create_relation(live),
+            create_relation(dropped),
+            make_write(live, 0, &[1; 120]),
+            make_write(dropped, 0, &vec![2; dropped_count]),
+            Record::DropRelation { relation: dropped },
+        ]);
+        replica.advance_horizon(lsn);
+        let _no_space = (replica.environment.faults)
+            .arm_point("database.space.exhausted", Rule::always(Action::Trigger))
+            .unwrap();
+        wait_until(|| count_allocated_pages(&replica) == 120);
+        assert_eq!(replica.read_latest(live, 0..120), Ok(vec![1; 120]));
+    }
+}

@@ -20,6 +20,9 @@ use super::{LogClass, LogConfig};
 const METADATA_SIZE: usize = 128;
 const CHUNK_SIZE: usize = METADATA_SIZE + PAGE_SIZE;
 
+const CLASS_COUNT: usize = 3;
+const ABORT_CHUNK_COUNT: u32 = 8;
+
 const FREE: u32 = 0;
 /// The owner of a chunk that the log writer has read. A `ProcessId` has only 31 bits.
 const LOG_WRITER: u32 = u32::MAX;
@@ -46,22 +49,27 @@ shared_struct! {
 const _: () = assert!(size_of::<ChunkHeader>() == 20);
 
 pub(super) struct ChunkLayout {
-    classes: Placement<Shared<[CacheAligned<ClassState>; 2]>>,
+    classes: Placement<Shared<[CacheAligned<ClassState>; CLASS_COUNT]>>,
     headers: Placement<Shared<[ChunkHeader]>>,
     contents: Placement<SharedBytes>,
-    ranges: [Range<u32>; 2],
+    ranges: [Range<u32>; CLASS_COUNT],
 }
 
 impl ChunkLayout {
     pub(super) fn new(layout: &mut Layout, config: &LogConfig) -> Self {
         let [foreground_count, bulk_count] = [config.foreground_capacity, config.bulk_capacity]
             .map(|capacity| (capacity.0 / PAGE_SIZE as u64) as u32);
-        let chunk_count = foreground_count + bulk_count;
+        let bulk_end = foreground_count + bulk_count;
+        let chunk_count = bulk_end + ABORT_CHUNK_COUNT;
         Self {
             classes: layout.add(),
             headers: layout.add_slice(chunk_count as usize),
             contents: layout.add_bytes(chunk_count as usize * CHUNK_SIZE),
-            ranges: [0..foreground_count, foreground_count..chunk_count],
+            ranges: [
+                0..foreground_count,
+                foreground_count..bulk_end,
+                bulk_end..chunk_count,
+            ],
         }
     }
 
@@ -72,11 +80,11 @@ impl ChunkLayout {
 
 #[derive(Clone)]
 pub(super) struct ChunkPool {
-    classes: Shared<[CacheAligned<ClassState>; 2]>,
+    classes: Shared<[CacheAligned<ClassState>; CLASS_COUNT]>,
     headers: Shared<[ChunkHeader]>,
     contents: SharedBytes,
     /// The chunk indexes of each class.
-    ranges: [Range<u32>; 2],
+    ranges: [Range<u32>; CLASS_COUNT],
 }
 
 impl ChunkPool {
@@ -159,12 +167,12 @@ impl ChunkPool {
 
     /// Frees chunks that the caller owns.
     pub(super) fn free_chunks(&self, chunks: impl IntoIterator<Item = u32>) {
-        let mut has_freed = [false; 2];
+        let mut has_freed = [false; CLASS_COUNT];
         for chunk in chunks {
             let header = self.get_header(chunk);
             header.record_key.store(0, Relaxed);
             header.owner.store(FREE, Release);
-            has_freed[usize::from(!self.ranges[0].contains(&chunk))] = true;
+            has_freed[self.ranges.partition_point(|range| range.end <= chunk)] = true;
         }
         for (class, has_freed) in self.classes.iter().zip(has_freed) {
             if has_freed {

@@ -53,6 +53,8 @@ const DURABILITY_EVENT_COUNT: usize = 256;
 pub(crate) enum LogClass {
     Foreground,
     Bulk,
+    /// For aborts, which do not wait and so would lose every freed chunk to a waiting writer.
+    Abort,
 }
 
 /// Failure of a log call. A failed append has appended nothing.
@@ -73,6 +75,8 @@ shared_struct! {
         is_closed: AtomicU32,
         /// Nonzero while the store refuses pages for lack of space.
         is_store_full: AtomicU32,
+        /// The last record that a full store is asked to accept without a drop behind it.
+        admission_lsn: AtomicU64,
         /// The id of the store node that sent the last acknowledgement plus one, or zero.
         leader: AtomicU64,
         record_appended: CacheAligned<Event>,
@@ -198,6 +202,11 @@ impl NodeLog {
         self.state.is_store_full.load(Acquire) != 0
     }
 
+    /// Asks a full store to accept the records that have been appended.
+    pub(crate) fn request_admission(&self) {
+        (self.state.admission_lsn).fetch_max(self.get_last_lsn().0, Release);
+    }
+
     /// Returns the store node that sent the last acknowledgement.
     pub(crate) fn get_leader(&self) -> Option<StoreNodeId> {
         let id = self.state.leader.load(Acquire).checked_sub(1)?;
@@ -224,6 +233,15 @@ impl NodeLog {
             }
             result => result,
         }
+    }
+
+    /// Reserves one chunk for an abort, without waiting.
+    pub(crate) fn reserve_for_abort(
+        &self,
+        process: &ProcessHandle,
+    ) -> Result<Reservation<'_>, LogError> {
+        self.reserve(process, LogClass::Abort, 1, Duration::ZERO)
+            .or_else(|_| self.reserve_for_removal(process, Duration::ZERO))
     }
 
     /// Reserves capacity for `record` and appends it.
@@ -307,7 +325,7 @@ impl NodeLog {
         self.state.is_closed.store(1, Release);
         self.state.record_appended.notify_all();
         self.state.became_durable.iter().for_each(Event::notify_all);
-        for class in [LogClass::Foreground, LogClass::Bulk] {
+        for class in [LogClass::Foreground, LogClass::Bulk, LogClass::Abort] {
             self.chunks.get_freed_event(class).notify_all();
         }
     }

@@ -289,3 +289,14 @@ fn kills_at_random_instructions_leave_no_hole_and_leak_no_capacity() {
     assert_eq!(log.get_durable_lsn(), log.get_last_lsn());
     assert_eq!(count_free_chunks(&log, &process), CAPACITY);
 }
+
+#[test]
+fn abort_finds_capacity_while_writers_and_builds_hold_all_of_theirs() {
+    let (log, process, _reader) = create_log();
+    let _reservations = [LogClass::Foreground, LogClass::Bulk]
+        .map(|class| log.reserve(&process, class, CAPACITY, TIMEOUT).unwrap());
+    // Each reservation is freed again, so this exceeds the capacity of the class.
+    for _ in 0..2 * log.get_capacity(LogClass::Abort) {
+        log.reserve_for_abort(&process).unwrap();
+    }
+}

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagestage_client::{ClientError, LogAppender, Waker};
-use pagestage_proto::{DecodeError, Record};
+use pagestage_proto::{DecodeError, Lsn, Record};
 
 use super::NodeLog;
 use super::reader::LogReader;
@@ -151,6 +151,7 @@ fn send_records(
             }
             ACKNOWLEDGEMENT_TIMEOUT
         };
+        appender.set_admission_lsn(Lsn(log.state.admission_lsn.load(SeqCst)));
         let durable_lsn = appender.wait_for_progress(timeout, Some(&notifier.waker))?;
         // Every append reads this cache line, so it is written only after a change.
         let is_store_full = u32::from(appender.is_store_full());

@@ -199,6 +199,12 @@ impl StorageManager {
         self.inner.node.log.is_store_full()
     }
 
+    /// Asks a full store to accept the records that are in the node's log, because a drop cannot be
+    /// logged before they are durable. The store has a limited budget for that (R5).
+    pub fn request_log_admission(&self) {
+        self.inner.node.log.request_admission();
+    }
+
     /// Returns a counter that grows by each page that this attachment reads from the store, and
     /// not from the page cache.
     pub fn get_remote_read_count(&self) -> u64 {

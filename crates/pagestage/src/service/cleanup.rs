@@ -1,7 +1,5 @@
 //! What follows the end of a relation or build: logging its abort, and draining its fence.
 
-use std::time::Duration;
-
 use pagestage_fault::hit;
 use pagestage_proto::{AbortReason, Record, RelationId};
 
@@ -52,7 +50,7 @@ impl Core {
                 if self
                     .node
                     .log
-                    .reserve_for_removal(&self.process, Duration::ZERO)
+                    .reserve_for_abort(&self.process)
                     .map(|mut reservation| reservation.append(&record))
                     .is_err()
                 {

@@ -20,7 +20,7 @@ fn a_full_store_logs_a_drop_and_an_abort_that_follow_refused_pages() {
             build.finish(|_| Ok(())).unwrap().relation
         });
     let build = node.stage_build(NUMBER, 1);
-    let durable_lsn = node.manager.flush_log().unwrap();
+    node.manager.flush_log().unwrap();
     node.cluster.stop_node(0);
     node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
     node.cluster.start_node(0);
@@ -33,8 +33,16 @@ fn a_full_store_logs_a_drop_and_an_abort_that_follow_refused_pages() {
         }
     };
 
-    fill_log(2);
+    fill_log(4);
     node.manager.drop_relation(small_index).unwrap();
+    wait_until(|| {
+        node.read_published(small_index.number, MAIN)
+            .map_or(Ok(()), Err)
+    });
+    let durable_lsn = node.manager.flush_log().unwrap();
+
+    // Without a drop behind them, pages stay refused.
+    fill_log(2);
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert_eq!(
         client.get_latest_lsn(node.config.database).unwrap(),

@@ -293,18 +293,52 @@ fn truncation_does_not_wait_in_its_critical_section() -> Result<()> {
     testbed.check_consistency()
 }
 
-#[test]
-fn full_store_accepts_a_drop_that_follows_refused_pages() -> Result<()> {
-    let (testbed, mut session) =
-        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
-    session.run_script("CHECKPOINT; CREATE TABLE copy AS TABLE items")?;
-    let number: i64 = session.query_value("SELECT pagestage_relation_number('items')::bigint")?;
+fn restart_store_without_space(testbed: &Testbed) -> Result<()> {
     testbed.cluster.kill_all_nodes()?;
     for node in testbed.cluster.list_store_nodes() {
         let overrides = "replication.min_free_space = '1 PiB'".parse()?;
         testbed.cluster.override_config(node, &overrides)?;
     }
     testbed.cluster.up()?;
+    Ok(())
+}
+
+#[test]
+fn full_store_accepts_a_commit_whose_lock_blocks_a_drop() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB\nautovacuum = off")?;
+    session.run_script("CREATE TABLE events (id int); CHECKPOINT")?;
+    restart_store_without_space(&testbed)?;
+    let writer = BackgroundScript::start(&testbed, "INSERT INTO events VALUES (1)")?;
+    wait_for_event(&mut session, &format!("pid = {}", writer.pid), "SyncRep")?;
+    session.run_statement("SET statement_timeout = '60s'")?;
+    session.run_statement("DROP TABLE events")?;
+    writer.join()?;
+    Ok(())
+}
+
+#[test]
+fn full_store_accepts_a_drop_behind_more_wal_than_the_log_holds() -> Result<()> {
+    let (testbed, mut session) = start_with_items(
+        "shared_buffers = 128MB\nmax_wal_size = 1GB\nautovacuum = off\npagestage.log_capacity = 64kB",
+    )?;
+    session.run_script("CREATE TABLE local (payload text) TABLESPACE pg_default; CHECKPOINT")?;
+    restart_store_without_space(&testbed)?;
+    session.run_statement("SET synchronous_commit = local")?;
+    session.run_statement(
+        "INSERT INTO local SELECT repeat('x', 1000) FROM generate_series(1, 32000)",
+    )?;
+    session.run_script("RESET synchronous_commit; SET statement_timeout = '60s'")?;
+    session.run_statement("DROP TABLE items")?;
+    Ok(())
+}
+
+#[test]
+fn full_store_accepts_a_drop_that_follows_refused_pages() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_script("CHECKPOINT; CREATE TABLE copy AS TABLE items")?;
+    let number: i64 = session.query_value("SELECT pagestage_relation_number('items')::bigint")?;
+    restart_store_without_space(&testbed)?;
     // The checkpoint fills the node's log with pages that the store refuses.
     session.run_statement("SET statement_timeout = '2s'")?;
     session.expect_error("CHECKPOINT")?;
