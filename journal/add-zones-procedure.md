@@ -7,6 +7,6 @@
 **Fix.** The procedure waits for the restarted node's `/ready`, which covers its quarantine. The programs are unchanged: hiding
 the problem would also hide a node that was added without a zone.
 
-**Test.** The scenario `store-leads/add-zones-blocks-rolling-restart` follows the procedure.
+**Test.** The scenario `tests/scenarios/add-zones-blocks-rolling-restart` follows the procedure.
 
 **Cost.** None.

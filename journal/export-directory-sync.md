@@ -8,6 +8,6 @@ and `cluster up` had the same omission.
 
 **Fix.** Both sync the directory.
 
-**Test.** The scenario `disks/export-lost-at-power-loss`, which cuts the power of a real file system.
+**Test.** The scenario `tests/scenarios/export-lost-at-power-loss`, which cuts the power of a real file system.
 
 **Cost.** One fsync per file.
