@@ -19,6 +19,9 @@ const MAX_SET_FRAMES: usize = 16;
 /// The number of clock sweeps that a frequently used page survives without another use.
 const MAX_USAGE_COUNT: u8 = 3;
 
+/// Half of the versions, so that a version recurs only after a whole epoch has passed.
+const VERSIONS_PER_EPOCH: u32 = 1 << 31;
+
 /// The fingerprint of a frame without a tag.
 const UNTAGGED: u32 = 0;
 
@@ -31,6 +34,8 @@ shared_struct! {
         lock: RobustLock,
         /// The `ProcessId` of the last modifier.
         modifier: AtomicU32,
+        /// Incremented before each version that is a multiple of `VERSIONS_PER_EPOCH`.
+        version_epoch: AtomicU32,
         /// One more than the slot of a process that is switching this frame to its spare page, or zero.
         switching_slot: AtomicU16,
         usage_count: AtomicU8,
@@ -80,10 +85,24 @@ impl Frame {
         self.tag.each_ref().map(|word| word.load(Relaxed))
     }
 
-    /// Returns whether the reads since `state` was loaded saw no concurrent change (rule 1).
-    fn is_unchanged(&self, state: FrameState) -> bool {
+    /// Returns the version that the holder of the frame lock must store with its change.
+    fn allocate_version(&self) -> u32 {
+        let version = self.load_state().version.wrapping_add(1);
+        if version.is_multiple_of(VERSIONS_PER_EPOCH) {
+            self.version_epoch.fetch_add(1, Release);
+        }
+        version
+    }
+
+    /// Returns whether `read` returned true and saw no concurrent change (rule 1).
+    fn validate_read(&self, read: impl FnOnce(FrameState) -> bool) -> bool {
+        let epoch = self.version_epoch.load(Acquire);
+        let state = self.load_state();
+        if !read(state) {
+            return false;
+        }
         fence(Acquire);
-        self.load_state().version == state.version
+        self.load_state().version == state.version && self.version_epoch.load(Relaxed) == epoch
     }
 
     fn get_switching_slot(&self) -> Option<usize> {
@@ -311,13 +330,14 @@ impl<'a> FrameRef<'a> {
     /// Copies the image into `page` if the frame holds a valid image of `tag` throughout (rule 1).
     pub(crate) fn try_read(self, tag: Tag, page: &mut Page) -> bool {
         let frame = self.header();
-        let state = frame.load_state();
-        if !state.is_valid || frame.load_tag_words() != tag.to_words() {
-            return false;
-        }
-        self.set.table.read_page(state.page_index, page);
-        frame.record_use();
-        frame.is_unchanged(state)
+        frame.validate_read(|state| {
+            if !state.is_valid || frame.load_tag_words() != tag.to_words() {
+                return false;
+            }
+            self.set.table.read_page(state.page_index, page);
+            frame.record_use();
+            true
+        })
     }
 
     /// Returns the tag of a valid frame. It may be torn if the frame is being evicted, so the
@@ -419,14 +439,9 @@ impl LockedFrame<'_> {
     /// Like [`Self::discard`], and keeps the lock.
     pub(crate) fn clear(&self) {
         let frame = self.frame.header();
-        let FrameState {
-            version,
-            page_index,
-            ..
-        } = frame.load_state();
         frame.store_state(FrameState {
-            version: version.wrapping_add(1),
-            page_index,
+            version: frame.allocate_version(),
+            page_index: frame.load_state().page_index,
             ..FrameState::default()
         });
         self.fingerprint().store(UNTAGGED, Release);
@@ -516,11 +531,42 @@ impl LockedFrame<'_> {
         table.pages.write_at(page_index as usize * PAGE_SIZE, page);
         pagestage_fault::hit("buffer.store.before_switch");
         frame.store_state(FrameState {
-            version: frame.load_state().version.wrapping_add(1),
+            version: frame.allocate_version(),
             page_index,
             is_valid: true,
             is_dirty,
         });
         frame.record_use();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_across_a_wraparound_of_the_version_is_rejected() {
+        let mut layout = Layout::new();
+        let placement = layout.add::<Frame>();
+        let (region, _memfd) = Region::create_memfd("frame", layout.size()).unwrap();
+        let frame = region.view(placement);
+        let store_version = |version| {
+            frame.store_state(FrameState {
+                version,
+                ..FrameState::default()
+            })
+        };
+        for version in [0, 7, VERSIONS_PER_EPOCH - 1, u32::MAX] {
+            store_version(version);
+            assert!(frame.validate_read(|_| true));
+            // Of 2^32 changes, this skips those that only increment the version.
+            let is_accepted = frame.validate_read(|_| {
+                store_version(version | (VERSIONS_PER_EPOCH - 1));
+                store_version(frame.allocate_version());
+                store_version(version);
+                true
+            });
+            assert!(!is_accepted, "version {version}");
+        }
     }
 }

@@ -16,7 +16,7 @@ use crate::{BufferConfig, PageId, PageStorage, Snapshot};
 
 const FORMAT: Format = Format {
     magic: *b"PGSTGBUF",
-    version: 2,
+    version: 3,
 };
 
 /// The most frames that one process locks for one vectored read or write.
