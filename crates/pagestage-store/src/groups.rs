@@ -273,6 +273,7 @@ impl Groups {
             && (self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)).is_ok()
         {
             self.has_current_metadata.store(true, Ordering::Relaxed);
+            self.delete_orphaned_replicas();
         }
         let state = self.metadata.get_state();
         let zones = state.build_zone_map();
@@ -384,9 +385,26 @@ impl Groups {
             // This stops its maintenance thread, which could otherwise write a new checkpoint.
             drop(database);
             pagestage_fault::hit("store.replica.unlink");
-            if let Err(error) = remove_directory(&self.context.directory.get_database_path(id)) {
-                tracing::warn!(%error, "the replica's files remain until the next start");
+            self.delete_replica_files(id);
+        }
+    }
+
+    /// Deletes the files of replicas that are placed on other nodes, and that recovery did not find
+    /// because the log was lost. The metadata must be current.
+    fn delete_orphaned_replicas(&self) {
+        for (id, placement) in self.metadata.get_state().iterate_databases() {
+            if !placement.replicas.contains(&self.config.node_id)
+                && self.get_database(id).is_none()
+                && !self.removed_replicas.lock().contains_key(&id)
+            {
+                self.delete_replica_files(id);
             }
+        }
+    }
+
+    fn delete_replica_files(&self, id: DatabaseId) {
+        if let Err(error) = remove_directory(&self.context.directory.get_database_path(id)) {
+            tracing::warn!(%error, "the replica's files remain until the next start");
         }
     }
 

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::AdminRequest;
 use pagestage_store::testing::{TestCluster, wait_until};
 use pagestage_store::{NodeError, StoreConfig, StoreNode};
 
@@ -125,4 +127,24 @@ fn a_node_recovers_when_one_device_is_old_or_its_log_is_lost() {
             (reserve_bytes > 0).then_some(()).ok_or(&path)
         });
     }
+}
+
+#[test]
+fn a_node_without_its_log_deletes_a_replica_that_has_moved_away() {
+    let mut cluster = TestCluster::start_with_config(4, use_log_directory);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(100);
+    writer.verify_replicas(0..3);
+    let [data_path, log_path] = get_directories(&mut cluster, 0);
+    cluster.stop_node(0);
+    send_admin_request(&cluster, 1, AdminRequest::DrainNode(StoreNodeId(0))).unwrap();
+    wait_for_full_replication(&cluster, &[1, 2, 3]);
+    fs::remove_dir_all(&log_path).unwrap();
+    fs::create_dir_all(log_path.join("log")).unwrap();
+    let replica_path = data_path.join(format!("databases/{DATABASE}"));
+    assert!(replica_path.exists());
+
+    cluster.start_node(0);
+    wait_until(|| (!replica_path.exists()).then_some(()).ok_or(&replica_path));
+    writer.verify_replicas(1..4);
 }
