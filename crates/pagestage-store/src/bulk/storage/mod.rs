@@ -92,6 +92,8 @@ pub(super) struct ExtentStorage {
     directory: PathBuf,
     min_free_bytes: u64,
     quota_bytes: u64,
+    /// The size of the extents that are being appended.
+    appending_bytes: AtomicU64,
     builds: RwLock<HashMap<BuildId, Arc<StoredBuild>>>,
     open_files: quick_cache::sync::Cache<FileId, Arc<File>>,
     /// The files of removed builds, with their remaining sizes.
@@ -117,6 +119,7 @@ impl ExtentStorage {
             directory: directory.to_owned(),
             min_free_bytes: config.min_free_space.0,
             quota_bytes: config.quota.map_or(u64::MAX, |quota| quota.0),
+            appending_bytes: AtomicU64::new(0),
             builds: RwLock::new(builds.collect()),
             open_files: quick_cache::sync::Cache::new(config.max_open_files),
             obsolete_files: Mutex::default(),
@@ -168,13 +171,24 @@ impl ExtentStorage {
     }
 
     /// Makes the validated, aligned `extent` durable. It replaces any earlier copy.
+    ///
+    /// Fails if the stored extents and the concurrent appends have reached the quota.
     pub fn append_extent(
         &self,
         index: ExtentIndex,
         extent: &[u8],
         scheduler: &Scheduler,
     ) -> io::Result<()> {
-        (self.pending_writes).track_write(|| self.write_extent(index, extent, scheduler))
+        let extent_bytes = extent.len() as u64;
+        let concurrent_bytes = (self.appending_bytes).fetch_add(extent_bytes, Ordering::SeqCst);
+        let result = if self.get_stored_bytes() + concurrent_bytes < self.quota_bytes {
+            (self.pending_writes).track_write(|| self.write_extent(index, extent, scheduler))
+        } else {
+            let detail = format!("the extents have reached bulk.quota={}", self.quota_bytes);
+            Err(io::Error::new(io::ErrorKind::QuotaExceeded, detail))
+        };
+        (self.appending_bytes).fetch_sub(extent_bytes, Ordering::SeqCst);
+        result
     }
 
     fn write_extent(

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut};
 use pagestage_proto::extent_format::{Codec, ExtentEncoder};
 use pagestage_proto::*;
@@ -11,8 +12,12 @@ use super::cluster::*;
 use crate::database::BuildExtents;
 
 fn encode_extent(build: BuildId, seed: u64) -> Vec<u8> {
+    encode_extent_with_id(ExtentId { build, sequence: 0 }, seed)
+}
+
+fn encode_extent_with_id(id: ExtentId, seed: u64) -> Vec<u8> {
     let mut encoder = ExtentEncoder::new(Codec::Zstd);
-    let mut writer = encoder.begin_extent(ExtentId { build, sequence: 0 }, Fork::MAIN, 1..2);
+    let mut writer = encoder.begin_extent(id, Fork::MAIN, 1..2);
     let page = GeneratedPages(seed).generate_page(1);
     writer.push_page(&page, hash_page(&page));
     writer.finish().1.to_vec()
@@ -127,6 +132,31 @@ fn relay_from_a_dead_unknown_or_exhausted_source_fails_and_keeps_the_credit() {
     for source in [0, 1, 3, 9] {
         assert!(!put_copy(2, Some(source), 0), "source {source}");
     }
+}
+
+#[test]
+fn extents_in_flight_count_against_the_quota() {
+    let cluster = TestCluster::start_with_config(1, |config| config.quota = Some(ByteSize(1)));
+    let uploads = [0, 1, 2, 3].map(|sequence| {
+        let id = ExtentId {
+            build: BUILD,
+            sequence,
+        };
+        let (mut connection, extent) = (cluster.connect(0), encode_extent_with_id(id, 0));
+        request_credit(&mut connection, extent.len() as u32).unwrap();
+        (connection, extent)
+    });
+    let request = &BulkRequest::PutExtent { verify_pages: true };
+    let results = std::thread::scope(|scope| {
+        uploads
+            .map(|(mut connection, extent)| {
+                scope.spawn(move || send_request(&mut connection, request, &extent))
+            })
+            .map(|thread| thread.join().unwrap())
+    });
+    let count_results = |expected| results.iter().filter(|result| **result == expected).count();
+    assert_eq!(count_results(Ok(BulkResponse::Done)), 1, "{results:?}");
+    assert_eq!(count_results(Err(StoreError::StoreFull)), 3, "{results:?}");
 }
 
 #[test]
