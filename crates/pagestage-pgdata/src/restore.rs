@@ -10,7 +10,7 @@ use std::path::{Component, Path, PathBuf};
 
 use pagestage::ClientConfig;
 use pagestage_client::{LeaseKeeper, StoreClient};
-use pagestage_proto::{DatabaseId, WriterId};
+use pagestage_proto::{DatabaseId, RelationId, WriterId};
 use serde::Serialize;
 
 use crate::archive::{TABLESPACE_DIRECTORY, list_accessible};
@@ -98,6 +98,15 @@ pub(crate) fn get_archives(
         .ok_or(Error::NoBaseCopy(snapshot.database))
 }
 
+/// Identifies the contents of the archives. Their relation numbers are reused, with new generations.
+fn get_archive_relations(
+    snapshot: &Snapshot,
+    (base_copy, configuration): (BaseCopy, Archive),
+) -> [Option<RelationId>; 2] {
+    [base_copy.archive, configuration]
+        .map(|archive| (snapshot.relations.get(&archive.number)).map(|info| info.relation))
+}
+
 fn restore_files(
     options: &RestoreOptions,
     client: &mut StoreClient,
@@ -112,6 +121,8 @@ fn restore_files(
     let mut attachment;
     let mut snapshot = snapshot;
     if let Some((writer_id, run_id)) = writer {
+        pagestage_fault::hit("postgres.restore.files_written");
+        let written_relations = get_archive_relations(snapshot, archives);
         let request = client.prepare_attach(options.database, writer_id, true)?;
         attachment = Attachment::attach(client, &request)?;
         let (control, base_copy, configuration) = get_archives(&attachment.snapshot, true)?;
@@ -119,7 +130,7 @@ fn restore_files(
             .submit_restore(client, &Control { run_id, ..control })?
             .wait_until_durable(options.store.timeout)?;
         snapshot = &attachment.snapshot;
-        if (base_copy, configuration) != archives {
+        if get_archive_relations(snapshot, (base_copy, configuration)) != written_relations {
             // The server has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
             empty_directory(directory)?;
             archives = write_files(options, client, snapshot, writer)?;

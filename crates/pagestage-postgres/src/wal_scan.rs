@@ -38,6 +38,8 @@ pub struct WalSummary {
     pub tablespaces: Vec<(Oid, Option<PathBuf>)>,
     /// Whether redo sets the OID of the store's tablespace.
     pub has_store_tablespace: bool,
+    /// The highest value to which a record changes this setting; 0 for none.
+    pub max_prepared_transactions: i32,
 }
 
 /// Reads the WAL from `redo_position` to its end.
@@ -63,6 +65,10 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
         pg_sys::XLogBeginRead(reader, redo_position);
         while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null() {
             summary.end = (*reader).EndRecPtr;
+            if let Some(change) = decode_parameter_change(reader) {
+                summary.max_prepared_transactions =
+                    (summary.max_prepared_transactions).max(change.max_prepared_xacts);
+            }
             summary.add_record(
                 Record::decode(reader)?,
                 (*reader).ReadRecPtr,
@@ -75,6 +81,28 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
         pg_sys::XLogReaderFree(reader);
     }
     Ok(summary)
+}
+
+/// # Safety
+///
+/// `reader` must be positioned on a record.
+unsafe fn decode_parameter_change(
+    reader: *mut XLogReaderState,
+) -> Option<pg_sys::xl_parameter_change> {
+    // SAFETY: the type of a record determines that of its main data, which is aligned.
+    unsafe {
+        let record = (*reader).record;
+        let header = &(*record).header;
+        (header.xl_rmid == pg_sys::RmgrIds::RM_XLOG_ID as u8
+            && u32::from(header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK
+                == pg_sys::XLOG_PARAMETER_CHANGE)
+            .then(|| {
+                (*record)
+                    .main_data
+                    .cast::<pg_sys::xl_parameter_change>()
+                    .read()
+            })
+    }
 }
 
 impl WalSummary {

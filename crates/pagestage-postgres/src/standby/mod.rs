@@ -32,6 +32,11 @@ shared_struct! {
     }
 }
 
+unsafe extern "C" {
+    /// From `access/twophase.h`.
+    static max_prepared_xacts: i32;
+}
+
 thread_local! {
     static READ_ONLY_NODE: RefCell<Option<ReadOnlyNode>> = const { RefCell::new(None) };
 }
@@ -111,10 +116,6 @@ pub fn flush_overlay(number: RelationNumber, fork: Fork, blocks: Range<u32>) -> 
 
 /// Fails if a hot standby with this server's settings cannot replay the WAL of `control_file`.
 pub fn check_required_settings(control_file: &pg_sys::ControlFileData) -> Result<()> {
-    unsafe extern "C" {
-        /// From `access/twophase.h`.
-        static max_prepared_xacts: i32;
-    }
     // SAFETY: the settings are fixed at server start.
     #[rustfmt::skip]
     let settings = unsafe { [

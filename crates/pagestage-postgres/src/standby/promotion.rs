@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use pagestage_client::{ClientError, Route, StoreClient};
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Attachment, Control, RunId, Snapshot};
+use pagestage_pgdata::{
+    Attachment, Control, RunId, Snapshot, TablespaceMapping, create_private_directory,
+};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{DatabaseId, Epoch, Lsn, ReaderLease};
 use pgrx::prelude::*;
@@ -18,7 +20,8 @@ use super::{replay, reset};
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
-use crate::{base_copy, lifecycle, redo, wal_files};
+use crate::wal_files::{self, WalFiles};
+use crate::{base_copy, lifecycle, redo, tablespace, wal_scan};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -76,6 +79,46 @@ fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<(
     }
 }
 
+/// Fails if the redo of the remaining WAL would also fail in [`recover_as_primary`].
+fn check_remaining_wal() -> Result<()> {
+    let control_file = base_copy::read_control_file()?.1;
+    let checkpoint = control_file.checkPointCopy;
+    let files = WalFiles::new(checkpoint.ThisTimeLineID, control_file.xlog_seg_size.into());
+    // SAFETY: the timeline is optional. The position is 0 until redo begins.
+    let position = unsafe { pg_sys::GetXLogReplayRecPtr(std::ptr::null_mut()) };
+    let wal = wal_scan::scan_wal(files, position.max(checkpoint.redo))?;
+
+    // SAFETY: the setting is fixed at server start.
+    let value = unsafe { super::max_prepared_xacts };
+    let required = (wal.max_prepared_transactions).max(control_file.max_prepared_xacts);
+    if value < required {
+        return Err(Error::SettingTooLow {
+            name: "max_prepared_transactions",
+            value,
+            required,
+        });
+    }
+
+    tablespace::check_new_locations(&wal)?;
+    // Only its creation shows whether this machine permits a directory.
+    let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
+    for (tablespace, location) in &wal.tablespaces {
+        if let Some(location) = location
+            && !tablespace::get_directory(*tablespace).is_symlink()
+        {
+            create_private_directory(mapping.map_location(location))?;
+        }
+    }
+    Ok(())
+}
+
+fn wait_for_received_wal(wal_end: u64) {
+    while super::get_received_wal() < wal_end {
+        handle_interrupts();
+        std::thread::sleep(RECEIVER_CHECK_INTERVAL);
+    }
+}
+
 /// The result of the attach that has ended the primary's epoch.
 struct Fence {
     client: StoreClient,
@@ -99,6 +142,8 @@ fn fence_primary() -> Result<Fence> {
     if position < get_restorable_control(&latest, system_id)?.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
+    wait_for_received_wal(retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?);
+    check_remaining_wal()?;
     retry_on_timeout(|| check_store_space(&mut client, database))?;
     // The service may not have noticed yet that its lease has expired.
     let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
@@ -150,10 +195,7 @@ fn begin_run(fence: Fence) -> Result<u64> {
     };
     state.write(Path::new(""))?;
     pagestage_fault::hit("postgres.promotion.control_written");
-    while super::get_received_wal() < wal_end {
-        handle_interrupts();
-        std::thread::sleep(RECEIVER_CHECK_INTERVAL);
-    }
+    wait_for_received_wal(wal_end);
     Ok(wal_end)
 }
 
@@ -203,7 +245,7 @@ fn remove_signal_file() -> Result<()> {
 }
 
 /// Completes a promotion that has written the control page, and then failed. The server resets and
-/// performs the crash recovery of a primary, which needs no overlay and checks no settings.
+/// performs the crash recovery of a primary, which needs no overlay and no hot standby settings.
 ///
 /// `pg_wal` has the WAL up to `wal_end`, where that of the store ends.
 pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infallible> {

@@ -1,9 +1,12 @@
 //! Starts a standby as a crash recovery from the leased LSN. It admits queries at the end of that.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use pagestage::Replayer;
+use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::RunState;
 use pagestage_pgdata::{Control, Snapshot, StoredControl, layout};
 use pgrx::pg_sys::ControlFileData;
@@ -11,8 +14,10 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::node::{self, Flag};
-use crate::startup::{DataDirectory, create_client, retry_on_timeout};
+use crate::startup::{DataDirectory, create_client, handle_interrupts, retry_on_timeout};
 use crate::{base_copy, ffi, redo, tablespace};
+
+const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     let node = node::get_node();
@@ -39,6 +44,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if wal.end < control.wal_start
         || (control.base_copy).is_some_and(|copy| copy.has_checksums != has_checksums)
     {
+        if control.base_copy.is_none() {
+            reset_after_base_copy(&mut client, control.system_id)?;
+        }
         log!("pagestage: the standby is too far behind, and continues from the store's base copy");
         retry_on_timeout(|| {
             Ok(pagestage_pgdata::refresh_data_directory(
@@ -81,6 +89,21 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         .store(store_wal_end, SeqCst);
     node.set_flag(Flag::WalFetched);
     redo::prepare_redo(wal)
+}
+
+/// Waits until the store has a base copy, and resets the server, so that it leases that state.
+fn reset_after_base_copy(client: &mut StoreClient, system_id: u64) -> Result<Infallible> {
+    log!("pagestage: the standby is too far behind, and waits until the store has a base copy");
+    let database = node::get_node().config.database;
+    loop {
+        let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(client, database)?))?;
+        if get_control(&latest, system_id)?.base_copy.is_some() {
+            super::reset::reset_server();
+            return Err(Error::ServiceFailed);
+        }
+        std::thread::sleep(BASE_COPY_CHECK_INTERVAL);
+        handle_interrupts();
+    }
 }
 
 /// Fails unless `snapshot` is of the server with `system_id`.

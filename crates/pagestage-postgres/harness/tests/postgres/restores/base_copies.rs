@@ -430,3 +430,28 @@ fn restore_redoes_the_drop_of_a_local_tablespace_that_had_orphaned_files() -> Re
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
+
+#[test]
+fn standby_that_needs_a_base_copy_waits_until_the_store_has_one() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    renew_base_copy(&mut session)?;
+    testbed.server.stop()?;
+    run_single_user(&testbed.server, "CREATE ROLE offline")?;
+    interrupt_start(&mut testbed, "postgres.base_copy.started")?;
+    standby.spawn_postmaster()?;
+    wait_for_log_text(&standby, "waits until the store has a base copy")?;
+    standby.stop()?;
+    standby.clear_log()?;
+    standby.spawn_postmaster()?;
+    wait_for_log_text(&standby, "waits until the store has a base copy")?;
+
+    testbed.server.start()?;
+    let mut follower = assert_same_items(&standby, &mut testbed.connect()?)?;
+    assert_eq!(
+        follower.count_rows("pg_roles WHERE rolname = 'offline'")?,
+        1
+    );
+    Ok(())
+}

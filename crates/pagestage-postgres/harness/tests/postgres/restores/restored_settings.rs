@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use pagestage_fault::Action;
+use pagestage_fault::{Action, Rule};
 use pagestage_postgres_harness::TIMEOUT;
 
 use super::*;
@@ -15,17 +15,48 @@ fn wait_for_stored_configuration(testbed: &Testbed) -> Result<()> {
     // The second marker is read in a scan that began after this call.
     for _ in 0..2 {
         let name = format!("marker{}.conf", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
-        fs::write(testbed.server.get_data_directory().join(&name), "")?;
-        retry_until_ok(|| {
-            let probe = Server::new(testbed.directory.get_path().join("probe"))?;
-            run_command(&mut testbed.create_standby_command(&probe)?)?;
-            let is_stored = probe.get_data_directory().join(&name).exists();
-            fs::remove_dir_all(probe.get_directory())?;
-            is_stored
-                .then_some(())
-                .context("the store lacks the configuration")
-        })?;
+        store_configuration_file(testbed, &name, "")?;
     }
+    Ok(())
+}
+
+/// Atomically gives the file `name` the contents `text`, and waits until a restore has them.
+fn store_configuration_file(testbed: &Testbed, name: &str, text: &str) -> Result<()> {
+    let temporary_path = testbed.server.get_directory().join(name);
+    fs::write(&temporary_path, text)?;
+    fs::rename(
+        temporary_path,
+        testbed.server.get_data_directory().join(name),
+    )?;
+    retry_until_ok(|| {
+        let probe = Server::new(testbed.directory.get_path().join("probe"))?;
+        run_command(&mut testbed.create_standby_command(&probe)?)?;
+        let stored = fs::read_to_string(probe.get_data_directory().join(name));
+        fs::remove_dir_all(probe.get_directory())?;
+        ensure!(stored? == text, "the store lacks the configuration");
+        Ok(())
+    })
+}
+
+#[test]
+fn restore_has_the_last_of_two_changes_that_precede_its_fence() -> Result<()> {
+    let mut testbed = Testbed::create("")?;
+    testbed.server.start()?;
+    store_configuration_file(&testbed, "memory.conf", "work_mem = 1MB")?;
+    let restored = Server::new(testbed.directory.get_path().join("restored"))?;
+    let faults = restored.enable_faults()?;
+    let pause = faults.arm_point("postgres.restore.files_written", Rule::once(Action::Pause))?;
+    let mut command = testbed.create_restore_command(&restored);
+    command.env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory());
+    let restore = std::thread::spawn(move || run_command(&mut command));
+    pause.wait_for_hit(TIMEOUT)?;
+    // The second archive has the relation number and the file sizes of the unpacked one.
+    store_configuration_file(&testbed, "memory.conf", "work_mem = 2MB")?;
+    store_configuration_file(&testbed, "memory.conf", "work_mem = 3MB")?;
+    drop(pause);
+    restore.join().expect("the thread does not panic")?;
+    let path = restored.get_data_directory().join("memory.conf");
+    assert_eq!(fs::read_to_string(path)?, "work_mem = 3MB");
     Ok(())
 }
 

@@ -1,9 +1,13 @@
 //! A promotion is refused before the fence or ends with a primary, and a standby recovers by itself.
 
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Stdio};
+
 use pagestage_postgres_harness::create_command;
 
 use super::*;
 use crate::promotions::expect_refused_promotion;
+use crate::restores::base_copies::create_local_tablespace;
 
 /// Requests a promotion, and returns a session once the server is a primary, also after a reset.
 fn wait_for_promotion(standby: &Server) -> Result<Session> {
@@ -139,5 +143,99 @@ fn pg_resetwal_on_the_primary_resets_its_standbys() -> Result<()> {
         assert_same_items(standby, &mut primary)?;
     }
     assert_eq!(wait_for_promotion(&paused)?.count_rows("items")?, 10);
+    Ok(())
+}
+
+/// Starts a client that does not read its result, and waits until its backend is blocked.
+fn spawn_blocked_client(standby: &Server, primary: &mut Session) -> Result<Child> {
+    let mut session = standby.wait_for_replay(primary)?;
+    let mut command = standby.create_client_command("psql");
+    command.args(["-X", "-c", "COPY items TO STDOUT"]);
+    let client = (command.stdout(Stdio::piped()).stderr(Stdio::piped())).spawn()?;
+    let is_blocked = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'ClientWrite')";
+    wait_until(&mut session, is_blocked)?;
+    Ok(client)
+}
+
+#[test]
+fn promotion_disconnects_a_client_that_does_not_read() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let client = spawn_blocked_client(&standby, &mut primary)?;
+    primary.run_statement("INSERT INTO items VALUES (0, '')")?;
+    let mut session = wait_for_promotion(&standby)?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT + 1);
+    assert_eq!(standby.count_resets(), 0);
+    assert!(!client.wait_with_output()?.status.success());
+    Ok(())
+}
+
+#[test]
+fn replay_disconnects_a_client_that_does_not_read_only_after_a_conflict() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("autovacuum = off")?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = 0")?;
+    let client = spawn_blocked_client(&standby, &mut primary)?;
+    // Exceeds the timeout of a conflicting write.
+    primary.run_script("SELECT pg_sleep(2); INSERT INTO items VALUES (0, '')")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert!(client.wait_with_output()?.status.success());
+
+    let client = spawn_blocked_client(&standby, &mut primary)?;
+    primary.run_statement("TRUNCATE items")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("items")?, 0);
+    assert!(!client.wait_with_output()?.status.success());
+    Ok(())
+}
+
+#[test]
+fn promotion_that_needs_more_prepared_transactions_leaves_the_primary_running() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("max_prepared_transactions = 0")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    pause_replay(&standby, &mut primary)?;
+    testbed.server.stop()?;
+    (testbed.server).append_settings("max_prepared_transactions = 1")?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    primary.run_script("BEGIN; DELETE FROM items WHERE id > 10; PREPARE TRANSACTION 'pending'")?;
+    expect_refused_promotion(&standby)?;
+    assert!(standby.read_log().contains("max_prepared_transactions = 0"));
+    primary.run_statement("COMMIT PREPARED 'pending'")?;
+
+    standby.stop()?;
+    standby.append_settings("max_prepared_transactions = 1")?;
+    standby.start()?;
+    assert_eq!(wait_for_promotion(&standby)?.count_rows("items")?, 10);
+    Ok(())
+}
+
+#[test]
+fn promotion_that_cannot_create_a_tablespace_leaves_the_primary_running() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let root = testbed.directory.get_path();
+    let unmapped = testbed.start_standby("unmapped", "")?;
+    let mut mapped = Server::new(root.join("mapped"))?;
+    let (location, mount_point) = (root.join("disk"), root.join("mount"));
+    let mut command = testbed.create_standby_command(&mapped)?;
+    run_command(command.arg(format!(
+        "--tablespace-mapping={}={}/disk",
+        location.display(),
+        mount_point.display()
+    )))?;
+    mapped.start()?;
+    fs::create_dir(&mount_point)?;
+    fs::set_permissions(&mount_point, PermissionsExt::from_mode(0o500))?;
+    for standby in [&unmapped, &mapped] {
+        pause_replay(standby, &mut primary)?;
+    }
+    create_local_tablespace(&testbed, &mut primary, &location)?;
+    for (standby, expected) in [(&unmapped, "is in use"), (&mapped, "Permission denied")] {
+        expect_refused_promotion(standby)?;
+        assert!(standby.read_log().contains(expected), "{expected}");
+    }
+    primary.run_statement("DELETE FROM local WHERE id > 10")?;
+
+    fs::set_permissions(&mount_point, PermissionsExt::from_mode(0o700))?;
+    assert_eq!(wait_for_promotion(&mapped)?.count_rows("local")?, 10);
     Ok(())
 }
