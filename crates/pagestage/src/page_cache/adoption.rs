@@ -58,7 +58,7 @@ impl PageCache {
             // The new index replaces one that was in use, so it must outlast a scan.
             slot.mark_protected(mask);
             let stored_mask = match fill {
-                Some(fill) => self.store_chunk(&fill, key, blocks, &words, |_| Ok(())),
+                Some(fill) => self.store_chunk(&fill, key, blocks, &words, |_, _| Ok(())),
                 None => 0,
             };
             if stored_mask != mask {

@@ -37,7 +37,7 @@ pub(crate) struct CacheHandle {
     pub(super) cache: PageCache,
     slot_index: usize,
     files: Mutex<OpenFiles>,
-    last_fill_time: Mutex<Option<Instant>>,
+    pub(super) last_fill_time: Mutex<Option<Instant>>,
 }
 
 /// An announced write. Dropping it leaves its pages invalidated.
@@ -258,8 +258,10 @@ impl CacheHandle {
                 }
             }
             if admission != Admission::Refused {
-                let write_run = |run: &Run, pages: &[&Page]| match has_writer {
-                    true => queue.push_images(self.slot_index, fill, run.blocks.start, pages),
+                let write_run = |run: &Run, pages: &[&Page], ticket| match has_writer {
+                    true => {
+                        queue.push_images(self.slot_index, fill, run.blocks.start, pages, ticket)
+                    }
                     false => self.write_run(fill.fork, run, pages),
                 };
                 self.store_images(fill, key, blocks, &pages, admission, write_run);
@@ -285,29 +287,42 @@ impl CacheHandle {
                 .admit_pages(key, blocks.clone(), Origin::Background);
             if admission != Admission::Refused {
                 let pages = ChunkPages::from_iter(pages);
-                let write_run = |run: &Run, pages: &[&Page]| self.write_run(fill.fork, run, pages);
+                let write_run =
+                    |run: &Run, pages: &[&Page], _| self.write_run(fill.fork, run, pages);
                 self.store_images(fill, key, blocks, &pages, admission, write_run);
             }
         }
     }
 
-    /// `pages` are in one chunk, and entered the index when they were queued.
-    pub(super) fn write_queued_images(&self, fork: ForkId, first_block: u32, pages: &[Page]) {
+    /// `pages` are in one chunk, and entered the index with `ticket` when they were queued.
+    pub(super) fn write_queued_images(
+        &self,
+        fork: ForkId,
+        first_block: u32,
+        pages: &[Page],
+        ticket: u64,
+    ) {
         let (cache, pages) = (&self.cache, ChunkPages::from_iter(pages));
         for (key, blocks) in split_into_chunks(fork, first_block..first_block + pages.len() as u32)
         {
-            let get_resident_mask = || {
-                let slot = cache.index.find_chunk(key)?;
-                Some(slot.select_pages(blocks.clone(), |word| word != EMPTY_WORD))
-            };
-            let mask = get_resident_mask().unwrap_or(0);
+            // Entries are not written in order, so the file may have a newer image already.
+            let mask = cache.index.find_chunk(key).map_or(0, |slot| {
+                let is_current = |block: &u32| {
+                    let word = slot.get_word(*block).load(SeqCst);
+                    let page = pages[(block - first_block) as usize];
+                    word == ticket || word == key.encode_hash(hash_page(page))
+                };
+                (blocks.clone().filter(is_current))
+                    .fold(0, |mask, block| mask | get_page_bit(block))
+            });
             let mut runs = (key.iter_runs(mask)).flat_map(|run| self.split_blocks(fork, run));
             let write_run =
                 |run: Run| self.write_run(fork, &run, &pages[run.get_indexes(first_block)]);
             if runs.try_for_each(write_run).is_err() {
                 cache.record_error();
             }
-            let resident_mask = get_resident_mask();
+            let resident_mask = (cache.index.find_chunk(key))
+                .map(|slot| slot.select_pages(blocks, |word| word != EMPTY_WORD));
             cache.restore_residency(key, mask & !resident_mask.unwrap_or(0));
             // The search that followed a drop may have preceded the creation of the file.
             if mask != 0 && resident_mask.is_none() {
@@ -323,15 +338,15 @@ impl CacheHandle {
         blocks: Range<u32>,
         pages: &[&Page],
         admission: Admission,
-        write_run: impl Fn(&Run, &[&Page]) -> io::Result<()>,
+        write_run: impl Fn(&Run, &[&Page], u64) -> io::Result<()>,
     ) {
         let (mut words, first_block) = (ChunkWords::default(), blocks.start);
         for (block, page) in blocks.clone().zip(pages) {
             words[(block % CHUNK_PAGES) as usize] = key.encode_hash(hash_page(*page));
         }
-        let write_images = |mask| {
+        let write_images = |mask, ticket| {
             let mut runs = (key.iter_runs(mask)).flat_map(|run| self.split_blocks(key.fork, run));
-            runs.try_for_each(|run| write_run(&run, &pages[run.get_indexes(first_block)]))
+            runs.try_for_each(|run| write_run(&run, &pages[run.get_indexes(first_block)], ticket))
         };
         let stored_mask = (self.cache).store_chunk(fill, key, blocks, &words, write_images);
         if admission == Admission::Protected

@@ -33,6 +33,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 /// After a wait of this length for the writer, no process waits again until it has made progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+const NO_TICKET: u64 = 0;
+
 const FREE: u32 = 0;
 const READY: u32 = 1;
 /// An entry that a process is copying to has this state plus the process's slot index.
@@ -54,8 +56,9 @@ shared_struct! {
         /// The start and the end of the fill's blocks, and of the part of them that is here.
         bounds: [AtomicU32; 4],
         version_sum: AtomicU64,
-        /// Whether the pages are in the index already, so that only their images remain to be written.
-        is_indexed: AtomicU32,
+        /// The ticket with which the pages entered the index, so that only their images remain to be
+        /// written, or [`NO_TICKET`].
+        ticket: AtomicU64,
     }
 }
 
@@ -113,12 +116,12 @@ impl FillQueue {
         let index = self.take_next_index();
         let is_claimed = self.try_claim_entry(index, slot_index);
         if is_claimed {
-            self.publish_entry(index, fill, first_block, pages, false);
+            self.publish_entry(index, fill, first_block, pages, NO_TICKET);
         }
         is_claimed
     }
 
-    /// Queues the images of `pages`, which have tickets in the index. It waits for a full queue, and
+    /// Queues the images of `pages`, which have `ticket` in the index. It waits for a full queue, and
     /// fails if the writer is stalled.
     pub fn push_images(
         &self,
@@ -126,6 +129,7 @@ impl FillQueue {
         fill: &Fill,
         first_block: u32,
         pages: &[&Page],
+        ticket: u64,
     ) -> io::Result<()> {
         // An entry of another process is skipped, because that process may be paused.
         for _ in 0..self.entries.len() {
@@ -134,7 +138,7 @@ impl FillQueue {
                 break;
             }
             if self.try_claim_entry(index, slot_index) {
-                self.publish_entry(index, fill, first_block, pages, true);
+                self.publish_entry(index, fill, first_block, pages, ticket);
                 return Ok(());
             }
         }
@@ -184,10 +188,10 @@ impl FillQueue {
         fill: &Fill,
         first_block: u32,
         pages: &[&Page],
-        is_indexed: bool,
+        ticket: u64,
     ) {
         let entry = &self.entries[index];
-        entry.is_indexed.store(is_indexed.into(), Relaxed);
+        entry.ticket.store(ticket, Relaxed);
         let ForkId { relation, fork } = fill.fork;
         entry.relation_number.store(relation.number.0, Relaxed);
         entry.generation.store(relation.generation.0, Relaxed);
@@ -228,9 +232,9 @@ impl FillQueue {
         let pages = &mut buffer[..(end_block - first_block) as usize];
         self.pages
             .read_at(index * ENTRY_BYTES, pages.as_flattened_mut());
-        match entry.is_indexed.load(Relaxed) {
-            0 => handle.store_queued_pages(&fill, first_block, pages),
-            _ => handle.write_queued_images(fill.fork, first_block, pages),
+        match entry.ticket.load(Relaxed) {
+            NO_TICKET => handle.store_queued_pages(&fill, first_block, pages),
+            ticket => handle.write_queued_images(fill.fork, first_block, pages, ticket),
         }
         entry.state.store(FREE, SeqCst);
     }

@@ -185,26 +185,69 @@ fn queued_fill_is_stored_unless_a_write_has_overtaken_it() {
 }
 
 #[test]
+fn queued_image_does_not_overwrite_a_newer_one() {
+    let test = TestCache::new(1024);
+    let writer = CacheHandle::new(&test.cache, 1, 4);
+    // Each run of the writer starts at entry 0, and calls its callback before each entry.
+    let queue_and_write = |pages: &[(u32, u32)]| {
+        let check_count = AtomicU32::new(0);
+        writer.write_queued_fills(|| {
+            let check_index = check_count.fetch_add(1, SeqCst) as usize;
+            if check_index == 0 {
+                for &(block, version) in pages {
+                    write_page(&test.handle, TABLE, block, version);
+                }
+            }
+            check_index == pages.len()
+        });
+    };
+    queue_and_write(&Vec::from_iter((0..127).map(|block| (block, 1))));
+    // Version 2 takes the last of 128 entries, so the writer finds version 3 first.
+    queue_and_write(&[(0, 2), (0, 3)]);
+    assert_eq!(read_version(&test.handle, TABLE, 0), Some(3));
+    assert_eq!(test.get_statistics().page_cache_errors, 0);
+}
+
+#[test]
 fn second_scan_caches_what_the_first_has_skipped_behind_a_full_queue() {
     let test = TestCache::new(4096);
     let (cache, is_done) = (&test.cache, AtomicBool::new(false));
-    let hit_counts = std::thread::scope(|scope| {
-        // The writer is slower than a scan, so the queue's 128 entries are soon full.
+    let has_indexed_pages = || cache.usage.last_ticket.load(SeqCst) > 0;
+    let mut reclaimer = Reclaimer::new(cache);
+    let mut scan_blocks = |blocks: Range<u32>| {
+        let count_hits = |block| {
+            // Every miss counts as frequent, even if this thread is preempted.
+            let fill_time = std::time::Instant::now() + std::time::Duration::from_secs(3600);
+            *test.handle.last_fill_time.lock() = Some(fill_time);
+            test.scan(&mut reclaimer, TABLE, block..block + 1)
+        };
+        blocks.map(count_hits).sum::<usize>()
+    };
+    let (is_indexed, hit_counts) = std::thread::scope(|scope| {
+        // The writer is stuck until a scan indexes a page itself, and then slower than a scan.
         scope.spawn(|| {
             CacheHandle::new(cache, 1, 4).write_queued_fills(|| {
-                std::thread::sleep(std::time::Duration::from_millis(1));
-                is_done.load(SeqCst)
+                loop {
+                    std::thread::sleep(std::time::Duration::from_millis(1));
+                    if has_indexed_pages() || is_done.load(SeqCst) {
+                        return is_done.load(SeqCst);
+                    }
+                }
             })
         });
         while !cache.queue.has_writer() {
             std::thread::yield_now();
         }
-        let mut reclaimer = Reclaimer::new(cache);
-        let hit_counts = [(); 3].map(|()| test.scan(&mut reclaimer, TABLE, 0..1000));
+        // The first 128 blocks fill the queue.
+        scan_blocks(0..1000);
+        let is_indexed = has_indexed_pages();
+        let hit_counts = [128..1000, 0..1000].map(&mut scan_blocks);
         is_done.store(true, SeqCst);
-        hit_counts
+        (is_indexed, hit_counts)
     });
-    assert!(hit_counts[2] >= 1000 - 128, "{hit_counts:?}");
+    assert!(!is_indexed, "the first scan has waited for the full queue");
+    assert_eq!(hit_counts[0], 0);
+    assert!(hit_counts[1] >= 1000 - 128, "{hit_counts:?}");
 }
 
 #[test]

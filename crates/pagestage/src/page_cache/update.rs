@@ -15,14 +15,15 @@ pub(super) type ChunkWords = [u64; CHUNK_PAGES as usize];
 
 impl PageCache {
     /// Step 3 of the protocol: sets the words of `blocks`, if `fill` is still current. `write_images`
-    /// puts the pages of its mask in the file, or queues them. Returns the pages whose words were set.
+    /// puts the pages of its mask in the file, or queues them with their ticket. Returns the pages whose
+    /// words were set.
     pub(super) fn store_chunk(
         &self,
         fill: &Fill,
         key: ChunkKey,
         blocks: Range<u32>,
         words: &ChunkWords,
-        write_images: impl FnOnce(PageMask) -> io::Result<()>,
+        write_images: impl FnOnce(PageMask, u64) -> io::Result<()>,
     ) -> PageMask {
         // Not needed for safety: it keeps a void fill from displacing the hash of a newer write.
         if !self.versions.is_current(fill) {
@@ -55,7 +56,7 @@ impl PageCache {
         hit("manager.page_cache.fill_checked");
         let zero_word = key.encode_hash(PageHash::ZERO_PAGE);
         let image_mask = mask & select_blocks(&|block| get_new_word(block) != zero_word);
-        let is_written = write_images(image_mask).is_ok();
+        let is_written = write_images(image_mask, ticket).is_ok();
         hit("manager.page_cache.file_written");
         if !is_written {
             self.record_error();
