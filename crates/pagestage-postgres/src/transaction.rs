@@ -120,7 +120,13 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
                 worker.leave().or_raise();
             }
         }
-        XactEvent::XACT_EVENT_PARALLEL_ABORT => drop(participant::take_worker()),
+        // The leader receives the worker's error, and aborts the build unless an index expression
+        // catches it. `leave` fails only if the build or the node has already ended.
+        XactEvent::XACT_EVENT_PARALLEL_ABORT => {
+            if let Some(worker) = participant::take_worker() {
+                interrupt::run_without_cancel(|| drop(worker.leave()));
+            }
+        }
         _ => {}
     }
 }

@@ -415,3 +415,31 @@ fn build_works_with_tls_two_staging_directories_and_few_descriptors() -> Result<
     );
     testbed.check_store_matches_catalog()
 }
+
+#[test]
+fn build_survives_a_worker_error_that_its_index_expression_catches() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let joins = testbed.arm_point("postgres.build.worker_joined", Action::Trigger)?;
+    session.run_script("CREATE TABLE zones AS TABLE items; ANALYZE zones")?;
+    session.run_statement(&format!(
+        "CREATE FUNCTION get_zone(key int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+         SET parallel_setup_cost = 0 SET min_parallel_table_scan_size = 0
+         SET parallel_leader_participation = off AS $$
+         BEGIN
+             IF key = 1000 THEN
+                 PERFORM count(*) FROM public.zones WHERE 1 / (id - {ITEM_COUNT}) > 0;
+             END IF;
+             RETURN key;
+         EXCEPTION WHEN division_by_zero THEN
+             RETURN 0;
+         END $$"
+    ))?;
+    session.run_statement("CREATE INDEX items_zone ON items (get_zone(id))")?;
+    assert_eq!(joins.count_hits(), 1);
+    assert_eq!(
+        session
+            .query_with_index::<i32>("items_zone", "SELECT id FROM items WHERE get_zone(id) = 0")?,
+        [1000]
+    );
+    Ok(())
+}
