@@ -262,7 +262,7 @@ unsafe extern "C-unwind" fn abort_build(staged: Datum) {
     unsafe {
         let callback: pg_sys::pg_on_exit_callback = Some(service::reset_server_on_failure);
         pg_sys::before_shmem_exit(callback, 0.into());
-        relation::discard_buffers(staged.number);
+        relation::discard_buffers(&[staged.number]);
         pg_sys::cancel_before_shmem_exit(callback, 0.into());
     }
 }

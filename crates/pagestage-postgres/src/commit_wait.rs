@@ -182,9 +182,7 @@ fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
             return Ok(());
         }
         let _event = WaitEvent::report(WAIT_EVENT);
-        for &number in dropped {
-            resolve::drop_relation(number, Phase::Running)?;
-        }
+        resolve::drop_relations(dropped.iter().copied(), Phase::Running)?;
     }
     interrupt::repeat_wait(|is_repeated| {
         // The statement that would free space may be waiting for this transaction's locks.

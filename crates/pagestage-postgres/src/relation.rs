@@ -34,10 +34,16 @@ pub fn open_handle(number: RelationNumber) -> SMgrRelation {
     unsafe { pg_sys::smgropen(get_locator(number), pg_sys::INVALID_PROC_NUMBER) }
 }
 
-/// Discards the relation's shared buffers, after waiting for their writes in progress.
-pub fn discard_buffers(number: RelationNumber) {
-    // SAFETY: the array has one valid handle.
-    unsafe { pg_sys::DropRelationsAllBuffers(&mut open_handle(number), 1) };
+/// Discards the relations' shared buffers, after waiting for their writes in progress. Outside
+/// redo, each call scans the whole buffer pool.
+pub fn discard_buffers(numbers: &[RelationNumber]) {
+    if numbers.is_empty() {
+        return;
+    }
+    let mut handles: Vec<_> = numbers.iter().copied().map(open_handle).collect();
+    // SAFETY: the array has that many valid handles.
+    unsafe { pg_sys::DropRelationsAllBuffers(handles.as_mut_ptr(), handles.len() as i32) };
+    pagestage_fault::hit("postgres.buffers.discarded");
 }
 
 /// Returns the local directory of `database` in the tablespace.

@@ -1,5 +1,7 @@
 //! Carries out the intents of finished transactions, at startup and at every checkpoint.
 
+use std::collections::{BTreeSet, HashMap};
+
 use pagestage_pgdata::state_file;
 use pagestage_proto::RelationNumber;
 use pgrx::prelude::*;
@@ -31,10 +33,20 @@ enum Outcome {
 pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
     let manager = node::get_manager()?;
     let (mut resolved, mut pending) = (Vec::new(), Vec::new());
-    let mut provisional = Vec::new();
+    let (mut provisional, mut dropped) = (Vec::new(), BTreeSet::new());
+    // Each lookup reads a state file, whose size grows with the transaction's relations.
+    let mut is_prepared_by_xid = HashMap::new();
     for intent in intent::list_intents()? {
         let number = intent.number;
-        let outcome = get_outcome(&intent, phase);
+        let mut outcome = get_outcome(&intent);
+        if outcome == Outcome::Pending
+            && phase == Phase::Startup
+            && !*is_prepared_by_xid
+                .entry(intent.top_xid)
+                .or_insert_with(|| is_prepared(intent.top_xid))
+        {
+            outcome = Outcome::Aborted;
+        }
         // An aborted transaction keeps its build table entry until it has discarded the buffers.
         if outcome == Outcome::Pending || node::get_node().builds.find_entry(number).is_some() {
             pending.push(intent);
@@ -42,10 +54,12 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
         }
         match (intent.kind, outcome) {
             (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
-                drop_relation(number, phase)?
+                dropped.insert(number);
             }
             (IntentKind::Copy | IntentKind::Hidden, Outcome::Aborted)
-            | (IntentKind::Drop, Outcome::Committed) => drop_relation(number, phase)?,
+            | (IntentKind::Drop, Outcome::Committed) => {
+                dropped.insert(number);
+            }
             (IntentKind::Create | IntentKind::Copy, _)
             | (IntentKind::Build, Outcome::Committed) => {
                 provisional.extend(transaction::lookup_provisional(&manager, number)?);
@@ -54,6 +68,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
         }
         resolved.push(intent);
     }
+    drop_relations(dropped, phase)?;
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
     transaction::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
@@ -69,7 +84,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
 /// Repeats on a standby what the primary's resolution of `intent` has done to local files: a crash
 /// leaves the init fork of an unlogged relation behind.
 pub fn remove_orphaned_files(intent: &Intent) {
-    if intent.kind.is_creation() && get_outcome(intent, Phase::Running) == Outcome::Pending {
+    if intent.kind.is_creation() && get_outcome(intent) == Outcome::Pending {
         let locator = pg_sys::RelFileLocatorBackend {
             locator: relation::get_locator(intent.number),
             backend: pg_sys::INVALID_PROC_NUMBER,
@@ -80,6 +95,7 @@ pub fn remove_orphaned_files(intent: &Intent) {
 }
 
 fn is_prepared(xid: pg_sys::TransactionId) -> bool {
+    pagestage_fault::hit("postgres.resolve.prepared_checked");
     // SAFETY: the scan returns an array of that length, or null. Outside a promotion, the last
     // checkpoint before startup has written a state file for each prepared transaction.
     unsafe {
@@ -92,7 +108,7 @@ fn is_prepared(xid: pg_sys::TransactionId) -> bool {
     }
 }
 
-fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
+fn get_outcome(intent: &Intent) -> Outcome {
     // SAFETY: the lock keeps the commit log from being truncated between the check and the lookup.
     // `TransactionIdIsInProgress` is avoided because it assumes that the caller is a backend.
     let status = unsafe {
@@ -116,25 +132,29 @@ fn get_outcome(intent: &Intent, phase: Phase) -> Outcome {
         None => Outcome::Unknown,
         Some(ffi::TRANSACTION_STATUS_COMMITTED) => Outcome::Committed,
         Some(ffi::TRANSACTION_STATUS_ABORTED) => Outcome::Aborted,
-        Some(_) if phase == Phase::Running || is_prepared(intent.top_xid) => Outcome::Pending,
-        Some(_) => Outcome::Aborted,
+        Some(_) => Outcome::Pending,
     }
 }
 
-pub fn drop_relation(number: RelationNumber, phase: Phase) -> Result<()> {
-    let handle = relation::open_handle(number);
-    // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
-    let (locator, is_unlogged) = unsafe {
-        (
-            (*handle).smgr_rlocator,
-            ffi::mdexists(handle, pg_sys::ForkNumber::INIT_FORKNUM),
-        )
-    };
-    if is_unlogged || node::get_manager()?.lookup_relation(number)?.is_some() {
-        relation::discard_buffers(number);
-        smgr::remove_storage(locator, phase == Phase::Startup, None)?;
+pub fn drop_relations(
+    numbers: impl IntoIterator<Item = RelationNumber>,
+    phase: Phase,
+) -> Result<()> {
+    let mut existing = Vec::new();
+    for number in numbers {
+        let handle = relation::open_handle(number);
+        // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
+        let is_unlogged = unsafe { ffi::mdexists(handle, pg_sys::ForkNumber::INIT_FORKNUM) };
+        if is_unlogged || node::get_manager()?.lookup_relation(number)?.is_some() {
+            existing.push(number);
+        }
     }
-    Ok(())
+    relation::discard_buffers(&existing);
+    existing.into_iter().try_for_each(|number| {
+        // SAFETY: the handle is valid.
+        let locator = unsafe { (*relation::open_handle(number)).smgr_rlocator };
+        smgr::remove_storage(locator, phase == Phase::Startup, None)
+    })
 }
 
 /// Returns whether the database's relation map refers to the relation.

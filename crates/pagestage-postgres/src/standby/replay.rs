@@ -192,7 +192,7 @@ pub fn terminate_sessions(database: pg_sys::Oid) {
 
 /// Also forgets the sizes, which the startup process caches.
 fn discard_buffers(number: RelationNumber) {
-    relation::discard_buffers(number);
+    relation::discard_buffers(&[number]);
     // SAFETY: the handle is valid.
     unsafe { pg_sys::smgrrelease(relation::open_handle(number)) };
 }

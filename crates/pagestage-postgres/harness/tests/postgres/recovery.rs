@@ -1,6 +1,6 @@
 //! Redo on top of pages that are not in the WAL.
 
-use pagestage_fault::Action;
+use pagestage_fault::{Action, Rule};
 use pagestage_postgres_harness::TIMEOUT;
 use pagestage_postgres_harness::kill_run::{KillOptions, check_server_log, run_kills};
 
@@ -178,4 +178,41 @@ fn log_check_permits_an_orphaned_worker_only_while_the_node_is_stopped() {
     check_server_log(worker_error).unwrap_err();
     check_server_log(&[stop, start, worker_error].concat()).unwrap_err();
     check_server_log(&[stop, "[2] ERROR:  invalid page in block 1"].concat()).unwrap_err();
+}
+
+#[test]
+fn start_does_its_scans_once_for_all_relations_of_a_transaction() -> Result<()> {
+    let mut testbed = Testbed::start("max_prepared_transactions = 1")?;
+    let create_tables = |prefix: &str| -> String {
+        (0..20)
+            .map(|index| format!("CREATE TABLE {prefix}_{index} (id int);"))
+            .collect()
+    };
+    testbed.connect()?.run_script(&format!(
+        "BEGIN; {} PREPARE TRANSACTION 'tables'",
+        create_tables("prepared")
+    ))?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!("BEGIN; {}", create_tables("crashed")))?;
+    testbed.connect()?.run_statement("CHECKPOINT")?;
+    testbed.server.kill()?;
+    // Each point triggers only if it is reached more often than once per transaction, or once.
+    let controller = testbed.server.enable_faults()?;
+    let arm_point = |name, skip_count| {
+        controller.arm_point(
+            name,
+            Rule::once(Action::Trigger).with_skip_count(skip_count),
+        )
+    };
+    let state_file_reads = arm_point("postgres.resolve.prepared_checked", 2)?;
+    let buffer_scans = arm_point("postgres.buffers.discarded", 1)?;
+    testbed.server.start()?;
+    assert_eq!(
+        (state_file_reads.count_hits(), buffer_scans.count_hits()),
+        (0, 0)
+    );
+    testbed
+        .connect()?
+        .run_statement("COMMIT PREPARED 'tables'")?;
+    testbed.check_consistency()
 }
