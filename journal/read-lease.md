@@ -6,11 +6,11 @@ and a replaced compute node reported relations as missing or existing against th
 **Cause.** A hit in the buffer pool, the page cache or the catalog checked nothing, and a failed heartbeat was only logged.
 
 **Fix.** A confirmed heartbeat grants a lease of 9 s from its send time, on `CLOCK_BOOTTIME`, in shared memory. The library checks it in every call that answers
-from the node's state. PostgreSQL checks it once per query or COPY instead, because it calls the library in critical sections. The store completes no attach of another
+from the node's state. PostgreSQL checks it per statement instead, because it calls the library in critical sections. Statements that monitor or control the server are exempt. The store completes no attach of another
 writer until 10 s after the last heartbeat; a new leader counts from its election. A stopped node releases the lease. The wait is in the store, not in each caller
 of an attach: the repeated attach also keeps the fenced writer from attaching again meanwhile, and no disk format changes.
 
-**Tests.** `replaced_primary_returns_no_stale_row`, `queries_wait_for_the_read_lease_except_those_of_catalogs`,
+**Tests.** `replaced_primary_returns_no_stale_row`, `statements_wait_for_the_read_lease_except_those_for_monitoring`,
 `replaced_compute_node_gives_no_answer_from_its_own_state`, `attach_waits_for_the_read_lease_also_after_an_election` and
 `successor_does_not_wait_for_the_read_lease_of_a_node_that_stops`. The fault runs now allow a takeover those 10 s more.
 
@@ -19,4 +19,5 @@ of an attach: the repeated attach also keeps the fenced writer from attaching ag
 5,000 single-row commits was 0.98 to 1.28 ms (1.04 to 1.13 ms).
 The protocol has one more request and one more error.
 
-**Not covered.** PostgreSQL's catalogs, large objects and statements that read no table, and a virtual machine whose clock stops while it is suspended.
+**Not covered.** In PostgreSQL: logins and `SET ROLE`, errors of name resolution and of `COMMIT PREPARED`, catalogs that are read with a monitoring view, and
+built-in functions that are not listed in `read_lease.rs`. Also a virtual machine whose clock stops while it is suspended.

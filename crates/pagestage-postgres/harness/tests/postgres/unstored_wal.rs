@@ -336,10 +336,70 @@ fn archiving_continues_after_a_restore() -> Result<()> {
     for segment in [unarchived, new] {
         wait_for_file(&archive.join(segment))?;
     }
+    // The segment that the archive already had is complete once the command accepts it.
+    testbed.server.append_settings(&format!(
+        "archive_command = 'cmp %p {}/%f'",
+        archive.display()
+    ))?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
     wait_until(
-        &mut session,
-        "NOT EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready')",
+        &mut testbed.connect()?,
+        &format!(
+            "NOT EXISTS (SELECT FROM pg_ls_archive_statusdir()
+                         WHERE name LIKE '%.ready' AND name <= '{archived}.ready')"
+        ),
     )
+}
+
+/// Restores a server whose predecessor could not archive the returned segment, because of `command`.
+fn restore_with_unarchived_segment(testbed: &mut Testbed, command: &str) -> Result<String> {
+    testbed.server.stop()?;
+    testbed
+        .server
+        .append_settings(&format!("archive_command = '{command}'"))?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    let segment = switch_segment(&mut session)?;
+    session.run_statement(LOCAL_TABLE)?;
+    testbed.destroy_and_restore()?;
+    Ok(segment)
+}
+
+#[test]
+fn inherited_segment_is_archived_despite_wal_keep_size() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive()?;
+    testbed.server.append_settings("wal_keep_size = 1GB")?;
+    let command = format!("test -f {0}/available && cp %p {0}/%f", archive.display());
+    let segment = restore_with_unarchived_segment(&mut testbed, &command)?;
+    fs::write(archive.join("available"), "")?;
+    testbed.server.stop()?;
+    ensure!(archive.join(&segment).exists(), "no segment {segment}");
+    Ok(())
+}
+
+#[test]
+fn inherited_segment_is_archived_after_repeated_failures() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive()?;
+    let command = format!(
+        "test -f {0}/available -o -f {0}/%f.accepted && cp %p {0}/%f",
+        archive.display()
+    );
+    let inherited = restore_with_unarchived_segment(&mut testbed, &command)?;
+    let mut session = testbed.connect()?;
+    session.run_statement("CHECKPOINT")?;
+    // The archive accepts only the new segments.
+    for _ in 0..3 {
+        let segment: String = session
+            .query_value("SELECT pg_walfile_name(pg_logical_emit_message(false, '', ''))")?;
+        fs::write(archive.join(format!("{segment}.accepted")), "")?;
+        switch_segment(&mut session)?;
+        wait_for_file(&archive.join(segment))?;
+    }
+    fs::write(archive.join("available"), "")?;
+    testbed.server.stop()?;
+    ensure!(archive.join(&inherited).exists(), "no segment {inherited}");
+    Ok(())
 }
 
 /// The server then behaves as if it were cut off from the store, until it writes WAL.
@@ -368,19 +428,44 @@ fn replaced_primary_returns_no_stale_row() -> Result<()> {
 }
 
 #[test]
-fn queries_wait_for_the_read_lease_except_those_of_catalogs() -> Result<()> {
+fn statements_wait_for_the_read_lease_except_those_for_monitoring() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_script(&format!(
-        "{LOCAL_TABLE}; CREATE VIEW rows AS TABLE local; SET statement_timeout = '1s'"
+        "{LOCAL_TABLE}; CREATE VIEW rows AS TABLE local; CREATE VIEW constant AS SELECT 1;
+         CREATE FUNCTION get_price() RETURNS int RETURN 1; SELECT lo_from_bytea(1, 'old');
+         CREATE SEQUENCE ids CACHE 10; SELECT nextval('ids'); SET statement_timeout = '1s'"
     ))?;
     let pause = pause_heartbeats(&testbed)?;
     thread::sleep(pagestage_proto::READ_LEASE_DURATION);
-    for statement in ["TABLE local", "TABLE rows", "COPY local TO '/dev/null'"] {
-        let error = session.expect_error(statement)?;
-        assert_eq!(*error.code(), SqlState::QUERY_CANCELED, "{statement}");
-    }
-    session.run_script("RESET statement_timeout; TABLE pagestage_statistics")?;
+    let mut statements = vec![
+        "TABLE local",
+        "TABLE rows",
+        "TABLE constant",
+        "COPY local TO '/dev/null'",
+        "SELECT FROM local, pg_stat_activity",
+        "SELECT FROM pg_class",
+        "SELECT FROM information_schema.tables",
+        "TABLE pg_prepared_xacts",
+        "SELECT get_price()",
+        "SELECT lo_get(1)",
+        "SELECT nextval('ids'::text)",
+        "SELECT to_regclass('absent')",
+        "SELECT has_table_privilege('local', 'SELECT')",
+        "DROP TABLE IF EXISTS absent",
+        "CREATE TABLE IF NOT EXISTS local ()",
+    ];
+    statements.retain(|statement| {
+        !(session.expect_error(statement))
+            .is_ok_and(|error| *error.code() == SqlState::QUERY_CANCELED)
+    });
+    assert!(statements.is_empty(), "{statements:?} did not wait");
+    testbed.connect()?.run_script(
+        "SET statement_timeout = '30s'; BEGIN; SHOW port; SELECT 1, now(), pg_is_in_recovery();
+         TABLE pagestage_statistics; TABLE pg_stat_activity; TABLE pg_settings;
+         SELECT FROM pg_locks JOIN pg_class ON oid = relation; COMMIT; DISCARD TEMP",
+    )?;
+    session.run_statement("RESET statement_timeout")?;
     let query = BackgroundScript::start(&testbed, "TABLE local")?;
     wait_for_event(
         &mut session,
