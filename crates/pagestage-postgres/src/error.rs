@@ -19,6 +19,8 @@ pub enum Error {
     DataDirectory(#[from] pagestage_pgdata::Error),
     #[error("the library must be loaded via shared_preload_libraries")]
     NotPreloaded,
+    #[error("out of memory: could not map a reserve of {0} bytes")]
+    OutOfMemory(usize),
     #[error("the store did not accept a write within {0:?}")]
     StoreTimeout(Duration),
     #[error("invalid value for {name}: {detail}")]
@@ -168,6 +170,7 @@ impl Error {
             Self::UnsupportedRecovery(_) | Self::SingleUserMode | Self::SecondTablespace(_) => {
                 ERRCODE_FEATURE_NOT_SUPPORTED
             }
+            Self::OutOfMemory(_) => ERRCODE_OUT_OF_MEMORY,
             Self::ReadOnly => ERRCODE_READ_ONLY_SQL_TRANSACTION,
             Self::NotPreloaded
             | Self::NotStandby

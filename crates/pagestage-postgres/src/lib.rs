@@ -15,6 +15,7 @@
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `read_lease` | a replaced primary answers no query |
+//! | `memory_reserve` | a failed allocation is an ordinary error |
 //! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
 //!
 //! # Safety
@@ -33,6 +34,7 @@ mod ffi;
 mod intent;
 mod interrupt;
 mod lifecycle;
+mod memory_reserve;
 mod monitoring;
 mod node;
 mod participant;
@@ -107,6 +109,7 @@ pub extern "C-unwind" fn _PG_init() {
     if !unsafe { pg_sys::process_shared_preload_libraries_in_progress } {
         Error::NotPreloaded.raise();
     }
+    memory_reserve::disable_error_backtraces();
     settings::define_settings();
     settings::raise_wal_level();
     settings::raise_io_concurrency();

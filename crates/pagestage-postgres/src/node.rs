@@ -136,6 +136,7 @@ fn attach_manager() -> Result<StorageManager> {
     let node = get_node();
     pagestage_fault::check_io("postgres.attach.started")
         .with_path("attach to", &node.config.data_directory)?;
+    crate::memory_reserve::restore_reserve()?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
     reserve_descriptors(node);
@@ -147,7 +148,8 @@ fn attach_manager() -> Result<StorageManager> {
 /// Keeps glibc from returning the memory of each readahead response to the kernel. Its threshold
 /// rises to twice the largest freed allocation; `mallopt` would end that adaptation for the server.
 fn raise_heap_trim_threshold() {
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
+    // SAFETY: `free` accepts the result of `malloc`, also if that is null.
+    unsafe { libc::free(std::hint::black_box(libc::malloc(2 << 20))) };
 }
 
 /// Makes the server close its own files early enough for the cached files, the store connections

@@ -20,7 +20,8 @@ use crate::interrupt::{self, WaitEvent};
 use crate::node::Flag;
 use crate::standby::{self, replay};
 use crate::{
-    admission, ffi, node, participant, readahead, relation, settings, tablespace, transaction,
+    admission, ffi, memory_reserve, node, participant, readahead, relation, settings, tablespace,
+    transaction,
 };
 
 thread_local! {
@@ -342,6 +343,7 @@ unsafe extern "C-unwind" fn prefetch_blocks(
     block_count: i32,
 ) -> bool {
     if fork != INIT_FORKNUM {
+        memory_reserve::restore_reserve().or_raise();
         let (fork, blocks) = (
             Fork(fork as u8),
             first_block..first_block.saturating_add(block_count as u32),
@@ -369,6 +371,7 @@ unsafe extern "C-unwind" fn read_blocks(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
     }
+    memory_reserve::restore_reserve().or_raise();
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
     // SAFETY: the array has `block_count` pointers to distinct pages, which no other process uses
     // while their input is in progress. A reference has the layout of a pointer.

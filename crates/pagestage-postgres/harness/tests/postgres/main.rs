@@ -14,6 +14,7 @@ mod file_checks;
 mod index_moves;
 mod late_errors;
 mod load;
+mod memory_limits;
 mod old_disks;
 mod operations;
 mod outages;
