@@ -1,7 +1,7 @@
 """Usage: overlapped-build-fills-store.py [--control]
 
 Each node of an empty store has room for 1.5 times the index. The build appends its pages and then rewrites
-each once, as HNSW does. The control publishes in streamed mode. Uses the unchanged harness.py of repro/library.
+each once, as HNSW does. The control publishes in streamed mode.
 """
 
 import time

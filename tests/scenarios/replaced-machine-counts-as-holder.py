@@ -10,7 +10,7 @@ import signal
 import subprocess
 import time
 
-import harness
+import store_harness as harness
 from store_harness import (
     STORE_PORT,
     HarnessError,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use pagestage_client::StoreClient;
 use pagestage_cluster::{ConfigFile, Node, load_client_config};
 use pagestage_compute::Attachment;
-use pagestage_proto::DatabaseId;
+use pagestage_proto::{DatabaseId, ReadPoint, RelationNumber};
 
 use crate::node::parse_compute_config;
 
@@ -25,6 +25,14 @@ pub struct ClusterDirectory {
 impl ClusterDirectory {
     pub fn create_client(&self) -> Result<StoreClient> {
         Ok(StoreClient::new(&load_client_config(&self.path)?)?)
+    }
+
+    /// Returns whether the store has a public relation with that number.
+    pub fn has_relation(&self, database: DatabaseId, number: RelationNumber) -> Result<bool> {
+        let (_, info) =
+            self.create_client()?
+                .lookup_relation(database, number, ReadPoint::Latest)?;
+        Ok(info.is_some())
     }
 
     /// Attaches to the compute node that writes `database`, which must run on this machine.

@@ -122,7 +122,28 @@ fn begin_build(
     };
     let result = node.storage().begin_build(relation, options);
     // The store must know the build's id, or the relation that a refusal names, before they are reported.
-    node.storage().flush_log()?;
+    // On a full store, a flush would also wait for the refused pages of other relations.
+    let is_stored = match &result {
+        Ok(_) => false,
+        Err(pagestage::Error::RelationExists(_)) => {
+            arguments.cluster.has_relation(database, relation)?
+        }
+        &Err(pagestage::Error::RelationBuilding(RelationId { generation, .. })) => {
+            let build = BuildId {
+                database,
+                generation,
+            };
+            arguments
+                .cluster
+                .create_client()?
+                .get_build_status(build)
+                .is_ok()
+        }
+        Err(_) => true,
+    };
+    if !is_stored {
+        node.storage().flush_log()?;
+    }
     result.map_err(|error| match error {
         pagestage::Error::RelationExists(_) => anyhow!("relation {relation} already exists in database {database}; pass --replace to replace it"),
         pagestage::Error::RelationBuilding(RelationId { generation, .. }) => {

@@ -89,15 +89,20 @@ pub fn drop_relation(selector: &RelationSelector) -> Result<Report> {
         relation,
     } = *selector;
     let node = cluster.attach_compute_node(database)?;
-    let result = (node.storage().lookup_relation(relation)?)
-        .map(|descriptor| node.pool().drop_relation(descriptor.relation));
-    // Also before an error: the drop of another command may not be durable yet.
-    let lsn = node.storage().flush_log()?;
-    result.ok_or(RelationNotFound {
+    let not_found = RelationNotFound {
         database,
         relation,
         detail: String::new(),
-    })??;
+    };
+    let result = (node.storage().lookup_relation(relation)?)
+        .map(|descriptor| node.pool().drop_relation(descriptor.relation));
+    // On a full store, a flush would wait for the refused pages of other relations.
+    if result.is_none() && !cluster.has_relation(database, relation)? {
+        return Err(not_found.into());
+    }
+    // Also before an error: the drop of another command may not be durable yet.
+    let lsn = node.storage().flush_log()?;
+    result.ok_or(not_found)??;
     let text =
         format!("Dropped relation {relation} of database {database}; it is gone at LSN {lsn}");
     Ok(Report::new(

@@ -106,7 +106,13 @@ impl OutputFile {
             None => link_unnamed_file(&file, &path)?,
         }
         // Without this one, it could undo an export that was reported as complete.
-        File::open(path.with_file_name("."))?.sync_all()
+        match File::open(path.with_file_name(".")) {
+            // An upload directory can be writable, but not readable.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Ok(rustix::fs::syncfs(file)?)
+            }
+            directory => directory?.sync_all(),
+        }
     }
 }
 

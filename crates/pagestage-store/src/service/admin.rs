@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
-use pagestage_proto::{ReaderLeaseId, StoreError, StoreNodeId};
-use pagestage_transport::Role;
+use pagestage_proto::{ReaderLeaseId, StoreError, StoreMember, StoreNodeId};
+use pagestage_transport::{Channel, Role};
 
-use super::Service;
+use super::{REQUEST_TIMEOUT, Service};
 use crate::bulk::ClusterView;
 use crate::config::validate_address;
 use crate::disk::check_write_duration;
@@ -96,8 +96,25 @@ impl Service {
             (Some(_), Some(false)) => Err(StoreError::InvalidRequest {
                 detail: format!("store node {node} is running; drain it first"),
             }),
+            // A node that has just started has no reports, and a broken link can withhold them.
+            (Some(member), None) if self.accepts_connection(member) => {
+                Err(build_unavailable_error(format!(
+                    "store node {node} is running, and has not reported whether it is drained"
+                )))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// It leaves most of a request's time to the removal of a silent member.
+    fn accepts_connection(&self, member: &StoreMember) -> bool {
+        let (connector, deadline) = (
+            self.groups.context.network.connector(),
+            Instant::now() + REQUEST_TIMEOUT / 4,
+        );
+        connector
+            .connect(member.id, &member.address, Channel::Peer, deadline)
+            .is_ok()
     }
 
     /// Returns whether the node is draining and no group or build depends on it.
