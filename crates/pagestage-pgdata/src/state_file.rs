@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use pagestage_proto::Lsn;
+use rustix::io::Errno;
 
 use crate::{Error, PathContext, Result, RunId};
 
@@ -144,8 +145,16 @@ pub fn remove_file(path: &Path) -> Result<()> {
 /// Makes the creation, renaming and removal of the entries of `path` survive power loss.
 pub fn sync_directory(path: impl AsRef<Path>) -> Result<()> {
     File::open(&path)
-        .and_then(|directory| directory.sync_all())
+        .and_then(|directory| sync_open_directory(&directory))
         .with_path("fsync", path)
+}
+
+/// Like PostgreSQL, ignores the errors of a file system that cannot sync directories.
+pub fn sync_open_directory(directory: &File) -> std::io::Result<()> {
+    match directory.sync_all() {
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::BADF)) => Ok(()),
+        result => result,
+    }
 }
 
 /// Returns the names in the directory `path`; none if it does not exist.
@@ -163,4 +172,16 @@ pub fn list_directory(path: impl AsRef<Path>) -> Result<Vec<String>> {
                 .into_owned())
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_system_without_directory_sync_is_accepted() {
+        let error = File::open("/proc").unwrap().sync_all().unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidInput);
+        sync_directory("/proc").unwrap();
+    }
 }

@@ -20,6 +20,10 @@ unsafe extern "C-unwind" {
     pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
+    pub fn RelationMapOidToFilenumberForDatabase(
+        directory: *const std::ffi::c_char,
+        relation: pg_sys::Oid,
+    ) -> pg_sys::RelFileNumber;
 
     pub fn DropRelationFiles(locators: *mut pg_sys::RelFileLocator, count: c_int, is_redo: bool);
     pub fn mdopen(handle: SMgrRelation);

@@ -56,6 +56,7 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 
 /// Follows redo, and precedes the first transaction that can write.
 pub fn recover_relations() -> Result<()> {
+    tablespace::remove_stale_links()?;
     resolve::resolve_intents(Phase::Startup)?;
     unlogged::restore_relations()
 }
@@ -113,7 +114,7 @@ fn sync_store(flags: u32) -> Result<()> {
             wal_files::sync_segments()?;
         }
         // Redo will not recreate the directories and intents that it has created so far.
-        tablespace::sync_directories()?;
+        tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
     if is_shutdown {

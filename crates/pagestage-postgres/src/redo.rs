@@ -34,6 +34,7 @@ thread_local! {
 
 /// Precedes redo, in the startup process.
 pub fn prepare_redo(wal: WalSummary) -> Result<()> {
+    tablespace::prepare_drops(&wal);
     HISTORIES.set(wal.relations);
     STORED_POSITION.set(wal.stored_position);
     (intent::list_intents()?.into_iter()).for_each(|intent| remember_intent(intent, 0));
@@ -196,7 +197,6 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
         // Power loss has removed the directory, and redo repeats all its changes.
         create_private_directory(&link.read_link().with_path("read", &link)?)?;
     }
-    let directory = link.join(tablespace::get_version_name());
-    std::fs::create_dir_all(&directory).with_path("create", &directory)?;
+    create_private_directory(&link.join(tablespace::get_version_name()))?;
     Ok(true)
 }

@@ -72,8 +72,8 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
     transaction::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
-    // Nor may it bring back an init fork.
-    tablespace::sync_directories()?;
+    // Nor may it bring back an init fork. Each change of the store's directories has an intent.
+    tablespace::sync_directories(!(resolved.is_empty() && pending.is_empty()))?;
     resolved.iter().try_for_each(Intent::remove_file)?;
     // Pending intents must survive without their WAL records, and removed ones must not return
     // after their relation numbers have been reused.

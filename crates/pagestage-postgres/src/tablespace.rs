@@ -3,6 +3,8 @@
 //! The tablespace is chosen by name when it is created. From then on its OID, kept in a file,
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
+mod catalog;
+
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr, c_void};
 use std::fs;
@@ -126,12 +128,19 @@ pub fn check_location(mapping: &TablespaceMapping, location: &Path) -> Result<()
     Ok(())
 }
 
+/// Returns whether the redo of `wal` creates or drops `tablespace`.
+fn is_in_wal(tablespace: Oid, wal: &WalSummary) -> bool {
+    (wal.tablespaces.iter()).any(|(other, _)| *other == tablespace)
+}
+
 /// Fails if the redo of `wal` would create a tablespace in a directory that is in use.
 pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
     let links = HashMap::<_, _>::from_iter(list_links()?);
     // The tablespaces that exist at each point of redo.
     let mut locations = HashMap::<_, _>::from_iter(links.iter().map(|(oid, path)| (*oid, &**path)));
+    let existing = catalog::list_before_redo()?;
+    locations.retain(|tablespace, _| existing.contains(tablespace) || is_in_wal(*tablespace, wal));
     for (tablespace, _) in wal.tablespaces.iter().filter(|(_, path)| path.is_some()) {
         locations.remove(tablespace);
     }
@@ -140,6 +149,12 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
             locations.remove(tablespace);
             continue;
         };
+        // The original server found `location` unused, so an earlier creation there has not committed.
+        for (other, other_location) in &wal.tablespaces {
+            if other_location.as_ref() == Some(location) {
+                locations.remove(other);
+            }
+        }
         let new_location =
             (links.get(tablespace)).map_or(mapping.map_location(location), |own| own);
         if !links.values().any(|own| own == new_location) {
@@ -156,15 +171,15 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
 }
 
 /// Fails if the files of a tablespace are missing, or if the store's tablespace is ambiguous, unless
-/// the redo of `wal` repairs that. Redo would recreate the directories, and hide the loss.
+/// the redo of `wal` repairs that. A link without a row in `pg_tablespace` needs no files.
 pub fn check_directories(wal: &WalSummary) -> Result<()> {
     for (tablespace, _) in list_links()? {
-        if wal
-            .tablespaces
-            .iter()
-            .all(|(other, _)| *other != tablespace)
+        if !is_in_wal(tablespace, wal)
+            && let Err(error) =
+                archive::check_tablespace(&get_directory(tablespace), &get_version_name())
+            && catalog::list_before_redo()?.contains(&tablespace)
         {
-            archive::check_tablespace(&get_directory(tablespace), &get_version_name())?;
+            return Err(error.into());
         }
     }
     let tablespace = node::get_node().get_tablespace();
@@ -177,6 +192,40 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
         return Err(Error::TablespaceMismatch { tablespace, target });
     }
     Ok(())
+}
+
+/// Creates the missing version directory of each link that the redo of `wal` removes. The server
+/// refuses to redo a change below a link without one.
+pub fn prepare_drops(wal: &WalSummary) {
+    for (tablespace, _) in wal.tablespaces.iter().filter(|(_, path)| path.is_none()) {
+        // The directory usually exists, or the link does not. Redo reports it if it needs one.
+        let _ = fs::create_dir(get_directory(*tablespace).join(get_version_name()));
+    }
+}
+
+/// Removes the links that have neither a row in `pg_tablespace` nor files of their own, which an
+/// interrupted CREATE TABLESPACE or the redo of an earlier release has left. They would fail base
+/// copies. Follows redo, and precedes the first transaction that can write.
+pub fn remove_stale_links() -> Result<()> {
+    let existing = catalog::list_after_redo()?;
+    for (tablespace, location) in list_links()? {
+        if !existing.contains(&tablespace)
+            && (has_shared_location(tablespace)?
+                || list_local_relations(tablespace).is_ok_and(|locators| locators.is_empty()))
+        {
+            let link = get_directory(tablespace);
+            log!("pagestage: removing link {link:?} to {location:?}, which has no tablespace");
+            state_file::remove_file(&link)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether another link selects the directory of `tablespace`.
+fn has_shared_location(tablespace: Oid) -> Result<bool> {
+    let resolve_link = |tablespace| get_directory(tablespace).canonicalize().ok();
+    Ok((list_links()?.iter())
+        .any(|(other, _)| *other != tablespace && resolve_link(*other) == resolve_link(tablespace)))
 }
 
 /// Returns the databases that have a directory in `tablespace`, with that directory.
@@ -221,13 +270,17 @@ pub fn check_no_local_pages() -> Result<()> {
     Ok(())
 }
 
-/// Makes the tablespaces' directories durable. The server relies on the syncs of
-/// relation files for the latter, and the store's tablespace has none.
-pub fn sync_directories() -> Result<()> {
-    let databases = list_database_directories(node::get_node().get_tablespace())?;
-    let mut paths = Vec::from_iter(databases.into_iter().map(|(_, path)| path));
-    for name in state_file::list_directory(TABLESPACE_DIRECTORY)? {
-        let directory = Path::new(TABLESPACE_DIRECTORY).join(name);
+/// Makes the links durable, and with `includes_store` the directories of the store's tablespace.
+/// The server relies on the syncs of relation files for those, and that tablespace has none.
+///
+/// A local tablespace is synced at its creation, so the failure of an idle disk stops no checkpoint.
+pub fn sync_directories(includes_store: bool) -> Result<()> {
+    let mut paths = Vec::new();
+    if includes_store {
+        let tablespace = node::get_node().get_tablespace();
+        let databases = list_database_directories(tablespace)?;
+        paths.extend(databases.into_iter().map(|(_, path)| path));
+        let directory = get_directory(tablespace);
         paths.extend([directory.join(get_version_name()), directory]);
     }
     paths.push(TABLESPACE_DIRECTORY.into());
@@ -243,7 +296,7 @@ pub fn sync_directory(path: &Path) -> Result<()> {
         }
         result => result.with_path("open", path)?,
     };
-    let result = directory.sync_all().with_path("fsync", path);
+    let result = state_file::sync_open_directory(&directory).with_path("fsync", path);
     // SAFETY: reads a setting that is fixed at server start.
     if let (Err(error), false) = (&result, unsafe { pg_sys::data_sync_retry }) {
         PANIC!("pagestage: {error}");
@@ -259,13 +312,9 @@ pub fn sync_directory(path: &Path) -> Result<()> {
 /// `reader` must be positioned on the drop of `tablespace`.
 pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -> Result<()> {
     let link = get_directory(tablespace);
-    let is_shared = list_links()?.iter().any(|(other, _)| {
-        *other != tablespace
-            && get_directory(*other).canonicalize().ok() == link.canonicalize().ok()
-    });
     // A restore has checked that no other server uses the directory. Its files are then orphans,
     // which the original server removed without WAL.
-    if !is_shared && TablespaceMapping::read(Path::new(""))?.is_some() {
+    if !has_shared_location(tablespace)? && TablespaceMapping::read(Path::new(""))?.is_some() {
         discard_relations(list_local_relations(tablespace)?);
     }
     // SAFETY: the record is of this resource manager.

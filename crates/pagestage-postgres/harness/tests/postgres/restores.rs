@@ -3,6 +3,7 @@
 pub mod base_copies;
 mod restored_settings;
 mod start_checks;
+mod tablespace_links;
 
 use std::fs;
 

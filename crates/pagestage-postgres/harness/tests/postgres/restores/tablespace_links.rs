@@ -1,0 +1,190 @@
+//! A missing tablespace stops what would hide its loss, and an idle or dropped one stops nothing.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use super::base_copies::{create_local_tablespace, wait_for_log_text};
+use super::*;
+
+/// Creates and drops a tablespace at `location`. Returns the path of its link.
+fn create_dropped_tablespace(
+    testbed: &Testbed,
+    session: &mut Session,
+    location: &Path,
+) -> Result<PathBuf> {
+    let link = create_local_tablespace(testbed, session, location)?;
+    session.run_script("DROP TABLE local; DROP TABLESPACE disk; CHECKPOINT")?;
+    Ok(link)
+}
+
+fn restore_standby(testbed: &Testbed) -> Result<(Server, PathBuf)> {
+    let standby = Server::new(testbed.directory.get_path().join("standby"))?;
+    let location = standby.get_directory().join("disk");
+    let mut command = testbed.create_restore_command(&standby);
+    command.arg("--standby");
+    for name in ["tablespace", "disk"] {
+        command.arg(format!(
+            "--tablespace-mapping={}={}",
+            testbed.server.get_directory().join(name).display(),
+            standby.get_directory().join(name).display()
+        ));
+    }
+    run_command(&mut command)?;
+    Ok((standby, location))
+}
+
+#[test]
+fn inaccessible_idle_tablespaces_fail_no_checkpoint() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let locations = ["disk", "tablespace"].map(|name| testbed.server.get_directory().join(name));
+    create_local_tablespace(&testbed, &mut session, &locations[0])?;
+    session.run_script(
+        "DROP TABLE local; CREATE UNLOGGED TABLE cache TABLESPACE pg_default AS SELECT 1; CHECKPOINT",
+    )?;
+    let set_mode = |path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode));
+    set_mode(&locations[1], 0)?;
+    session.run_statement("CHECKPOINT")?;
+    set_mode(&locations[1], 0o700)?;
+    set_mode(&locations[0], 0)?;
+    session.run_script("CREATE TABLE stored AS SELECT 1; CHECKPOINT")?;
+    testbed.server.stop()?;
+    set_mode(&locations[0], 0o700)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("cache")?, 1);
+    Ok(())
+}
+
+#[test]
+fn link_of_a_dropped_tablespace_is_removed_after_a_crash_and_after_a_shutdown() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_dropped_tablespace(&testbed, &mut session, &location)?;
+    for stop_server in [Server::kill, Server::stop] {
+        // The row of a tablespace that exists has several versions.
+        testbed.connect()?.run_script(
+            "VACUUM FULL pg_tablespace; ALTER TABLESPACE pagestage SET (seq_page_cost = 2);
+             BEGIN; ALTER TABLESPACE pagestage RESET (seq_page_cost); ROLLBACK",
+        )?;
+        stop_server(&mut testbed.server)?;
+        symlink(&location, &link)?;
+        testbed.server.start()?;
+        assert!(!link.is_symlink());
+        renew_base_copy(&mut testbed.connect()?)?;
+    }
+    testbed.destroy_and_restore()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn link_of_an_uncommitted_tablespace_is_removed() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    // The state of a CREATE TABLESPACE before its commit.
+    session.run_script(
+        "BEGIN; INSERT INTO pg_tablespace (oid, spcname, spcowner) VALUES (99999, 'disk', 10)",
+    )?;
+    let link = testbed.server.get_data_directory().join("pg_tblspc/99999");
+    let version_directory = fs::read_dir(location.with_file_name("tablespace"))?.next();
+    fs::create_dir_all(location.join(version_directory.context("no directory")??.file_name()))?;
+    symlink(&location, &link)?;
+    testbed.connect()?.run_statement("CHECKPOINT")?;
+    testbed.server.kill_and_restart()?;
+    assert!(!link.is_symlink());
+    fs::remove_dir_all(&location)?;
+    renew_base_copy(&mut testbed.connect()?)?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn standby_ignores_the_link_of_a_dropped_tablespace_until_its_promotion() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_dropped_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    let stale_link = (standby.get_data_directory())
+        .join(link.strip_prefix(testbed.server.get_data_directory())?);
+    fs::create_dir(&standby_location)?;
+    symlink(&standby_location, &stale_link)?;
+    fs::remove_dir(&location)?;
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    standby.start()?;
+    standby.wait_for_replay(&mut session)?;
+    testbed.server.kill()?;
+    standby.promote()?;
+    assert!(!stale_link.is_symlink());
+    for table in ["local", "items"] {
+        assert_eq!(standby.connect()?.count_rows(table)?, ITEM_COUNT);
+    }
+    Ok(())
+}
+
+#[test]
+fn standby_stops_before_redo_recreates_a_lost_tablespace() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    standby.start()?;
+    let unmounted = standby_location.with_file_name("unmounted");
+    fs::rename(&standby_location, &unmounted)?;
+    fs::create_dir(&standby_location)?;
+    session.run_statement("CREATE TABLE later TABLESPACE disk AS SELECT 1")?;
+    wait_for_log_text(&standby, "of a tablespace is missing")?;
+    retry_until_ok(|| {
+        standby
+            .has_exited()
+            .then_some(())
+            .context("the standby runs")
+    })?;
+    assert_fails_with(standby.start(), "is missing or unreadable");
+    // This fails if redo has created a file there.
+    fs::rename(&unmounted, &standby_location)?;
+    standby.start()?;
+    let mut standby_session = standby.wait_for_replay(&mut session)?;
+    assert_eq!(standby_session.count_rows("local, later")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn redo_passes_a_dropped_tablespace_whose_link_has_outlived_its_directory() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    session.run_script("DROP TABLE local; CHECKPOINT")?;
+    session.run_statement("CREATE TABLE later TABLESPACE disk AS SELECT 1")?;
+    let path: String = session.query_value("SELECT pg_relation_filepath('later')")?;
+    session.run_statement("DROP TABLE later")?;
+    // Without this empty file, the drop of the tablespace takes no checkpoint.
+    fs::remove_file(testbed.server.get_data_directory().join(path))?;
+    session.run_statement("DROP TABLESPACE disk")?;
+    testbed.server.kill()?;
+    symlink(&location, &link)?;
+    testbed.server.start()?;
+    assert!(!link.is_symlink());
+    assert_eq!(fs::read_dir(location)?.count(), 0);
+    Ok(())
+}
+
+#[test]
+fn restore_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    renew_base_copy(&mut session)?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    // As after a crash before the commit, the WAL creates a tablespace that has no row.
+    session.run_script("DROP TABLE local; DELETE FROM pg_tablespace WHERE spcname = 'disk'")?;
+    testbed.server.kill_and_restart()?;
+    fs::remove_dir_all(&location)?;
+    let mut session = testbed.connect()?;
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    let (mut standby, _) = restore_standby(&testbed)?;
+    standby.start()?;
+    assert_eq!(standby.connect()?.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! Reads `pg_tablespace` from its file, because the startup process has no catalog access.
+
+use std::collections::HashSet;
+use std::mem::offset_of;
+use std::path::Path;
+
+use pagestage_pgdata::state_file;
+use pagestage_proto::PAGE_SIZE;
+use pgrx::pg_sys::{HeapTupleHeaderData, ItemIdData, Oid, PageHeaderData, TransactionId};
+use pgrx::prelude::*;
+
+use crate::error::Result;
+use crate::{base_copy, ffi};
+
+/// Returns the tablespaces of the last checkpoint. The result is exact after a clean shutdown.
+/// Otherwise it can lack a tablespace whose page redo changes, so it must not decide a removal.
+pub fn list_before_redo() -> Result<HashSet<Oid>> {
+    let next_xid = base_copy::read_control_file()?.1.checkPointCopy.nextXid;
+    list_tablespaces(get_file_number(), next_xid)
+}
+
+/// Returns the tablespaces whose creation has committed, and whose drop has not.
+pub fn list_after_redo() -> Result<HashSet<Oid>> {
+    let locator = pg_sys::RelFileLocator {
+        spcOid: pg_sys::GLOBALTABLESPACE_OID,
+        dbOid: Oid::INVALID,
+        relNumber: get_file_number(),
+    };
+    // SAFETY: the array has one valid handle. A promotion has had no checkpoint yet.
+    let next_xid = unsafe {
+        let mut handle = pg_sys::smgropen(locator, pg_sys::INVALID_PROC_NUMBER);
+        pg_sys::FlushRelationsAllBuffers(&mut handle, 1);
+        pg_sys::ReadNextFullTransactionId()
+    };
+    list_tablespaces(locator.relNumber, next_xid)
+}
+
+fn get_file_number() -> pg_sys::RelFileNumber {
+    // SAFETY: only reads the relation map's file in that directory.
+    unsafe {
+        ffi::RelationMapOidToFilenumberForDatabase(c"global".as_ptr(), pg_sys::TableSpaceRelationId)
+    }
+}
+
+/// The commit log must cover the transactions before `next_xid`.
+fn list_tablespaces(
+    file_number: pg_sys::RelFileNumber,
+    next_xid: pg_sys::FullTransactionId,
+) -> Result<HashSet<Oid>> {
+    let path = Path::new("global").join(file_number.to_u32().to_string());
+    let bytes = state_file::read_file(&path)?.unwrap_or_default();
+    let next_xid = TransactionId::from(next_xid.value as u32);
+    let rows = bytes.chunks_exact(PAGE_SIZE).flat_map(list_rows);
+    let live_rows = rows.filter(|(header, _)| is_live(header, next_xid));
+    Ok(live_rows.map(|(_, tablespace)| tablespace).collect())
+}
+
+/// Returns the header and the first column of each row in `page`, which may be torn.
+fn list_rows(page: &[u8]) -> Vec<(HeapTupleHeaderData, Oid)> {
+    // SAFETY: all types that this function reads consist of integers.
+    unsafe {
+        let item_end = read_value::<u16>(page, offset_of!(PageHeaderData, pd_lower)).unwrap_or(0);
+        let read_row = |item_offset| {
+            let item: ItemIdData = read_value(page, item_offset)?;
+            let offset = (item.lp_flags() == pg_sys::LP_NORMAL).then_some(item.lp_off() as usize)?;
+            let header: HeapTupleHeaderData = read_value(page, offset)?;
+            let tablespace: u32 = read_value(page, offset + usize::from(header.t_hoff))?;
+            Some((header, tablespace.into()))
+        };
+        (offset_of!(PageHeaderData, pd_linp)..item_end.into())
+            .step_by(size_of::<ItemIdData>())
+            .filter_map(read_row)
+            .collect()
+    }
+}
+
+/// # Safety
+///
+/// Every bit pattern must be a valid `T`.
+unsafe fn read_value<T>(page: &[u8], offset: usize) -> Option<T> {
+    let bytes = page.get(offset..offset + size_of::<T>())?;
+    // SAFETY: `bytes` has the size of `T`.
+    Some(unsafe { bytes.as_ptr().cast::<T>().read_unaligned() })
+}
+
+/// A row whose `t_xmax` is a multixact counts as live.
+fn is_live(header: &HeapTupleHeaderData, next_xid: TransactionId) -> bool {
+    let has_flag = |flags: u32| u32::from(header.t_infomask) & flags != 0;
+    // SAFETY: the commit log is only asked about a normal transaction ID that it covers.
+    let is_committed = |xid: TransactionId| unsafe {
+        if !pg_sys::TransactionIdIsNormal(xid) {
+            return xid != pg_sys::InvalidTransactionId;
+        }
+        pg_sys::TransactionIdPrecedes(xid, next_xid)
+            && ffi::TransactionIdGetStatus(xid, &mut 0) == ffi::TRANSACTION_STATUS_COMMITTED
+    };
+    // SAFETY: a row on disk has this variant.
+    let fields = unsafe { header.t_choice.t_heap };
+    // A frozen row has both flags.
+    let is_inserted = has_flag(pg_sys::HEAP_XMIN_COMMITTED)
+        || (!has_flag(pg_sys::HEAP_XMIN_INVALID) && is_committed(fields.t_xmin));
+    let is_deleted = || {
+        !has_flag(
+            pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY | pg_sys::HEAP_XMAX_IS_MULTI,
+        ) && (has_flag(pg_sys::HEAP_XMAX_COMMITTED) || is_committed(fields.t_xmax))
+    };
+    is_inserted && !is_deleted()
+}
