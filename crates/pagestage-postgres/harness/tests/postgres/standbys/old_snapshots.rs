@@ -167,6 +167,76 @@ fn hash_split_keeps_entries_that_are_dead_on_the_primary() -> Result<()> {
     )
 }
 
+/// SQL cannot pause a bitmap scan between two leaves, so an idle snapshot represents the scan.
+#[test]
+fn gin_page_reuse_cancels_only_snapshots_from_before_the_page_deletion() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut primary = testbed.connect()?;
+    // Pruning and freezing log their own conflicts, so they precede the snapshots.
+    primary.run_script(
+        "CREATE TABLE places AS SELECT id, '{1}'::int[] AS tags FROM generate_series(1, 100000) id;
+         CREATE INDEX ON places USING gin (tags) WITH (fastupdate = off);
+         DELETE FROM places WHERE id <= 50000; VACUUM (FREEZE, INDEX_CLEANUP off) places",
+    )?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = 0")?;
+    let mut old = standby.wait_for_replay(&mut primary)?;
+    old.run_script(BEGIN_SNAPSHOT)?;
+    // The first VACUUM deletes the leaves, and the second adds them to the free space map.
+    primary.run_script(
+        "VACUUM places; SELECT pg_current_xact_id(); SELECT pg_current_xact_id(); VACUUM places;
+         CREATE TABLE flushed ()",
+    )?;
+    let mut current = standby.wait_for_replay(&mut primary)?;
+    current.run_script(BEGIN_SNAPSHOT)?;
+    assert_eq!(old.count_rows("places")?, 50000);
+    primary
+        .run_statement("INSERT INTO places SELECT id, '{2}' FROM generate_series(1, 20000) id")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert!(old.count_rows("places").is_err(), "expected a conflict");
+    assert!(standby.read_log().contains("due to conflict with recovery"));
+    assert_eq!(current.count_rows("places")?, 50000);
+    Ok(())
+}
+
+#[test]
+fn concurrent_detach_waits_only_for_transactions_that_have_used_the_parent() -> Result<()> {
+    const DETACH: &str = "ALTER TABLE events DETACH PARTITION events_old";
+    for mode in ["CONCURRENTLY", "FINALIZE"] {
+        let (testbed, mut primary, standby) = start_without_conflicts(
+            "CREATE TABLE events (id int) PARTITION BY RANGE (id);
+             CREATE TABLE events_old PARTITION OF events FOR VALUES FROM (0) TO (100);
+             CREATE TABLE events_new PARTITION OF events FOR VALUES FROM (100) TO (200);
+             INSERT INTO events SELECT generate_series(0, 199)",
+        )?;
+        let mut observer = standby.wait_for_replay(&mut primary)?;
+        let (mut reader, mut unrelated) = (standby.connect()?, standby.connect()?);
+        unrelated.run_script(BEGIN_SNAPSHOT)?;
+        reader.run_script(BEGIN_SNAPSHOT)?;
+        assert_eq!(reader.count_rows("events WHERE id >= 100")?, 100);
+        if mode == "FINALIZE" {
+            let mut locker = testbed.connect()?;
+            locker.run_script("BEGIN; LOCK ONLY events IN ACCESS SHARE MODE")?;
+            primary.run_statement("SET lock_timeout = 100")?;
+            let error = primary.expect_error(&format!("{DETACH} CONCURRENTLY"))?;
+            assert_eq!(*error.code(), SqlState::LOCK_NOT_AVAILABLE);
+            primary.run_statement("RESET lock_timeout")?;
+            locker.run_statement("COMMIT")?;
+        }
+        primary.run_statement(&format!("{DETACH} {mode}"))?;
+        wait_until(
+            &mut observer,
+            "EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+             OR EXISTS (SELECT FROM pg_class WHERE relname = 'events_old' AND NOT relispartition)",
+        )?;
+        assert_eq!(reader.count_rows("events")?, 200, "{mode}");
+        reader.run_statement("COMMIT")?;
+        standby.wait_for_replay(&mut primary)?;
+        assert_eq!(reader.count_rows("events")?, 100, "{mode}");
+        unrelated.run_statement("COMMIT")?;
+    }
+    Ok(())
+}
+
 /// Runs `query`, which calls `count_deleted` after it has got an advisory lock. Meanwhile, the primary
 /// deletes the row and creates an index. Returns the standby and the result.
 fn count_across_build(setup: &str, query: &'static str) -> Result<(Testbed, Server, Result<i64>)> {
