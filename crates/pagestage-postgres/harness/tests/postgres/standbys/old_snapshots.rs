@@ -204,7 +204,8 @@ fn concurrent_detach_waits_only_for_transactions_that_have_used_the_parent() -> 
     for mode in ["CONCURRENTLY", "FINALIZE"] {
         let (testbed, mut primary, standby) = start_without_conflicts(
             "CREATE TABLE events (id int) PARTITION BY RANGE (id);
-             CREATE TABLE events_old PARTITION OF events FOR VALUES FROM (0) TO (100);
+             CREATE TABLE events_old PARTITION OF events FOR VALUES FROM (0) TO (100)
+             WITH (autovacuum_enabled = off);
              CREATE TABLE events_new PARTITION OF events FOR VALUES FROM (100) TO (200);
              INSERT INTO events SELECT generate_series(0, 199)",
         )?;
