@@ -99,10 +99,11 @@ fn has_exit_timed_out() -> bool {
 
 /// Runs `operation`, whose waits on the store ignore cancel and termination requests. Those stay
 /// pending. It must not raise a server error.
-pub fn run_without_cancel(operation: impl FnOnce()) {
+pub fn run_without_cancel<T>(operation: impl FnOnce() -> T) -> T {
     IS_CANCEL_IGNORED.set(true);
-    operation();
+    let result = operation();
     IS_CANCEL_IGNORED.set(false);
+    result
 }
 
 /// Runs `operation`, and interrupts its waits on the store after `timeout`. Calls can be nested.

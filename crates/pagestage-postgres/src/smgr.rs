@@ -260,7 +260,13 @@ pub fn remove_storage(
         }
         Ok(manager.drop_relation(descriptor.relation)?)
     };
-    match interrupt::run_with_timeout(timeout, drop_relation) {
+    let result = if is_temporary {
+        // No checkpoint repeats this drop, and it waits only for the service.
+        interrupt::run_without_cancel(drop_relation)
+    } else {
+        interrupt::run_with_timeout(timeout, drop_relation)
+    };
+    match result {
         // The checkpointer and the transaction's backend can both get here.
         Err(Error::Manager(pagestage::Error::RelationNotFound(_))) => Ok(()),
         result @ Err(Error::StoreTimeout(_)) => {

@@ -520,3 +520,48 @@ fn backend_with_a_temporary_table_exits_in_an_outage() -> Result<()> {
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
+
+#[test]
+fn terminated_create_database_removes_its_directory_in_an_outage() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_statement("CREATE TABLE filler (LIKE items)")?;
+    let statement = "CREATE DATABASE retried TABLESPACE pagestage OID 99999";
+    let pause = testbed.arm_point("postgres.create.created", pagestage_fault::Action::Pause)?;
+    let creation = BackgroundScript::start(&testbed, statement)?;
+    let pid = pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    testbed.cluster.kill_all_nodes()?;
+    fill_log(&testbed, &mut session)?;
+    drop(pause);
+    wait_for_event(&mut session, &format!("pid = {pid}"), "DataFileExtend")?;
+    session.run_statement(&format!("SELECT pg_terminate_backend({pid})"))?;
+    assert!(creation.join().is_err());
+    let activity = format!("SELECT FROM pg_stat_activity WHERE pid = {pid}");
+    wait_until(&mut session, &format!("NOT EXISTS ({activity})"))?;
+    testbed.cluster.up()?;
+    session.run_statement(statement)
+}
+
+#[test]
+fn temporary_table_is_dropped_after_a_pause_of_the_service() -> Result<()> {
+    use nix::sys::signal::Signal;
+    use pagestage_postgres_harness::{TIMEOUT, send_signal};
+
+    let testbed = Testbed::start("autovacuum = off\ntemp_tablespaces = pagestage")?;
+    let mut owner = testbed.connect()?;
+    owner.run_statement("BEGIN")?;
+    owner.run_statement("CREATE TEMPORARY TABLE scratch AS SELECT generate_series(1, 500000)")?;
+    let service = testbed.server.find_process("pagestage service")?;
+    let pause = testbed.arm_point("postgres.unlink.started", pagestage_fault::Action::Pause)?;
+    let rollback = BackgroundScript::start_in(owner, "ROLLBACK")?;
+    pause.wait_for_hit(TIMEOUT)?;
+    send_signal(service, Signal::SIGSTOP)?;
+    // The drop outlasts both a cancel request and the timeout of a cleanup, which is 2 s.
+    thread::sleep(std::time::Duration::from_millis(200));
+    send_signal(rollback.pid as u32, Signal::SIGINT)?;
+    drop(pause);
+    thread::sleep(std::time::Duration::from_secs(3));
+    send_signal(service, Signal::SIGCONT)?;
+    rollback.join()?;
+    testbed.wait_for_empty_staging()
+}
