@@ -26,6 +26,19 @@ const WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_SYNC_REP;
 thread_local! {
     /// Whether [`flush_log`] has put off a flush in the current statement.
     static IS_FLUSH_DEFERRED: Cell<bool> = const { Cell::new(false) };
+    /// Whether the backend's exit has dropped a relation that is not temporary, or a column of one.
+    static HAS_EXIT_DROPPED_RELATION: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Precedes the drop of `relation` or of one of its columns. The removal of temporary objects at an
+/// exit cascades to all that depend on them.
+pub fn record_relation_drop(relation: pg_sys::Oid) {
+    if interrupt::is_backend_exiting()
+        // SAFETY: the relation is locked, and still has its catalog row.
+        && unsafe { pg_sys::get_rel_persistence(relation) } as u8 != pg_sys::RELPERSISTENCE_TEMP
+    {
+        HAS_EXIT_DROPPED_RELATION.set(true);
+    }
 }
 
 pub fn register_callback() {
@@ -94,9 +107,10 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
 /// transaction visible, so a cancel request or a timeout ends only the connection.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal(end: u64, is_commit: bool) {
-    // SAFETY: reads a process-local flag. An exiting backend commits only the removal of its
-    // temporary tables, which autovacuum repeats after a failover.
-    if !unsafe { pg_sys::IsUnderPostmaster } || interrupt::is_backend_exiting() {
+    // Autovacuum repeats the removal of an exiting backend's temporary tables after a failover.
+    let is_repeatable = interrupt::is_backend_exiting() && !HAS_EXIT_DROPPED_RELATION.get();
+    // SAFETY: reads a process-local flag.
+    if !unsafe { pg_sys::IsUnderPostmaster } || is_repeatable {
         return;
     }
     let dropped = if is_commit {

@@ -22,7 +22,10 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::wal_scan::WalSummary;
-use crate::{admission, base_copy, ffi, intent, interrupt, node, relation, settings, standby, wal};
+use crate::{
+    admission, base_copy, commit_wait, ffi, intent, interrupt, node, relation, settings, standby,
+    wal,
+};
 
 const FILE_NAME: &str = "tablespace";
 
@@ -61,6 +64,8 @@ unsafe extern "C-unwind" fn handle_object_access(
     }
     if access == ObjectAccessType::OAT_POST_CREATE && class == pg_sys::TableSpaceRelationId {
         register_tablespace(object).or_raise();
+    } else if access == ObjectAccessType::OAT_DROP && class == pg_sys::RelationRelationId {
+        commit_wait::record_relation_drop(object);
     }
 }
 

@@ -565,3 +565,27 @@ fn temporary_table_is_dropped_after_a_pause_of_the_service() -> Result<()> {
     rollback.join()?;
     testbed.wait_for_empty_staging()
 }
+
+#[test]
+fn exit_that_drops_a_permanent_column_waits_for_the_store() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let (mut session, mut owner) = (testbed.connect()?, testbed.connect()?);
+    owner.run_script(
+        "CREATE TYPE pg_temp.color AS ENUM ('red'); CREATE TABLE kept (id int, shade pg_temp.color)",
+    )?;
+    let pid = owner.query_value::<i32>("SELECT pg_backend_pid()")?;
+    let has_column = "EXISTS (SELECT FROM pg_attribute WHERE attname = 'shade')";
+    testbed.cluster.kill_all_nodes()?;
+    drop(owner);
+    let activity = format!(
+        "SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event IS DISTINCT FROM 'SyncRep'"
+    );
+    wait_until(&mut session, &format!("NOT EXISTS ({activity})"))?;
+    // The commit also outlasts the timeout of an exit's other waits, which is 2 s.
+    thread::sleep(std::time::Duration::from_secs(4));
+    assert!(session.query_value::<bool>(&format!("SELECT {has_column}"))?);
+    testbed.cluster.up()?;
+    wait_until(&mut session, &format!("NOT {has_column}"))?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
