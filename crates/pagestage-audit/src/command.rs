@@ -9,9 +9,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use pagestage_proto::duration::parse_duration;
 use pagestage_client::StoreClient;
 use pagestage_cluster::{ClusterLayout, ConfigFile, Node, load_client_config};
+use pagestage_proto::duration::parse_duration;
 use pagestage_proto::{DatabaseId, ReadPoint};
 use serde::{Deserialize, Serialize};
 

@@ -152,7 +152,14 @@ pub fn sync_directory(path: impl AsRef<Path>) -> Result<()> {
 /// Like PostgreSQL, ignores the errors of a file system that cannot sync directories.
 pub fn sync_open_directory(directory: &File) -> std::io::Result<()> {
     match directory.sync_all() {
-        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::BADF)) => Ok(()),
+        Err(error)
+            if matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::INVAL | Errno::BADF)
+            ) =>
+        {
+            Ok(())
+        }
         result => result,
     }
 }

@@ -140,6 +140,9 @@ fn is_in_wal(tablespace: Oid, wal: &WalSummary) -> bool {
 
 /// Fails if the redo of `wal` would create a tablespace in a directory that is in use.
 pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
+    if wal.tablespaces.is_empty() {
+        return Ok(());
+    }
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
     let links = HashMap::<_, _>::from_iter(list_links()?);
     // The tablespaces that exist at each point of redo.
