@@ -147,8 +147,11 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
     let links = HashMap::<_, _>::from_iter(list_links()?);
     // The tablespaces that exist at each point of redo.
     let mut locations = HashMap::<_, _>::from_iter(links.iter().map(|(oid, path)| (*oid, &**path)));
-    let existing = catalog::list_before_redo()?;
-    locations.retain(|tablespace, _| existing.contains(tablespace) || is_in_wal(*tablespace, wal));
+    for &tablespace in links.keys() {
+        if !is_in_wal(tablespace, wal) && !catalog::may_exist_before_redo(tablespace)? {
+            locations.remove(&tablespace);
+        }
+    }
     for (tablespace, _) in wal.tablespaces.iter().filter(|(_, path)| path.is_some()) {
         locations.remove(tablespace);
     }
@@ -185,7 +188,7 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
         if !is_in_wal(tablespace, wal)
             && let Err(error) =
                 archive::check_tablespace(&get_directory(tablespace), &get_version_name())
-            && catalog::list_before_redo()?.contains(&tablespace)
+            && catalog::may_exist_before_redo(tablespace)?
         {
             return Err(error.into());
         }

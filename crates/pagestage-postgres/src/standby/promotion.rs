@@ -99,6 +99,7 @@ fn check_remaining_wal() -> Result<()> {
         });
     }
 
+    tablespace::check_directories(&wal)?;
     tablespace::check_new_locations(&wal)?;
     // Only its creation shows whether this machine permits a directory.
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();

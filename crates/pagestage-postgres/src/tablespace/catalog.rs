@@ -12,11 +12,16 @@ use pgrx::prelude::*;
 use crate::error::Result;
 use crate::{base_copy, ffi};
 
-/// Returns the tablespaces of the last checkpoint. The result is exact after a clean shutdown.
-/// Otherwise it can lack a tablespace whose page redo changes, so it must not decide a removal.
-pub fn list_before_redo() -> Result<HashSet<Oid>> {
+/// The commit log has two bits per transaction, and 32 pages per file.
+const TRANSACTIONS_PER_SEGMENT: u32 = 4 * PAGE_SIZE as u32 * 32;
+
+/// Returns false if the last checkpoint certainly had no such tablespace. Redo can still create it, and
+/// the file can be torn, so the result must not decide a removal.
+pub fn may_exist_before_redo(tablespace: Oid) -> Result<bool> {
     let next_xid = base_copy::read_control_file()?.1.checkPointCopy.nextXid;
-    list_tablespaces(get_file_number(), next_xid)
+    let tablespaces = list_tablespaces(get_file_number(), next_xid)?;
+    // The redo of a rewrite switches the relation map before the new file has its pages.
+    Ok(tablespaces.contains(&tablespace) || !tablespaces.contains(&pg_sys::DEFAULTTABLESPACE_OID))
 }
 
 /// Returns the tablespaces whose creation has committed, and whose drop has not.
@@ -83,26 +88,36 @@ unsafe fn read_value<T>(page: &[u8], offset: usize) -> Option<T> {
     Some(unsafe { bytes.as_ptr().cast::<T>().read_unaligned() })
 }
 
-/// A row whose `t_xmax` is a multixact counts as live.
+/// Returns `None` if the commit log was truncated after a freeze that only redo will repeat.
+fn is_committed(xid: TransactionId, next_xid: TransactionId) -> Option<bool> {
+    let segment_path = format!("pg_xact/{:04X}", u32::from(xid) / TRANSACTIONS_PER_SEGMENT);
+    // SAFETY: the commit log is only asked about a normal transaction ID that it covers.
+    unsafe {
+        if !pg_sys::TransactionIdIsNormal(xid) {
+            return Some(xid != pg_sys::InvalidTransactionId);
+        }
+        if !pg_sys::TransactionIdPrecedes(xid, next_xid) {
+            return Some(false);
+        }
+        (Path::new(&segment_path).exists())
+            .then(|| ffi::TransactionIdGetStatus(xid, &mut 0) == ffi::TRANSACTION_STATUS_COMMITTED)
+    }
+}
+
+/// A row counts as live if its `t_xmax` is a multixact, or if the outcome of a transaction is unknown.
 fn is_live(header: &HeapTupleHeaderData, next_xid: TransactionId) -> bool {
     let has_flag = |flags: u32| u32::from(header.t_infomask) & flags != 0;
-    // SAFETY: the commit log is only asked about a normal transaction ID that it covers.
-    let is_committed = |xid: TransactionId| unsafe {
-        if !pg_sys::TransactionIdIsNormal(xid) {
-            return xid != pg_sys::InvalidTransactionId;
-        }
-        pg_sys::TransactionIdPrecedes(xid, next_xid)
-            && ffi::TransactionIdGetStatus(xid, &mut 0) == ffi::TRANSACTION_STATUS_COMMITTED
-    };
     // SAFETY: a row on disk has this variant.
     let fields = unsafe { header.t_choice.t_heap };
     // A frozen row has both flags.
     let is_inserted = has_flag(pg_sys::HEAP_XMIN_COMMITTED)
-        || (!has_flag(pg_sys::HEAP_XMIN_INVALID) && is_committed(fields.t_xmin));
+        || (!has_flag(pg_sys::HEAP_XMIN_INVALID)
+            && is_committed(fields.t_xmin, next_xid) != Some(false));
     let is_deleted = || {
         !has_flag(
             pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY | pg_sys::HEAP_XMAX_IS_MULTI,
-        ) && (has_flag(pg_sys::HEAP_XMAX_COMMITTED) || is_committed(fields.t_xmax))
+        ) && (has_flag(pg_sys::HEAP_XMAX_COMMITTED)
+            || is_committed(fields.t_xmax, next_xid) == Some(true))
     };
     is_inserted && !is_deleted()
 }

@@ -1,0 +1,17 @@
+# The read of `pg_tablespace` before redo refused starts, and missed a lost disk
+
+**Found by** an independent test by a model, in the fix for [stale links](stale-tablespace-link.md). After a truncation of the commit log, a standby or a
+restored server failed with "could not access status of transaction". After `VACUUM FULL`, a standby started without a tablespace's disk, and the base copy
+after its promotion lacked the tables. A promotion also fenced the primary although the standby had lost a tablespace.
+
+**Cause.** Before redo, the catalog's file can be older than the commit log, which no longer has its transactions, and older than the relation map, which
+names a file without pages. The checks before the fence omitted the directories.
+
+**Fix.** A row whose transaction is not in the commit log counts as live, and so does every link if the file lacks `pg_default`. A promotion checks the directories before the fence.
+
+**Tests.** The scenarios `restore-reads-truncated-commit-log`, `standby-start-reads-truncated-commit-log`, `vacuum-full-hides-lost-tablespace` and
+`promotion-with-lost-tablespace` in `tests/scenarios`.
+
+**Cost.** In those two states a stale link can refuse the start, until it is removed. The catalog's file is read once per link.
+
+**Limit.** A promotion does not check a tablespace that is newer than the last restartpoint (`promotion-misses-recent-tablespace`).
