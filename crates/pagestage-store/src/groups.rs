@@ -273,7 +273,6 @@ impl Groups {
             && (self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)).is_ok()
         {
             self.has_current_metadata.store(true, Ordering::Relaxed);
-            self.delete_orphaned_replicas();
         }
         let state = self.metadata.get_state();
         let zones = state.build_zone_map();
@@ -315,6 +314,9 @@ impl Groups {
             }
         }
         self.delete_removed_replicas();
+        if is_current {
+            self.delete_orphaned_replicas();
+        }
     }
 
     fn build_target(&self, zones: &ZoneMap, replicas: &[StoreNodeId]) -> Target {
@@ -392,8 +394,18 @@ impl Groups {
     /// Deletes the files of replicas that are placed on other nodes, and that recovery did not find
     /// because the log was lost. The metadata must be current.
     fn delete_orphaned_replicas(&self) {
+        let leaders = self.liveness.collect_leader_reports();
         for (id, placement) in self.metadata.get_state().iterate_databases() {
-            if !placement.replicas.contains(&self.config.node_id)
+            // The placement is only the target of a move. Until its nodes vote, they may have no copy.
+            let has_moved = leaders.get(&GroupId::Database(id)).is_some_and(|leader| {
+                leader.voters.len() == placement.replicas.len()
+                    && placement
+                        .replicas
+                        .iter()
+                        .all(|node| leader.voters.contains(node))
+            });
+            if has_moved
+                && !placement.replicas.contains(&self.config.node_id)
                 && self.get_database(id).is_none()
                 && !self.removed_replicas.lock().contains_key(&id)
             {

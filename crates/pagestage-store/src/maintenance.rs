@@ -317,14 +317,13 @@ fn lacks_space_for_replicas(groups: &Groups) -> bool {
     groups.context.is_low_on_space() || spare_bytes.is_some_and(|bytes| *bytes < missing_bytes)
 }
 
-/// Returns whether each group of this node has a reachable leader, which has every committed record.
+/// Returns whether each group has a reachable leader, which has every committed record. During a
+/// move, the placement does not tell which groups depend on this node.
 fn has_all_leaders(groups: &Groups) -> bool {
     let leaders = groups.liveness.collect_leader_reports();
     groups.metadata_group.is_serving()
         && leaders.contains_key(&GroupId::Metadata)
-        && (groups.metadata.get_state().placements.iter())
-            .filter(|(_, placement)| placement.replicas.contains(&groups.config.node_id))
-            .all(|(group, _)| leaders.contains_key(group))
+        && (groups.metadata.get_state().placements.keys()).all(|group| leaders.contains_key(group))
 }
 
 fn maintain_database(service: &Service, replica: &DatabaseReplica) {
