@@ -220,9 +220,10 @@ pub fn check_server_log(log: &str) -> Result<()> {
         // PostgreSQL logs this in a parallel worker that starts after its leader has failed.
         let is_orphaned_worker = has_node_stopped
             && line.ends_with("] ERROR:  could not map dynamic shared memory segment");
-        // The log of a promoted server begins with its time as a standby.
+        // The log of a promoted server begins with its time as a standby. The message ends with a
+        // character position if the statement was waiting for a lock in parse analysis.
         let is_recovery_conflict = is_standby
-            && line.ends_with("] ERROR:  canceling statement due to conflict with recovery");
+            && line.contains("] ERROR:  canceling statement due to conflict with recovery");
         ensure!(
             !is_error
                 || is_recovery_conflict
