@@ -3,25 +3,29 @@
 Found by independent tests by models. Three founders that returned with empty disks, after the loss of a zone, a retirement or a
 boot with unmounted devices, founded a second cluster with the same id. It acknowledged commits, and other nodes deleted real extents on its word.
 
-**Cause.** Empty voters released each other from quarantine. Founders without a zone asked only each other, nobody contacted retired
-founders, and a placement kept `founders` until its first move, so empty replicas founded an old database again.
+**Cause.** Empty voters released each other from quarantine. A placement also kept `founders` until its first move, so empty replicas founded an old database again.
 
 **Fix.**
 
-- A founder founds only after every node in its `members` has answered, and after two election timeouts in which members that it does not list can reach it.
-- Nodes keep sending reports to the founders of their own `members`, also after a retirement.
-- Any sign of a committed entry is remembered and passed on. The founder's log then counts as empty.
-- A majority of empty voters releases nobody. An override needs a log on some voter.
-- The metadata leader clears `founders` once every replica has an entry. Clearing it earlier would stall a group whose
-  third replica was never created and whose second disk is then lost.
+- Only `cluster bootstrap` founds a cluster. The permission is in the memory of the process that received it, so no disk, backup or configuration file brings it back.
+  `cluster up` sends it until the directory's first node has served.
+- Against a mistaken repetition, a founder still needs an answer from every node in its `members`, and waits two election timeouts for other members, which keep sending it
+  reports after its retirement. Any sign of a committed entry is remembered and passed on.
+- A majority of empty voters releases nobody. An override needs a log on some voter, and founds nothing.
+- Before a database's first attach, its leader removes the replicas that have an entry from `founders`, through the metadata group. They are a majority, and start without a log on an empty
+  disk. Clearing all of `founders` then would stall a group whose third replica was never created and whose second disk is lost.
 - A snapshot from an earlier term is refused before it changes the state machine.
 
-Explicit founding would also cover a partition, but breaks every existing configuration. A founding id would not protect new clients.
+| Rejected | Why |
+|---|---|
+| Founding by itself, after asking `members` | The first fix. Founders that list only each other and are cut off have the same disks, files and messages as a new cluster. |
+| A random founding id in all messages | It protects the first cluster's data, but a new client still commits to the second. |
+| A flag, a key or a token file | It stays in the unit, or is copied to a replacement machine. |
+| A marker beside the configuration | It is lost with the machine, and the directory can be read-only. |
 
-**Tests.** `crates/pagestage-store/tests/cluster/empty_disks.rs`.
+**Tests.** `crates/pagestage-store/tests/cluster/empty_disks.rs`, and `up_founds_no_second_cluster_on_empty_disks`.
 
-**Cost.** A new cluster starts two election timeouts (1.2 s) later, and needs all its `members`. After the loss of two of a group's three disks, recovery from the third
-needs an override. A retired founder gets a connection attempt with every report.
+**Cost.** A new cluster that `cluster up` did not create needs one more command, and all its `members`. A database's first attach takes one more metadata commit. After the loss of two of a group's three disks,
+recovery from the third needs an override. A retired founder gets a connection attempt with every report.
 
-**Remaining.** Founders that list only each other, lose their disks together and are cut off from all other members still found a cluster. A database is founded
-again if all its disks are lost before `founders` is cleared, which takes a report interval.
+An operator who runs `bootstrap` on empty founders that are cut off gets a new cluster, as the command says. That breaks no promise.

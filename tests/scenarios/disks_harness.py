@@ -203,9 +203,12 @@ class Store:
             )
 
     def start_nodes(self):
+        is_new_cluster = not self.processes
         for node in range(self.node_count):
             if not self.is_running(node):
                 self.start_node(node)
+        if is_new_cluster:
+            self.run_cli("cluster", "bootstrap")
         require(self.wait_until_healthy(), "the store did not become healthy")
         return self
 

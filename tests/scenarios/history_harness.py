@@ -267,6 +267,7 @@ class Store:
         write_file(f"{self.directory}/client.toml", f"cluster_id = {CLUSTER_ID}\n" + self.format_nodes("store_nodes"))
         for node_id in range(self.founder_count):
             self.start_node(node_id)
+        self.run_command("cluster", "bootstrap")
         self.wait_until_healthy()
 
     def format_nodes(self, key, count=None):

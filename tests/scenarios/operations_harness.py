@@ -218,6 +218,7 @@ class Site:
             zones,
             store_settings,
         )
+        self.unstarted_founders = {f"store-{index}" for index in range(store_count)}
         self.run_init()
 
     def get_store_address(self, index):
@@ -261,7 +262,12 @@ class Site:
         return result
 
     def start_node(self, name):
-        return self.testbed.start_node(name, self.get_config_path(name))
+        """Bootstraps the cluster after the first start of its last initial store node."""
+        process = self.testbed.start_node(name, self.get_config_path(name))
+        if self.unstarted_founders == {name}:
+            self.run_admin_command("bootstrap")
+        self.unstarted_founders.discard(name)
+        return process
 
     def wait_until_ready(self, name, timeout_s=60):
         return wait_until(

@@ -181,6 +181,7 @@ class Cluster:
     def start_all(self, databases=()):
         for node in self.members:
             self.start_store(node)
+        self.run_command("cluster", "bootstrap")
         self.wait_until_healthy()
         for database in databases:
             self.start_compute(database)

@@ -1,7 +1,7 @@
 //! Creation of files and directories that only their user can access.
 
-use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::fs::{self, DirBuilder, File};
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -29,8 +29,22 @@ pub(crate) fn write_private_file(path: &Path, contents: &str) -> Result<()> {
     file.as_file().sync_data().with_path("sync", path)?;
     file.persist(path).with_path("create", path)?;
     // Without this one, it could remove an authority whose certificates are already distributed.
-    (File::open(path.with_file_name(".")).and_then(|directory| directory.sync_all()))
-        .with_path("sync", directory)
+    sync_parent(path)
+}
+
+/// Durably removes `path`, if it exists.
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path("remove", path),
+    }?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    let directory = path.with_file_name(".");
+    (File::open(&directory).and_then(|directory| directory.sync_all()))
+        .with_path("sync", &directory)
 }
 
 /// An exclusive lock on a cluster directory.

@@ -200,6 +200,11 @@ impl ClusterLayout {
         write_private_file(&self.get_membership_path(node), record)
     }
 
+    /// Returns the file that exists from the creation of the directory until the store is founded.
+    pub(crate) fn get_bootstrap_marker_path(&self) -> PathBuf {
+        self.directory.join("run/bootstrap")
+    }
+
     fn get_membership_path(&self, node: Node) -> PathBuf {
         self.directory.join(format!("run/{node}.membership"))
     }

@@ -19,7 +19,7 @@ use rustix::process::Signal;
 
 use crate::config_file::CLIENT_FILE_NAME;
 use crate::error::{ClusterError, PathContext, Result};
-use crate::files::{create_private_directory, lock_directory};
+use crate::files::{create_private_directory, lock_directory, remove_file};
 use crate::layout::{ClusterLayout, Membership};
 use crate::process::NodeProcess;
 use crate::setup::initialize_directory;
@@ -31,6 +31,8 @@ use crate::{ClusterOptions, ConfigFile, Node};
 /// The exit code of a compute node whose database has another writer with a live lease.
 pub const EXIT_WRITER_ACTIVE: u8 = 4;
 
+/// How long one bootstrap request is repeated before the nodes are checked for an exit.
+const BOOTSTRAP_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEASE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node may take to exit after SIGTERM before it receives SIGKILL.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -147,7 +149,8 @@ impl LocalCluster {
         Ok(StoreClient::new(&self.load_client_config()?)?)
     }
 
-    /// Starts those of `nodes` that are not running, and returns when all of them serve.
+    /// Starts those of `nodes` that are not running, and returns when all of them serve. It
+    /// bootstraps the store if no node has served yet.
     pub fn start_nodes(&self, nodes: &[Node]) -> Result<()> {
         let mut started_nodes = Vec::new();
         for &node in nodes {
@@ -156,8 +159,12 @@ impl LocalCluster {
             }
         }
         let deadline = Instant::now() + self.options.startup_timeout;
+        let marker_path = self.get_bootstrap_marker_path();
         for &node in nodes {
             while let Err(reason) = self.check_readiness(node) {
+                if marker_path.exists() {
+                    self.request_bootstrap()?;
+                }
                 // A store node may be waiting for a peer, so the exit of any node ends the wait.
                 for &peer in nodes {
                     self.check_starting_node(peer, &mut started_nodes)?;
@@ -174,7 +181,18 @@ impl LocalCluster {
                 }
                 std::thread::sleep(POLL_INTERVAL);
             }
+            if marker_path.exists() {
+                remove_file(&marker_path)?;
+            }
         }
+        Ok(())
+    }
+
+    fn request_bootstrap(&self) -> Result<()> {
+        let mut client = self.create_client()?;
+        client.set_timeout(Some(BOOTSTRAP_ATTEMPT_TIMEOUT));
+        // After a failure the nodes stay unready, and their reason names the cause.
+        let _ = client.send_admin_request(Route::AnyNode, AdminRequest::BootstrapCluster);
         Ok(())
     }
 

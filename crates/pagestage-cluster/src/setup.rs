@@ -6,7 +6,7 @@ use pagestage_transport::Role;
 
 use crate::config_file::CLIENT_FILE_NAME;
 use crate::error::{ClusterError, Result};
-use crate::files::{create_private_directory, lock_directory};
+use crate::files::{create_private_directory, lock_directory, write_private_file};
 use crate::layout::{Membership, validate_node_counts};
 use crate::templates::{ConfigWriter, NodeSettings, select_zone, validate_zones};
 use crate::{ClusterLayout, ClusterOptions, ConfigFile, Node};
@@ -36,6 +36,7 @@ pub(crate) fn initialize_directory(
         )?;
         layout.manifest.tls = options.tls;
         layout.manifest.temporary = temporary;
+        write_private_file(&layout.get_bootstrap_marker_path(), "")?;
         layout
     };
     // The manifest comes first: after a crash, a second call completes the other files with the

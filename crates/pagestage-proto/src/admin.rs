@@ -45,6 +45,9 @@ pub enum AdminRequest {
     OverrideQuarantine,
     /// Linearizable, unlike [`crate::Request::GetClusterMap`]; answers [`AdminResponse::ClusterMap`].
     GetCurrentClusterMap,
+    /// Lets the receiving process found a new cluster, unless it knows of an existing one (R7). A
+    /// majority of the founders must receive it. It fails retryably until the cluster has members.
+    BootstrapCluster,
 }
 
 /// The answer to an [`AdminRequest`].

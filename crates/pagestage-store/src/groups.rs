@@ -249,18 +249,44 @@ impl Groups {
         // If the quorum needs a node that is restarting, this waits for its new incarnation. With the
         // previous one, its replica would be quarantined.
         self.wait_for_current_metadata(deadline)?;
-        let incarnations = self.liveness.collect_incarnations();
+        let mut incarnations = self.liveness.collect_incarnations();
         let reachable_nodes = incarnations
             .keys()
             .copied()
             .filter(|node| self.liveness.get_health(*node) <= Health::Suspect)
             .collect();
+        // A member that has never reported is a founder too, but no process of it skips the quarantine.
+        for node in self.metadata.get_state().members.keys() {
+            incarnations.entry(*node).or_default();
+        }
         self.change_metadata(
             &MetadataCommand::CreateDatabase {
                 database,
                 incarnations,
                 reachable_nodes,
             },
+            deadline,
+        )
+    }
+
+    /// Must precede a database's first acknowledgement. Afterwards a majority of its replicas starts
+    /// without a log on an empty disk, so they cannot found the group again (R7).
+    pub(crate) fn remove_database_founders(
+        &self,
+        replica: &DatabaseReplica,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        replica.group.wait_for_read_barrier(deadline)?;
+        let nodes = replica.group.list_voters_with_entries();
+        if 2 * nodes.len() <= replica.group.get_status().voters.len() {
+            return Err(build_unavailable_error(format!(
+                "a majority of the replicas of database {} has no log yet",
+                replica.id
+            )));
+        }
+        let database = replica.id;
+        self.change_metadata(
+            &MetadataCommand::RemoveFounders { database, nodes },
             deadline,
         )
     }
@@ -332,20 +358,19 @@ impl Groups {
 
     /// Returns how a new replica starts, or `None` if that cannot be decided now.
     fn choose_origin(&self, database: DatabaseId, placement: &Placement) -> Option<Origin> {
-        let Some(founders) = &placement.founders else {
+        let get_founder_incarnation = |placement: &Placement| {
+            (placement.founders.as_ref()?.get(&self.config.node_id)).copied()
+        };
+        let Some(incarnation) = get_founder_incarnation(placement) else {
             return Some(Origin::Joiner);
         };
-        let is_new_group = founders.get(&self.config.node_id) == Some(&self.process_incarnation);
+        let is_new_group = incarnation == self.process_incarnation;
         if !is_new_group {
             // Nodes that the group has since left would otherwise found a second, empty group.
             self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)
                 .ok()?;
-            self.metadata
-                .get_state()
-                .placements
-                .get(&GroupId::Database(database))?
-                .founders
-                .as_ref()?;
+            let state = self.metadata.get_state();
+            get_founder_incarnation(state.placements.get(&GroupId::Database(database))?)?;
         }
         Some(Origin::Founder {
             voters: placement.replicas.clone(),
@@ -452,6 +477,12 @@ impl Groups {
                 return Err(format!(
                     "the replica of {id} is quarantined until it hears from store node {}",
                     peers.join(" and ")
+                ));
+            }
+            if id == GroupId::Metadata && self.metadata_group.needs_bootstrap() {
+                return Err(format!(
+                    "store node {node_id} has an empty disk and has heard of no cluster; mount its disk or \
+                     reconnect the other members, or run `pagestage cluster bootstrap` if the cluster is new"
                 ));
             }
             if status.voters.is_empty() && id == GroupId::Metadata {

@@ -53,6 +53,11 @@ pub(crate) enum MetadataCommand {
     },
     /// Records the zones that members have reported (R11).
     SetZones(BTreeMap<StoreNodeId, Option<String>>),
+    /// Records that `nodes` have an entry in their log of `database`.
+    RemoveFounders {
+        database: DatabaseId,
+        nodes: Vec<StoreNodeId>,
+    },
 }
 
 /// The nodes that should hold a group. Its leader changes the Raft configuration to match.
@@ -60,7 +65,7 @@ pub(crate) enum MetadataCommand {
 pub(crate) struct Placement {
     /// The preferred leader is first.
     pub(crate) replicas: Vec<StoreNodeId>,
-    /// Present until every original replica has a log: the process incarnations that were running
+    /// The original replicas that are not known to have a log, and their process incarnations from
     /// before the group existed. Such a process knows that it has forgotten nothing about it (R7).
     pub(crate) founders: Option<BTreeMap<StoreNodeId, u64>>,
 }
@@ -151,6 +156,13 @@ impl ClusterState {
             MetadataCommand::SetZones(zones) => {
                 for (node, zone) in zones {
                     (self.members.entry(node)).and_modify(|member| member.zone = zone);
+                }
+            }
+            MetadataCommand::RemoveFounders { database, nodes } => {
+                let placement = self.placements.get_mut(&GroupId::Database(database));
+                if let Some(founders) = placement.and_then(|placement| placement.founders.as_mut())
+                {
+                    founders.retain(|node, _| !nodes.contains(node));
                 }
             }
             MetadataCommand::CreateDatabase {

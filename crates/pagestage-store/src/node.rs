@@ -103,6 +103,12 @@ impl StoreNode {
         Ok(node)
     }
 
+    /// Lets this node found a new cluster, like `AdminRequest::BootstrapCluster`. Call it only at a
+    /// cluster's first start: founders with empty disks would otherwise found a second cluster.
+    pub fn request_bootstrap(&self) {
+        self.service.groups.metadata_group.request_bootstrap();
+    }
+
     /// Returns the address that the node listens on.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address

@@ -82,6 +82,7 @@ impl TestCluster {
         for (index, server) in servers.into_iter().enumerate() {
             cluster.configs[index].members = cluster.list_addresses();
             cluster.start_with_server(index, Some(server));
+            cluster.get_node(index).request_bootstrap();
         }
         cluster.wait_until_ready();
         cluster

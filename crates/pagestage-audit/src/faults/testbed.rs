@@ -124,12 +124,10 @@ impl Testbed {
             removed_node: None,
         };
         fs::create_dir(testbed.get_history_directory())?;
-        if testbed.report.settings.has_zones {
-            // The loss of a zone is covered once the store nodes are ready (R11).
-            testbed
-                .cluster
-                .start_nodes(&testbed.cluster.list_store_nodes())?;
-        }
+        // This bootstraps the store. The loss of a zone is covered once its nodes are ready (R11).
+        testbed
+            .cluster
+            .start_nodes(&testbed.cluster.list_store_nodes())?;
         for index in 0..DATABASE_COUNT {
             let writer = testbed.create_writer(Node::Compute(index), DatabaseId(index as u32))?;
             testbed.writers.push(writer);

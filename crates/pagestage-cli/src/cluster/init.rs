@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use pagestage_cluster::{Deployment, Host};
+use pagestage_cluster::{Deployment, Host, load_client_config};
 use serde_json::json;
 
 use crate::output::{Report, format_table};
@@ -43,6 +43,7 @@ pub fn write_deployment(arguments: InitArguments) -> Result<Report> {
         data_directory,
         renew_certificates,
     } = arguments;
+    let is_new_cluster = load_client_config(output_directory.join("admin")).is_err();
     let nodes = Deployment {
         store_hosts,
         store_zones,
@@ -67,6 +68,9 @@ pub fn write_deployment(arguments: InitArguments) -> Result<Report> {
         ]
     });
     let mut text = format_table(["COPY", "TO HOST", "AND RUN"], rows) + "\n\nThen run:\n";
+    if is_new_cluster {
+        text += &format!("  pagestage cluster bootstrap --cluster {directory}/admin\n");
+    }
     for deployed in &nodes {
         if let Some(address) = &deployed.join_address {
             text += &format!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use pagestage_client::Route;
-use pagestage_cluster::{ClusterLayout, LocalCluster, Membership, Node};
+use pagestage_cluster::{ClusterLayout, LocalCluster, Membership, Node, load_client_config};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{StoreAddress, StoreNodeId};
 use serde_json::json;
@@ -56,6 +56,20 @@ impl StoreNodeSelector {
             json!({"node_id": self.node, "state": state}),
         )
     }
+}
+
+pub fn bootstrap_cluster(cluster: &ClusterDirectory) -> Result<Report> {
+    let mut client = cluster.create_client()?;
+    // A success would invite scripts that repeat the command at every start.
+    for node in load_client_config(&cluster.path)?.store_nodes {
+        ensure!(
+            fetch_node_status(&mut client, node.id)?.members.is_empty(),
+            "the cluster is already founded: store-{} has its metadata",
+            node.id
+        );
+    }
+    client.send_admin_request(Route::AnyNode, AdminRequest::BootstrapCluster)?;
+    Ok(Report::new("The cluster is founded", json!({})))
 }
 
 pub fn add_node(selector: &StoreNodeSelector, address: String) -> Result<Report> {

@@ -32,6 +32,8 @@ pub enum ClusterCommand {
     Status(ClusterDirectory),
     /// Write configuration files and certificates for a cluster on separate machines
     Init(init::InitArguments),
+    /// Found a new cluster on its running store nodes; run it once, and never after a loss of disks
+    Bootstrap(ClusterDirectory),
     /// Add a store node, change its address, or cancel its drain
     AddNode {
         #[command(flatten)]
@@ -73,6 +75,7 @@ pub fn run_command(command: ClusterCommand) -> Result<Report> {
         ClusterCommand::Down { directory, nodes } => local::stop_cluster(&directory, nodes),
         ClusterCommand::Status(cluster) => status::get_cluster_status(&cluster),
         ClusterCommand::Init(arguments) => init::write_deployment(arguments),
+        ClusterCommand::Bootstrap(cluster) => membership::bootstrap_cluster(&cluster),
         ClusterCommand::AddNode { selector, address } => membership::add_node(&selector, address),
         ClusterCommand::DrainNode { selector, no_wait } => {
             membership::drain_node(&selector, !no_wait)

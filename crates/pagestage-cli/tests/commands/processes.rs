@@ -152,6 +152,7 @@ fn nodes_serve_although_standard_error_fails() {
         // A failed test prints the log, and reading the device would never end.
         fs::remove_file(log_path).unwrap();
     }
+    cluster.run_json("cluster bootstrap");
     wait_until("all nodes are ready", || {
         (cluster.list_nodes().into_iter()).all(|node| cluster.check_readiness(node).is_ok())
     });

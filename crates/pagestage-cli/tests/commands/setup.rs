@@ -61,6 +61,7 @@ fn cluster_uses_an_authority_with_another_name_and_byte_order_marks() {
             "store --config site/store-{index}/store-{index}.toml"
         ))
     });
+    workspace.run_json("cluster bootstrap --cluster site/admin");
     wait_until("the cluster is healthy", || {
         let output = workspace.run_command("cluster status --cluster site/admin --json");
         output.parse_json()["healthy"] == true
@@ -89,4 +90,28 @@ fn killed_up_leaves_no_unrecorded_node() {
         );
         fs::remove_file(&log_path).unwrap();
     }
+}
+
+#[test]
+fn up_founds_no_second_cluster_on_empty_disks() {
+    let cluster = TestCluster::create_with(|options| options.compute_node_count = 0);
+    cluster.run_json("cluster up");
+    cluster.run_json("cluster down");
+    let directories = (cluster.list_store_nodes().into_iter())
+        .map(|node| cluster.get_node_directory(node).join("data"));
+    for directory in directories.clone() {
+        fs::rename(&directory, directory.with_extension("unmounted")).unwrap();
+    }
+    wait_until("the store nodes ask for their disks", || {
+        let output = cluster.run_command("cluster up --timeout 4s");
+        output.assert_error(1, "store-0");
+        let reason = cluster.check_readiness(cluster.list_store_nodes()[0]);
+        reason.unwrap_err().contains("has heard of no cluster")
+    });
+    cluster.run_json("cluster down");
+    for directory in directories {
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(directory.with_extension("unmounted"), &directory).unwrap();
+    }
+    cluster.run_json("cluster up");
 }

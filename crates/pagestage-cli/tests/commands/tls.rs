@@ -159,9 +159,12 @@ fn generated_deployment_runs_grows_and_renews_certificates() {
         });
     };
 
-    initialize_deployment(3, "").assert_success();
-    let _nodes = [("store", 0), ("store", 1), ("store", 2), ("compute", 0)]
-        .map(|(kind, index)| start_node(kind, index));
+    let instructions = initialize_deployment(3, "").assert_success().get_text();
+    let _store_nodes = [0, 1, 2].map(|index| start_node("store", index));
+    let bootstrap_command = "cluster bootstrap --cluster site/admin";
+    assert!(instructions.contains(bootstrap_command), "{instructions}");
+    workspace.run_json(bootstrap_command);
+    let _compute_node = start_node("compute", 0);
     wait_for_store_count(3);
     let pages = generate_pages(1, 500);
     workspace.write_file("input", &pages);
@@ -175,6 +178,8 @@ fn generated_deployment_runs_grows_and_renews_certificates() {
         workspace.read_file("site/reader/tls/reader.pem"),
         old_certificate
     );
+    assert!(!instructions.contains("bootstrap"), "{instructions}");
+    (workspace.run_command(bootstrap_command)).assert_error(1, "already founded");
     let _added_node = start_node("store", 3);
     let add_command = instructions
         .lines()

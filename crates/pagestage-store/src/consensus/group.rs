@@ -18,7 +18,7 @@ use super::log_store::{LogWrite, Removal, StoredReplica};
 use super::peer_link::send_after;
 use super::quarantine::Quarantine;
 use super::read_batch::ReadBatcher;
-use super::recovery::{Origin, apply_entry, recover_log};
+use super::recovery::{INITIAL_POSITION, Origin, apply_entry, recover_log};
 use super::replica::{ApplyBatch, Replica};
 use super::{Context, GroupMessage, LeaderReport, StateMachine, Target};
 use crate::NodeError;
@@ -397,6 +397,23 @@ impl Group {
     /// Records that the group has committed an entry, so that empty replicas never found it again.
     pub(crate) fn mark_established(&self) {
         self.update_replica(|replica| replica.evidence.is_established = true);
+    }
+
+    /// Lets this replica found the cluster, unless it learns of an existing one.
+    pub(crate) fn request_bootstrap(&self) {
+        self.update_replica(|replica| replica.evidence.is_bootstrap_requested = true);
+    }
+
+    pub(crate) fn needs_bootstrap(&self) -> bool {
+        self.replica.lock().needs_bootstrap()
+    }
+
+    /// Lists the voters that have an entry in their log, if this replica leads.
+    pub(crate) fn list_voters_with_entries(&self) -> Vec<StoreNodeId> {
+        let replica = self.replica.lock();
+        let mut voters = replica.get_configuration().voters.clone();
+        voters.retain(|voter| replica.get_match_index(*voter) > Some(INITIAL_POSITION.index));
+        voters
     }
 
     /// Ends the wait for missing peers, and returns whether there were any.

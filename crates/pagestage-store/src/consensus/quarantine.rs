@@ -12,7 +12,8 @@
 //! 3. `Released`: its log has reached the position.
 //!
 //! An empty disk says nothing about what its node acknowledged or where its group has moved. One is
-//! within the fault model, but a majority of empty voters releases nobody.
+//! within the fault model, but a majority of empty voters releases nobody. Founders with empty disks
+//! cannot tell a new cluster from one that they are cut off from, so they wait for an operator.
 
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreNodeId, encode};
@@ -42,6 +43,8 @@ const MAX_FULLY_CONFIRMING_VOTERS: usize = 4;
 pub(super) struct GroupEvidence {
     /// The group has committed an entry.
     pub(super) is_established: bool,
+    /// An operator has told this process that the cluster is new.
+    pub(super) is_bootstrap_requested: bool,
     newest_configuration: Configuration,
     /// A removed voter that missed the commit of its removal can campaign with a log up to this
     /// position. It is outside every quorum that a restarted replica asks.
@@ -270,6 +273,7 @@ impl Replica {
             && !self.list_required_peers().is_empty();
         if !self.is_released()
             && !is_founding_delayed
+            && !self.needs_bootstrap()
             && !self.find_newest_configuration().voters.is_empty()
             && !self.has_empty_majority()
             && self.list_awaited_peers().is_empty()
@@ -287,6 +291,7 @@ impl Replica {
         let has_all_answers = (self.find_newest_configuration().voters.iter())
             .all(|voter| *voter == self.context.node_id || self.get_summary(*voter).is_some());
         let is_overridden = !missing_peers.is_empty()
+            && !self.needs_bootstrap()
             && (has_log || (has_all_answers && !self.is_empty_log(self.find_reported_position())));
         if is_overridden {
             tracing::warn!(group = %self.id, ?missing_peers, "an operator overrode the quarantine");
@@ -428,6 +433,15 @@ impl Replica {
 
     fn is_founding_cluster(&self) -> bool {
         self.id == GroupId::Metadata && !self.is_established()
+    }
+
+    /// Returns whether this is a founder with an empty log that may not found the cluster. A log with
+    /// an entry shows that a majority of the founders was allowed to.
+    pub(super) fn needs_bootstrap(&self) -> bool {
+        self.quarantine == Quarantine::Isolated
+            && self.is_founding_cluster()
+            && self.get_last_position() == INITIAL_POSITION
+            && !self.evidence.is_bootstrap_requested
     }
 
     /// Returns the newest configuration among this replica's and its peers'. An old disk's own

@@ -40,6 +40,16 @@ impl Service {
                     detail: format!("role {role} may not administer the store"),
                 });
             }
+            AdminRequest::BootstrapCluster => {
+                self.groups.metadata_group.request_bootstrap();
+                if self.groups.metadata.get_state().members.is_empty() {
+                    let reason = self.groups.check_readiness().err().unwrap_or_default();
+                    return Err(build_unavailable_error(format!(
+                        "the cluster is not founded yet: {reason}"
+                    )));
+                }
+                return Ok(AdminResponse::Done);
+            }
             AdminRequest::OverrideQuarantine => {
                 let (overridden_groups, other_groups): (Vec<_>, _) =
                     (self.groups.list_groups().into_iter())

@@ -135,13 +135,11 @@ impl Service {
             } => {
                 check_write_permission(role, database)?;
                 self.groups.place_database(database, deadline)?;
-                find_replica(database)?.attach_writer(
-                    writer,
-                    token,
-                    force,
-                    expected_epoch,
-                    deadline,
-                )
+                let replica = find_replica(database)?;
+                if replica.database.get_writer().is_none() {
+                    self.groups.remove_database_founders(&replica, deadline)?;
+                }
+                replica.attach_writer(writer, token, force, expected_epoch, deadline)
             }
             Request::GetEpoch { database } => {
                 check_write_permission(role, database)?;

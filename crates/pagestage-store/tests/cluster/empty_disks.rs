@@ -42,6 +42,11 @@ fn restart_with_disks(cluster: &mut TestCluster, nodes: &[usize], paths: &[PathB
     }
 }
 
+/// Repeats the bootstrap, as an operator might by mistake.
+fn request_bootstrap(cluster: &TestCluster, nodes: &[usize]) {
+    (nodes.iter()).for_each(|node| cluster.get_node(*node).request_bootstrap());
+}
+
 /// Checks that `nodes` have no replica of `group` that leaves quarantine.
 #[track_caller]
 fn assert_quarantined(cluster: &TestCluster, nodes: &[usize], group: GroupId) {
@@ -85,6 +90,62 @@ fn create_database(cluster: &TestCluster, node_count: usize, database: DatabaseI
 }
 
 #[test]
+fn empty_founders_that_hear_of_no_cluster_found_none() {
+    for node_count in [1, 3] {
+        let founders = Vec::from_iter(0..node_count);
+        let mut cluster = TestCluster::start(node_count);
+        let mut writer = Writer::attach(&cluster, DATABASE);
+        writer.append_pages(10);
+        let disks = restart_with_empty_disks(&mut cluster, &founders);
+        assert_quarantined(&cluster, &founders, GroupId::Metadata);
+        restart_with_disks(&mut cluster, &founders, &disks);
+        writer.verify_replicas(0..node_count as u32);
+    }
+}
+
+#[test]
+fn an_override_founds_no_cluster() {
+    const FOUNDERS: [usize; 3] = [0, 1, 2];
+    let mut cluster = TestCluster::start(4);
+    cluster.stop_node(3);
+    restart_with_empty_disks(&mut cluster, &FOUNDERS);
+    wait_for_replica(&cluster, 0, GroupId::Metadata, |replica| {
+        replica.missing_peers == [StoreNodeId(3)]
+    });
+    assert_override_refused(&cluster, 0);
+}
+
+#[test]
+fn a_replica_that_was_never_created_does_not_found_its_database_again_with_two_empty_disks() {
+    const DEAD_NODE: usize = 4;
+    let mut cluster = TestCluster::start_with_config(5, |config| {
+        config.zone = Some((config.node_id.0 / 2).to_string());
+    });
+    wait_for_full_replication(&cluster, &[0, 1, 2, 3, 4]);
+    cluster.stop_node(DEAD_NODE);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    let placements = writer
+        .client
+        .fetch_current_cluster_map()
+        .unwrap()
+        .placements;
+    let mut replicas = Vec::from_iter(placements[&DATABASE].iter().map(|node| node.0 as usize));
+    replicas.sort();
+    assert_eq!(replicas[2], DEAD_NODE);
+
+    let disks = restart_with_empty_disks(&mut cluster, &replicas[..2]);
+    cluster.start_node(DEAD_NODE);
+    for node in &replicas {
+        wait_for_replica(&cluster, *node, GROUP, |_| true);
+    }
+    assert_quarantined(&cluster, &replicas, GROUP);
+    // One of the two disks ends the stall.
+    restart_with_disks(&mut cluster, &replicas[..1], &disks);
+    writer.verify_replicas(replicas.iter().map(|node| *node as u32));
+}
+
+#[test]
 fn empty_founders_found_no_second_cluster_beside_a_learner() {
     const FOUNDERS: [usize; 3] = [0, 1, 2];
     let mut cluster = TestCluster::start(4);
@@ -92,6 +153,7 @@ fn empty_founders_found_no_second_cluster_beside_a_learner() {
     writer.append_pages(10);
     cluster.stop_node(3);
     let disks = restart_with_empty_disks(&mut cluster, &FOUNDERS);
+    request_bootstrap(&cluster, &FOUNDERS);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
     cluster.start_node(3);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
@@ -120,6 +182,7 @@ fn retired_founders_that_list_only_each_other_found_no_second_cluster() {
     }
     wait_for_full_replication(&cluster, &[3, 4, 5]);
     restart_with_empty_disks(&mut cluster, &FOUNDERS);
+    request_bootstrap(&cluster, &FOUNDERS);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
 
     for address in cluster.list_addresses().drain(..3) {
