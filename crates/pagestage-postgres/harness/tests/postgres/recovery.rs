@@ -112,11 +112,17 @@ fn seeded_kills_lose_nothing() -> Result<()> {
 
 #[test]
 fn wal_that_ends_inside_a_record_or_a_switched_segment_is_accepted() -> Result<()> {
-    let (mut testbed, _) = start_with_items("")?;
+    // An eviction that waits for log space flushes all WAL, so the log must hold the whole test's.
+    // A flush by the background writer can include WAL that was inserted during its wait for a lock.
+    let (mut testbed, _) =
+        start_with_items("pagestage.log_capacity = 256MB\nbgwriter_lru_maxpages = 0")?;
     let flush_position = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint";
     for is_inside_record in [false, true] {
         let mut session = testbed.connect()?;
         let wal_writer = testbed.server.find_process("walwriter")?;
+        // With empty catalog caches, a query could prune a catalog's page, whose eviction flushes.
+        session.run_script(&format!("{flush_position}; SELECT count(*) FROM items"))?;
+        let mut record_end = 0_i64;
         session.run_script("BEGIN; DELETE FROM items; ROLLBACK; SELECT pg_switch_wal()")?;
         if is_inside_record {
             // Only the end of a segment flushes a part of the record.
@@ -125,14 +131,19 @@ fn wal_that_ends_inside_a_record_or_a_switched_segment_is_accepted() -> Result<(
                 "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'WalWriterMain')",
             )?;
             pagestage_postgres_harness::send_signal(wal_writer, nix::sys::signal::SIGSTOP)?;
-            let record_end: i64 = session.query_value(
+            record_end = session.query_value(
                 "SELECT (pg_logical_emit_message(false, '', repeat('x', 20000000)) - '0/0')::bigint",
             )?;
-            let position: i64 = session.query_value(flush_position)?;
-            assert!((record_end - 20_000_000..record_end).contains(&position));
         }
         // The first scan evicts pages with new hint bits, and the second waits until they are durable.
         session.run_script("SELECT count(*) FROM items; SELECT count(*) FROM items")?;
+        if is_inside_record {
+            let position: i64 = session.query_value(flush_position)?;
+            assert!(
+                (record_end - 20_000_000..record_end).contains(&position),
+                "flush position {position}, record end {record_end}"
+            );
+        }
         testbed.server.kill_and_restart()?;
         assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
     }

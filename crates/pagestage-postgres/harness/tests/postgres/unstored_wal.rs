@@ -336,20 +336,21 @@ fn archiving_continues_after_a_restore() -> Result<()> {
     for segment in [unarchived, new] {
         wait_for_file(&archive.join(segment))?;
     }
-    // The segment that the archive already had is complete once the command accepts it.
+    let format_condition = |last_pending: &str| {
+        format!(
+            "NOT EXISTS (SELECT FROM pg_ls_archive_statusdir()
+                         WHERE name LIKE '%.ready' AND name > '{last_pending}.ready' COLLATE \"C\")"
+        )
+    };
+    // Only the segments that the archive already had stay pending, until the command accepts them.
+    wait_until(&mut session, &format_condition(&archived))?;
     testbed.server.append_settings(&format!(
-        "archive_command = 'cmp %p {}/%f'",
+        "archive_command = 'cmp -s %p {0}/%f || (test ! -f {0}/%f && cp %p {0}/%f)'",
         archive.display()
     ))?;
     testbed.server.stop()?;
     testbed.server.start()?;
-    wait_until(
-        &mut testbed.connect()?,
-        &format!(
-            "NOT EXISTS (SELECT FROM pg_ls_archive_statusdir()
-                         WHERE name LIKE '%.ready' AND name <= '{archived}.ready')"
-        ),
-    )
+    wait_until(&mut testbed.connect()?, &format_condition(""))
 }
 
 /// Restores a server whose predecessor could not archive the returned segment, because of `command`.

@@ -9,10 +9,11 @@ use pagestage_postgres_harness::{RunDirectory, get_build_directory};
 
 use super::*;
 
-/// They are embedded because the tests' user may be unable to read the source tree.
-const FIXTURES: [&[u8]; 2] = [
-    include_bytes!("../fixtures/b8b6a62.tar.zst"),
-    include_bytes!("../fixtures/d935cb3.tar.zst"),
+/// They are embedded because the tests' user may be unable to read the source tree. The flag tells
+/// whether the store has a base copy, which names the tablespace's path on the fixture's machine.
+const FIXTURES: [(&[u8], bool); 2] = [
+    (include_bytes!("../fixtures/b8b6a62.tar.zst"), false),
+    (include_bytes!("../fixtures/d935cb3.tar.zst"), true),
 ];
 const CLUSTER_ID: i64 = 1;
 
@@ -105,21 +106,22 @@ fn check_contents(testbed: &Testbed, id_filter: &str, unlogged_row_count: i64) -
 
 /// `id_filter` selects the IDs that `items` has in `state`.
 fn check_upgrade(state: &str, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
-    for fixture in FIXTURES {
+    for (fixture, has_base_copy) in FIXTURES {
         let (mut testbed, mappings) = start_fixture(fixture, state)?;
         (testbed.connect()?).run_statement("COMMIT PREPARED 'pending'")?;
         check_contents(&testbed, id_filter, unlogged_row_count)?;
         (testbed.connect()?)
             .run_script("DELETE FROM items WHERE id = 1; REINDEX INDEX items_gin")?;
-        testbed.server.kill()?;
-        testbed.server.delete_files()?;
-        run_command(
-            testbed
-                .create_restore_command(&testbed.server)
-                .args(mappings),
-        )?;
-        testbed.server.start()?;
-        check_contents(&testbed, &format!("({id_filter}) AND id > 1"), 0)?;
+        let id_filter = format!("({id_filter}) AND id > 1");
+        if has_base_copy {
+            testbed.server.kill()?;
+            testbed.server.delete_files()?;
+            run_command((testbed.create_restore_command(&testbed.server)).args(mappings))?;
+            testbed.server.start()?;
+            check_contents(&testbed, &id_filter, 0)?;
+        }
+        testbed.destroy_and_restore()?;
+        check_contents(&testbed, &id_filter, 0)?;
     }
     Ok(())
 }
