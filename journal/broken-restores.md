@@ -14,4 +14,5 @@
 
 **Cost.** One new file in `$PGDATA/pagestage`. A restored server can run with higher values of two settings until its next start.
 
-**Limit.** A slot that was dropped after a disk's snapshot returns with that disk.
+**Limit.** A slot that was dropped after a disk's snapshot returns with that disk. No promise is broken: slots are not in the WAL, and no restore or failover claims to
+keep their state. The slot only retains WAL until it is dropped again, and redo invalidates it if it cannot be read.

@@ -13,4 +13,4 @@ fit. Giving up after a timeout was rejected, because it loses a table; the warni
 
 **Tests.** `drop_needs_no_new_file_in_the_tablespace`, `shutdown_waits_for_space_in_the_tablespace`.
 
-**Cost.** A shutdown waits for as long as the file system is full. Killing the server then is a crash.
+**Cost.** A shutdown waits for as long as the file system is full. [A reservation](shutdown-without-space.md) keeps that from happening.

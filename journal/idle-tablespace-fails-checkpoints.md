@@ -15,4 +15,5 @@ only if there are intents, and never a local one. Both errors are ignored, as in
 
 **Cost.** Two directory syncs per `CREATE TABLESPACE`.
 
-**Limit.** A restartpoint and the checkpoint after a recovery always sync the store's tablespace.
+**Limit.** A restartpoint and the checkpoint after a recovery always sync the store's tablespace, so the failure of that disk stops the server. No promise is broken: that directory is not idle in
+a recovery, which creates init forks in it, and a start needs it. Nothing is lost, and a restore replaces the disk.

@@ -12,4 +12,4 @@
 
 **Cost.** A lost WAL disk needs a restore even if the store had all WAL.
 
-**Limit.** An older copy of the WAL disk that has the last checkpoint is not recognized. That would need local page writes to wait for the store, or a scan of all local pages, which misses `pg_xact`.
+An [older copy of the WAL disk](older-wal-disk.md) that has the last checkpoint needs another check.

@@ -1,19 +1,12 @@
 # Limits that were checked against the promises
 
-A model went through the limits that earlier reviews and audits had recorded. The first two were run, also on the same server without the
-extension. The others were only read.
-
-## Open
-
-**An older copy of the WAL disk is accepted.** It loses committed rows if it has the last checkpoint, and local pages depend on later WAL that the
-store lacks. Without the extension, the same copy loses the same rows. See [the lost WAL disk](lost-wal-disk.md). A fix needs a durable WAL position on
-the data disk before each write of a local page or of `pg_xact`, or those writes must wait for the store. Neither was tried.
+A model went through the limits that earlier reviews and audits had recorded. Two were run and then fixed:
+[an older WAL disk](older-wal-disk.md) and [a shutdown without space](shutdown-without-space.md). The others were only read.
 
 ## No promise is broken
 
 | Limit | Reason |
 |---|---|
-| Killing a shutdown that waits for space empties all unlogged tables | They are promised to survive a clean restart. PostgreSQL empties them after any killed shutdown. The longer wait is the extension's, and [its warning](full-tablespace.md) names two ways to end it. |
 | An import from a pipe commits although the producer failed | A pipe carries no exit status, so no reader can tell a failure after whole pages from the end. A partial page and an empty input are refused. |
 | `override-quarantine` on an older disk loses writes | The override is the operator's statement that no newer disk will return. A node cannot verify that. The stall that it ends has [no safe fix](dead-node-and-crash.md). |
 | An unpatched `pg_rewind` is not refused | It runs none of this project's code. The patched one refuses. |

@@ -24,4 +24,6 @@ server too. The run in the control page is the real condition.
 **Cost.** One more round trip per attach, and two more reads of the control page per PostgreSQL start. A start after a reboot or the upgrade waits up
 to `writer_lease`. A restore or promotion is refused if another attach falls between its two requests. The protocol has a new request.
 
-**Limit.** A machine that is cloned with its memory has the same boot ID. Its start is recognized only if its WAL is behind.
+**Limit.** A machine that is cloned with its memory has the same boot ID. Its start is recognized only if its WAL is behind. Otherwise it replaces the original at once, without a lost
+commit, and the original can answer until its next heartbeat or the end of its read lease. That is outside the fault model, in which a process is killed, paused or restarted, but never
+duplicated. The clone's running service already has the original's epoch, so no check at a start could close it.

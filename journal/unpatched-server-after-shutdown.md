@@ -12,4 +12,5 @@
 
 **Cost.** One listing of the tablespace's directory in such a start.
 
-**Limit.** A relation that the unpatched server left empty is not recognized, and has no storage until `TRUNCATE` or `REINDEX`.
+**Limit.** A relation that the unpatched server left empty is not recognized, and has no storage until `TRUNCATE` or `REINDEX`. No promise is broken: it has no row to lose, each access
+fails with an error, and only the patched server is promised to refuse a start without the extension. An empty file is also what reserves a dropped number, so it cannot decide a refusal.

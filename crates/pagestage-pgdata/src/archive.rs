@@ -59,10 +59,11 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 10] = [
+const OMITTED_PATHS: [&str; 11] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/overlay",
+    "pagestage/required-wal",
     "pagestage/run",
     "pagestage/running",
     "pagestage/sequence",

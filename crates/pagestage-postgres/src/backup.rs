@@ -22,7 +22,7 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
-use crate::{node, readahead, relation, tablespace, wal};
+use crate::{node, readahead, relation, shared_memory, tablespace, wal};
 
 /// Orders the start of a backup against the insertion of the extension's WAL records.
 pub const LOCK_NAME: &CStr = c"pagestage backup";
@@ -31,25 +31,13 @@ thread_local! {
     static HAS_BEGUN_BACKUP: Cell<bool> = const { Cell::new(false) };
 }
 
-/// An error releases the lock too.
-fn run_with_lock<T>(mode: LWLockMode::Type, operation: impl FnOnce() -> T) -> T {
-    // SAFETY: the postmaster has requested the tranche.
-    let lock = unsafe { &raw mut (*pg_sys::GetNamedLWLockTranche(LOCK_NAME.as_ptr())).lock };
-    // SAFETY: the lock is valid, and this process does not hold it.
-    unsafe { pg_sys::LWLockAcquire(lock, mode) };
-    let result = operation();
-    // SAFETY: this process holds the lock.
-    unsafe { pg_sys::LWLockRelease(lock) };
-    result
-}
-
 /// Precedes the backup's checkpoint.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_backup() {
     if !HAS_BEGUN_BACKUP.get() {
         // SAFETY: the callback ignores its arguments.
         unsafe { pg_sys::on_shmem_exit(Some(end_backup), 0.into()) };
-        run_with_lock(LWLockMode::LW_EXCLUSIVE, || {
+        shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_EXCLUSIVE, || {
             node::get_node().header.backup_count.fetch_add(1, SeqCst);
             HAS_BEGUN_BACKUP.set(true);
         });
@@ -68,7 +56,9 @@ pub extern "C-unwind" fn is_backup_running() -> bool {
 
 /// Tells `operation` whether a backup runs. No other backup begins until it returns.
 pub fn run_with_backup_state<T>(operation: impl FnOnce(bool) -> T) -> T {
-    run_with_lock(LWLockMode::LW_SHARED, || operation(is_backup_running()))
+    shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_SHARED, || {
+        operation(is_backup_running())
+    })
 }
 
 #[pg_guard]

@@ -97,6 +97,13 @@ pub enum Error {
     )]
     CheckpointMissing(u64),
     #[error(
+        "the WAL ends at {}, but the local files depend on the WAL up to {}; pg_wal is an older \
+         copy, or has lost WAL; mount its current disk, or use `pagestage postgres restore`",
+        format_wal_position(*wal_end),
+        format_wal_position(*required_end)
+    )]
+    RequiredWalMissing { wal_end: u64, required_end: u64 },
+    #[error(
         "the last checkpoint precedes the switch to timeline {0}; start the server once without the \
          extension, and stop it cleanly"
     )]
@@ -183,6 +190,7 @@ impl Error {
             | Self::WalTooShort { .. }
             | Self::MissingChecksums
             | Self::CheckpointMissing(_)
+            | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)
             | Self::ConfigurationMissing(_)
             | Self::RecoverySkipped

@@ -9,7 +9,7 @@
 //! | `build`, `build_table`, `participant` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
 //! | `wal_shipper`, `wal_files`, `commit_wait`, `base_copy` | the copy of the WAL and the local files in the store |
-//! | `startup`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
+//! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
 //! | `backup` | base backups for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
@@ -34,6 +34,7 @@ mod ffi;
 mod intent;
 mod interrupt;
 mod lifecycle;
+mod local_file;
 mod memory_reserve;
 mod monitoring;
 mod node;
@@ -42,6 +43,7 @@ mod read_lease;
 mod readahead;
 mod redo;
 mod relation;
+mod required_wal;
 mod resolve;
 mod service;
 mod settings;
@@ -96,6 +98,8 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     wal_written: Some(wal_shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
     wait_for_wal_copy: Some(commit_wait::wait_for_wal_copy),
+    outcome_logged: Some(required_wal::record_outcome),
+    require_wal: Some(required_wal::require_wal),
     file_copy_logged: Some(base_copy::record_file_copy),
     get_received_wal: Some(standby::get_received_wal),
     begin_promotion: Some(standby::promotion::begin_promotion),

@@ -9,7 +9,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{base_copy, intent, standby, tablespace, unlogged, wal, wal_files};
+use crate::{base_copy, intent, required_wal, standby, tablespace, unlogged, wal, wal_files};
 
 /// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
 pub const RUNNING_FILE: &str = "pagestage/running";
@@ -24,6 +24,7 @@ pub fn prepare_data_directory() -> Result<()> {
     base_copy::recovery_settings::raise_values()?;
     // The server's umask keeps the directories and files private.
     fs::create_dir_all(intent::DIRECTORY).with_path("create", intent::DIRECTORY)?;
+    required_wal::create_file()?;
     // Power loss must not remove a directory whose files have been synced.
     state_file::sync_directory(state_file::DIRECTORY)?;
     Ok(state_file::sync_directory(".")?)

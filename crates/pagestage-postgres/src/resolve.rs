@@ -143,9 +143,12 @@ pub fn drop_relations(
     let mut existing = Vec::new();
     for number in numbers {
         let handle = relation::open_handle(number);
-        // SAFETY: the handle is valid. At startup, an unlogged relation has only its local files.
-        let is_unlogged = unsafe { ffi::mdexists(handle, pg_sys::ForkNumber::INIT_FORKNUM) };
-        if is_unlogged || node::get_manager()?.lookup_relation(number)?.is_some() {
+        // SAFETY: the handle is valid.
+        let has_file = |fork| unsafe { ffi::mdexists(handle, fork) };
+        // At startup, an unlogged relation has only its local files. Its reservation comes first.
+        let has_local_files = has_file(pg_sys::ForkNumber::INIT_FORKNUM)
+            || (phase == Phase::Startup && has_file(pg_sys::ForkNumber::MAIN_FORKNUM));
+        if has_local_files || node::get_manager()?.lookup_relation(number)?.is_some() {
             existing.push(number);
         }
     }

@@ -1,5 +1,6 @@
 //! The postmaster's hooks that request and initialize the extension's shared memory.
 
+use std::ffi::CStr;
 use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
@@ -13,7 +14,7 @@ use pgrx::prelude::*;
 use crate::build_table::{BuildSlot, BuildTable};
 use crate::error::{OrRaise, Result};
 use crate::node::{self, Header, Node};
-use crate::{backup, lifecycle, settings, tablespace};
+use crate::{backup, lifecycle, required_wal, settings, tablespace};
 
 /// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
 struct MemoryLayout {
@@ -51,8 +52,26 @@ unsafe extern "C-unwind" fn request_memory() {
         let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
         let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
         pg_sys::RequestAddinShmemSpace(layout.size);
-        pg_sys::RequestNamedLWLockTranche(backup::LOCK_NAME.as_ptr(), 1);
+        for name in [backup::LOCK_NAME, required_wal::LOCK_NAME] {
+            pg_sys::RequestNamedLWLockTranche(name.as_ptr(), 1);
+        }
     }
+}
+
+/// Runs `operation` under the lock of the tranche `name`. An error releases the lock too.
+pub fn run_with_lock<T>(
+    name: &CStr,
+    mode: pg_sys::LWLockMode::Type,
+    operation: impl FnOnce() -> T,
+) -> T {
+    // SAFETY: the postmaster has requested the tranche.
+    let lock = unsafe { &raw mut (*pg_sys::GetNamedLWLockTranche(name.as_ptr())).lock };
+    // SAFETY: the lock is valid, and this process does not hold it.
+    unsafe { pg_sys::LWLockAcquire(lock, mode) };
+    let result = operation();
+    // SAFETY: this process holds the lock.
+    unsafe { pg_sys::LWLockRelease(lock) };
+    result
 }
 
 fn is_standby_requested() -> bool {

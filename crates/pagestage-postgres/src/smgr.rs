@@ -21,7 +21,7 @@ use crate::node::Flag;
 use crate::standby::{self, replay};
 use crate::{
     admission, ffi, memory_reserve, node, participant, readahead, relation, settings, tablespace,
-    transaction,
+    transaction, unlogged,
 };
 
 thread_local! {
@@ -67,6 +67,21 @@ fn resolve_and_join(handle: SMgrRelation) -> (StorageManager, RelationDescriptor
     let (manager, descriptor) = resolve_handle(handle);
     participant::join_as_worker(&manager).or_raise();
     (manager, descriptor)
+}
+
+/// Precedes the creation of a fork, or its growth to `block_count`.
+fn reserve_if_unlogged(
+    handle: SMgrRelation,
+    descriptor: &RelationDescriptor,
+    fork: ForkNumber,
+    block_count: u32,
+) {
+    // SAFETY: the handle is valid during the callback.
+    let is_temporary = unsafe { (*handle).smgr_rlocator.backend } != pg_sys::INVALID_PROC_NUMBER;
+    if descriptor.persistence == Persistence::LocalOnly && !is_temporary {
+        let (number, old_block_count) = (get_number(handle), descriptor.fork_sizes[fork as usize]);
+        unlogged::reserve_space(number, Fork(fork as u8), old_block_count, block_count).or_raise();
+    }
 }
 
 #[pg_guard]
@@ -120,6 +135,9 @@ pub unsafe extern "C-unwind" fn create_storage(
         admission::prepare_change(&manager).or_raise();
     }
     manager.create(number, kind).or_raise();
+    if persistence as u8 == pg_sys::RELPERSISTENCE_UNLOGGED {
+        unlogged::reserve_space(number, Fork::MAIN, None, 0).or_raise();
+    }
     pagestage_fault::hit("postgres.create.created");
 }
 
@@ -132,8 +150,9 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
     if standby::is_active() {
         return replay::extend_fork(get_number(handle), Fork(fork as u8), 0).or_raise();
     }
-    let (manager, RelationDescriptor { relation, .. }) = resolve_and_join(handle);
+    let (manager, descriptor @ RelationDescriptor { relation, .. }) = resolve_and_join(handle);
     if !manager.has_fork(relation, Fork(fork as u8)).or_raise() {
+        reserve_if_unlogged(handle, &descriptor, fork, 0);
         manager
             .zero_extend(relation, Fork(fork as u8), 0)
             .or_raise();
@@ -299,6 +318,7 @@ unsafe extern "C-unwind" fn extend_fork(
     if descriptor.persistence == Persistence::Permanent {
         admission::prepare_change(&manager).or_raise();
     }
+    reserve_if_unlogged(handle, &descriptor, fork, block + 1);
     // SAFETY: the server extends from a whole page in private memory.
     let page = unsafe { &*page.cast::<Page>() };
     manager
@@ -332,12 +352,10 @@ unsafe extern "C-unwind" fn zero_extend_fork(
     if descriptor.persistence == Persistence::Permanent {
         admission::wait_for_headroom(&manager).or_raise();
     }
+    let end_block = first_block + block_count as u32;
+    reserve_if_unlogged(handle, &descriptor, fork, end_block);
     manager
-        .zero_extend(
-            descriptor.relation,
-            Fork(fork as u8),
-            first_block + block_count as u32,
-        )
+        .zero_extend(descriptor.relation, Fork(fork as u8), end_block)
         .or_raise();
 }
 

@@ -18,7 +18,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{ffi, lifecycle, redo, standby, tablespace, unlogged, upgrade};
+use crate::{ffi, lifecycle, redo, required_wal, standby, tablespace, unlogged, upgrade};
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
@@ -124,10 +124,16 @@ impl<'a> DataDirectory<'a> {
         if self.state.is_restored {
             tablespace::check_new_locations(&self.wal)?;
         }
-        if self.has_only_stored_wal() {
-            // From here on, the directory must have its checkpoint record.
+        let replays_unstored_wal = self.control_file.state != DBState::DB_SHUTDOWNED
+            && self.wal.last_record_end > store_wal_end;
+        if self.has_only_stored_wal() || replays_unstored_wal {
+            // From here on, the directory must have its checkpoint record and the required WAL.
             wal_files::sync_segments()?;
         }
+        required_wal::write_position(match replays_unstored_wal {
+            true => self.wal.last_record_end,
+            false => 0,
+        })?;
 
         let (control, shipped_end) = self.plan_run(snapshot, store_wal_end);
         self.state.next_run_id = control.run_id;
@@ -201,6 +207,10 @@ impl<'a> DataDirectory<'a> {
             return Err(self.describe_short_wal(required_end));
         }
         self.check_checkpoint()?;
+        // After a shutdown, all files precede the checkpoint, which `pg_resetwal` may have moved.
+        if self.control_file.state != DBState::DB_SHUTDOWNED {
+            required_wal::check_wal_end(self.wal.end.max(store_wal_end))?;
+        }
         if let StoredControl::Current(control) = snapshot.control
             && control
                 .base_copy

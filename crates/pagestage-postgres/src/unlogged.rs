@@ -6,11 +6,14 @@
 //! replaced the files with copies of the init forks.
 //!
 //! A failed shutdown counts as a crash, and so does a start that fails after it has changed the
-//! control file. Either would empty the unlogged relations of all tablespaces.
+//! control file. Either would empty the unlogged relations of all tablespaces. While the server runs,
+//! the files therefore exist with length 0, and have the disk space of the copy allocated.
 
 use std::fs::File;
-use std::io::Write;
-use std::path::Path;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
@@ -20,16 +23,98 @@ use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
 use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::{ffi, node, relation, tablespace};
+use crate::{ffi, local_file, node, relation, tablespace};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A reservation doubles up to this size, and then grows by it. It divides a segment's size.
+const RESERVATION_STEP_BLOCKS: u32 = 128;
 
 /// `md` requires this alignment for direct I/O.
 #[repr(align(4096))]
 struct AlignedPage(Page);
 
-/// Waits for as long as a relation's files cannot be written, as on a full file system.
+/// Returns the files that hold `blocks` of a fork, each with its own range of those blocks. An empty
+/// range selects one file.
+fn list_files(
+    number: RelationNumber,
+    fork: Fork,
+    blocks: Range<u32>,
+) -> impl Iterator<Item = (PathBuf, Range<u32>)> {
+    const SEGMENT_BLOCKS: u32 = pg_sys::RELSEG_SIZE;
+    let locator = relation::get_locator(number);
+    let directory = relation::get_database_directory(locator.dbOid);
+    let suffix = ["", "_fsm", "_vm"][usize::from(fork.0)];
+    let name = format!("{}{suffix}", locator.relNumber.to_u32());
+    let segments = blocks.start / SEGMENT_BLOCKS..blocks.end.div_ceil(SEGMENT_BLOCKS).max(1);
+    segments.map(move |segment| {
+        let path = match segment {
+            0 => directory.join(&name),
+            _ => directory.join(format!("{name}.{segment}")),
+        };
+        let start = segment * SEGMENT_BLOCKS;
+        let end = blocks.end.min(start.saturating_add(SEGMENT_BLOCKS));
+        (path, blocks.start.max(start)..end)
+    })
+}
+
+fn count_reserved_blocks(block_count: u32) -> u32 {
+    match block_count {
+        0 => 0,
+        1..RESERVATION_STEP_BLOCKS => block_count.next_power_of_two(),
+        _ => (block_count.checked_next_multiple_of(RESERVATION_STEP_BLOCKS)).unwrap_or(u32::MAX),
+    }
+}
+
+/// Allocates the space that a shutdown needs for a fork that grows from `old_block_count`, or that
+/// is new, to `block_count`. A full file system thus fails the statement, as for a local relation.
+pub fn reserve_space(
+    number: RelationNumber,
+    fork: Fork,
+    old_block_count: Option<u32>,
+    block_count: u32,
+) -> Result<()> {
+    let (start, end) = (
+        old_block_count.map(count_reserved_blocks),
+        count_reserved_blocks(block_count),
+    );
+    if start.is_some_and(|start| start >= end) {
+        return Ok(());
+    }
+    for (path, blocks) in list_files(number, fork, start.unwrap_or(0)..end) {
+        local_file::open_file(&path, libc::O_WRONLY | libc::O_CREAT)
+            .and_then(|file| allocate_blocks(&file, blocks))
+            .with_path("reserve space in", &path)?;
+    }
+    Ok(())
+}
+
+/// Keeps the file's length, which the server's size functions would add to that of the relation.
+fn allocate_blocks(file: &File, blocks: Range<u32>) -> io::Result<()> {
+    let offset = i64::from(blocks.start % pg_sys::RELSEG_SIZE) * PAGE_SIZE as i64;
+    let length = (blocks.len() * PAGE_SIZE) as i64;
+    // SAFETY: the descriptor is open.
+    let allocate =
+        || unsafe { libc::fallocate(file.as_raw_fd(), libc::FALLOC_FL_KEEP_SIZE, offset, length) };
+    while length > 0 && allocate() < 0 {
+        let error = io::Error::last_os_error();
+        match error.raw_os_error() {
+            Some(libc::EINTR) => {}
+            Some(libc::EOPNOTSUPP) => break,
+            _ => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+fn list_forks(descriptor: &RelationDescriptor) -> impl Iterator<Item = (Fork, u32)> {
+    (Fork::ALL.into_iter().zip(descriptor.fork_sizes))
+        .filter_map(|(fork, block_count)| Some((fork, block_count?)))
+}
+
+/// Waits for as long as a relation's files cannot be written, as on a full file system that has
+/// not honored the reservation.
 pub fn save_relations() -> Result<()> {
     let manager = node::get_manager()?;
     let mut descriptors = tablespace::list_relations(Oid::INVALID)?;
@@ -73,8 +158,7 @@ fn save_or_discard_relation(
     }
     let locator = relation::get_locator(descriptor.relation.number);
     let directory = relation::get_database_directory(locator.dbOid);
-    let path = directory.join(locator.relNumber.to_u32().to_string());
-    let result = save_relation(manager, descriptor, &path);
+    let result = save_relation(manager, descriptor);
     if result.is_err() {
         // A stopped node has lost no page, so the shutdown must fail.
         manager.check_health()?;
@@ -92,34 +176,22 @@ fn save_or_discard_relation(
     Ok(Ok(()))
 }
 
-/// Writes the files whose names start with `main_path`. It does not use `md`, whose errors are
-/// fatal during a shutdown.
-fn save_relation(
-    manager: &StorageManager,
-    descriptor: &RelationDescriptor,
-    main_path: &Path,
-) -> Result<()> {
-    let mut page = [0; PAGE_SIZE];
-    let forks = Fork::ALL.into_iter().zip(["", "_fsm", "_vm"]);
-    for ((fork, suffix), block_count) in forks.zip(descriptor.fork_sizes) {
-        let Some(block_count) = block_count else {
-            continue;
-        };
-        for segment in 0..block_count.div_ceil(pg_sys::RELSEG_SIZE).max(1) {
-            let path = match segment {
-                0 => format!("{}{suffix}", main_path.display()),
-                _ => format!("{}{suffix}.{segment}", main_path.display()),
-            };
-            let mut file = File::create(&path).with_path("create", &path)?;
-            let blocks = segment * pg_sys::RELSEG_SIZE..block_count;
-            for block in blocks.take(pg_sys::RELSEG_SIZE as usize) {
-                manager.read(
-                    descriptor.relation,
-                    fork,
-                    BlockNumber(block),
-                    &mut [&mut page],
-                )?;
+/// It does not use `md`, whose errors are fatal during a shutdown.
+fn save_relation(manager: &StorageManager, descriptor: &RelationDescriptor) -> Result<()> {
+    let (relation, mut page) = (descriptor.relation, [0; PAGE_SIZE]);
+    for (fork, block_count) in list_forks(descriptor) {
+        for (path, blocks) in list_files(relation.number, fork, 0..block_count) {
+            // A truncation would release the reserved space.
+            let mut file = local_file::open_file(&path, libc::O_WRONLY | libc::O_CREAT)
+                .with_path("open", &path)?;
+            let length = (blocks.len() * PAGE_SIZE) as u64;
+            for block in blocks {
+                manager.read(relation, fork, BlockNumber(block), &mut [&mut page])?;
                 file.write_all(&page).with_path("write", &path)?;
+            }
+            // A start only warns if it cannot remove the previous copy.
+            if file.metadata().with_path("stat", &path)?.len() > length {
+                file.set_len(length).with_path("truncate", &path)?;
             }
             // Power loss after the shutdown must not leave a partial file that startup would trust.
             file.sync_all().with_path("fsync", &path)?;
@@ -145,12 +217,17 @@ pub fn load_relations() -> Result<()> {
     Ok(())
 }
 
-/// Loads the relations and removes their files. The control file must say "in production", so that
-/// a crash leads to recovery, which does not expect the files.
+/// Loads the relations and replaces their files by reservations. The control file must say "in
+/// production", so that a crash leads to recovery, which does not expect the files.
 pub fn restore_relations() -> Result<()> {
     load_relations()?;
+    let manager = node::get_manager()?;
     for number in list_relations()? {
+        let descriptor = manager.lookup_relation(number)?;
         remove_files(relation::open_handle(number));
+        (descriptor.iter().flat_map(list_forks))
+            .try_for_each(|(fork, block_count)| reserve_space(number, fork, None, block_count))
+            .or_warn("A shutdown waits until it can write the unlogged relation to that file.");
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use pagestage_shmem::{Event, shared_struct};
 use crate::admission::{HEADROOM_PAGE_COUNT, WRITE_HEADROOM_PAGE_COUNT};
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Node};
+use crate::required_wal::RequiredWal;
 use crate::wal_files::{self, WalFiles};
 
 /// A waiter whose batch is older than these waits for a later batch.
@@ -42,6 +43,7 @@ shared_struct! {
         shipped_end: AtomicU64,
         /// The end of the WAL that a wait has found in the store.
         stored_end: AtomicU64,
+        pub local_files: RequiredWal,
         has_work: Event,
         has_shipped: Event,
         recent_batches: [Batch; RECENT_BATCH_COUNT],

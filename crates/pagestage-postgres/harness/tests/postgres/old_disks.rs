@@ -103,6 +103,85 @@ fn lost_wal_directory_is_refused_and_a_restore_has_all_commits() -> Result<()> {
     testbed.check_consistency()
 }
 
+/// Runs `script` during a store outage, and kills the server. With `is_redone`, a start then
+/// replays that WAL, and is killed before it ships any. An older `pg_wal` must be refused, and the
+/// current one accepted.
+fn check_older_wal_disk(script: &str, is_redone: bool) -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off\nbgwriter_lru_maxpages = 0")?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "CREATE TABLE local (id int, name text) TABLESPACE pg_default; {};
+         CREATE TABLE small TABLESPACE pg_default AS SELECT 1 AS id;
+         CREATE TABLE empty_tail TABLESPACE pg_default AS SELECT 1 AS id; DELETE FROM empty_tail;
+         VACUUM (FREEZE, TRUNCATE false); CHECKPOINT;
+         SELECT pg_logical_emit_message(true, '', ''); SET synchronous_commit = local",
+        format_insert("local", 1, ITEM_COUNT)
+    ))?;
+    testbed.cluster.kill_all_nodes()?;
+    let current = testbed.server.get_data_directory().join("pg_wal");
+    let [older, unmounted] =
+        ["older", "unmounted"].map(|name| testbed.directory.get_path().join(name));
+    run_command(
+        std::process::Command::new("cp")
+            .arg("-a")
+            .args([&current, &older]),
+    )?;
+    session.run_script(script)?;
+    testbed.server.kill()?;
+    testbed.cluster.up()?;
+    if is_redone {
+        let shipper_pause = testbed.arm_point("postgres.wal.read", Action::Pause)?;
+        let pause = testbed.arm_point("postgres.checkpoint.buffers_written", Action::Pause)?;
+        testbed.server.spawn_postmaster()?;
+        pause.wait_for_hit(TIMEOUT)?;
+        shipper_pause.wait_for_hit(TIMEOUT)?;
+        testbed.server.kill()?;
+    }
+    fs::rename(&current, &unmounted)?;
+    fs::rename(&older, &current)?;
+    assert_fails_with(testbed.server.start(), "the local files depend on the WAL");
+    fs::remove_dir_all(&current)?;
+    fs::rename(&unmounted, &current)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn older_wal_disk_is_refused_after_a_page_write() -> Result<()> {
+    check_older_wal_disk("BEGIN; DELETE FROM local", false)
+}
+
+#[test]
+fn older_wal_disk_is_refused_after_a_drop() -> Result<()> {
+    check_older_wal_disk("DROP TABLE small", false)
+}
+
+#[test]
+fn older_wal_disk_is_refused_after_a_truncation() -> Result<()> {
+    check_older_wal_disk("VACUUM empty_tail", false)
+}
+
+#[test]
+fn older_wal_disk_is_refused_after_redo() -> Result<()> {
+    check_older_wal_disk("DELETE FROM small", true)
+}
+
+#[test]
+fn older_wal_disk_catches_up_if_the_store_has_the_wal() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_script("CREATE TABLE local TABLESPACE pg_default AS TABLE items; CHECKPOINT")?;
+    let copy = copy_server(&testbed, "copy")?;
+    session.run_statement("DELETE FROM local WHERE id > 10")?;
+    testbed.server.kill()?;
+    let directory = testbed.server.get_data_directory().join("pg_wal");
+    fs::remove_dir_all(&directory)?;
+    fs::rename(copy.get_data_directory().join("pg_wal"), directory)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("local")?, 10);
+    testbed.check_consistency()
+}
+
 #[test]
 fn local_commits_of_an_outage_survive_a_kill_in_each_step_of_the_start() -> Result<()> {
     let mut testbed = Testbed::start("synchronous_commit = local\nshared_buffers = 64MB")?;

@@ -1,5 +1,6 @@
 //! Unlogged tables survive a clean stop, whatever happens to other tables or to a start.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use pagestage_fault::Action;
@@ -110,13 +111,59 @@ fn get_file_path(testbed: &Testbed, session: &mut Session, table: &str) -> Resul
 }
 
 #[test]
+fn space_for_the_shutdown_is_reserved_until_the_drop() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+    session.run_script("CREATE INDEX stored_name ON stored (name); VACUUM stored")?;
+    let directory = get_file_path(&testbed, &mut session, "stored")?.with_file_name("");
+    let check_reservations = |testbed: &Testbed| -> Result<()> {
+        let mut session = testbed.connect()?;
+        for (name, fork, suffix) in [
+            ("stored", "main", ""),
+            ("stored", "fsm", "_fsm"),
+            ("stored_name", "main", ""),
+        ] {
+            let size: i64 =
+                session.query_value(&format!("SELECT pg_relation_size('{name}', '{fork}')"))?;
+            let path = get_file_path(testbed, &mut session, name)?;
+            let metadata = std::fs::metadata(format!("{}{suffix}", path.display()))?;
+            assert!(
+                size > 0 && metadata.blocks() * 512 >= size as u64,
+                "{name} {fork}"
+            );
+            assert_eq!(metadata.len(), 0);
+        }
+        Ok(())
+    };
+    check_reservations(&testbed)?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    check_reservations(&testbed)?;
+    check_unlogged_tables(&mut testbed.connect()?)?;
+
+    // The crash finds an index that has a reservation, and no init fork yet.
+    session = testbed.connect()?;
+    let pause = testbed.arm_point("postgres.create.created", Action::Pause)?;
+    let _build = BackgroundScript::start_in(session, "CREATE INDEX ON stored (id)")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    testbed.server.kill()?;
+    drop(pause);
+    testbed.server.start()?;
+    session = testbed.connect()?;
+    session.run_statement(&format_insert("stored", 1, ITEM_COUNT))?;
+    session.run_statement("VACUUM stored")?;
+    check_reservations(&testbed)?;
+    session.run_script("DROP TABLE stored; CHECKPOINT; CHECKPOINT")?;
+    assert_eq!(std::fs::read_dir(directory)?.count(), 0);
+    Ok(())
+}
+
+#[test]
 fn shutdown_waits_for_space_in_the_tablespace() -> Result<()> {
     let (mut testbed, mut session) = start_with_unlogged_tables("")?;
     // The first attempt gets ENOSPC, and removes the link.
-    std::os::unix::fs::symlink(
-        "/dev/full",
-        get_file_path(&testbed, &mut session, "stored")?,
-    )?;
+    let path = get_file_path(&testbed, &mut session, "stored")?;
+    std::fs::remove_file(&path)?;
+    std::os::unix::fs::symlink("/dev/full", path)?;
     testbed.server.stop()?;
     assert!(testbed.server.read_log().contains("No space left"));
     testbed.server.start()?;

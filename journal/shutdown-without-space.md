@@ -1,0 +1,19 @@
+# A shutdown waited for space, and its kill emptied all unlogged tables
+
+**Found by** an independent test by a model.
+
+**Symptom.** An unlogged table had outgrown the tablespace's directory. The shutdown waited, a service manager's timeout would kill it, and recovery emptied the unlogged tables of all tablespaces.
+
+**Cause.** The space for the shutdown's copy was first requested by the shutdown.
+
+**Fix.** Each extension of an unlogged relation first allocates the blocks in the file of its copy, with `FALLOC_FL_KEEP_SIZE`. A full file system fails that statement, as in
+PostgreSQL. The shutdown writes into those blocks, and the start allocates them again.
+
+Rejected: a copy in another directory, which does not help on a single file system; and keeping the staged files, because staging need not survive a reboot.
+
+**Tests.** `space_for_the_shutdown_is_reserved_until_the_drop`, and the scenario `full-tablespace-stalls-shutdown`.
+
+**Cost.** An unlogged relation occupies its size twice while the server runs. After a truncation by `VACUUM`, the reservation shrinks at the next start.
+
+**Limit.** ZFS reserves nothing, and a failed disk accepts no write. The shutdown then still waits, and a kill is a crash. No promise is broken: unlogged tables survive only a clean
+restart, and PostgreSQL's own shutdown checkpoint fails on such a write, with the same loss.
