@@ -201,6 +201,14 @@ fn run_round(
     })?
 }
 
+/// Removes " at character N", which PostgreSQL appends to an error in parse analysis.
+fn strip_character_position(line: &str) -> &str {
+    match line.rsplit_once(" at character ") {
+        Some((message, position)) if position.parse::<u32>().is_ok() => message,
+        _ => line,
+    }
+}
+
 /// Fails if any process, including a background one, logged an error that no fault explains.
 pub fn check_server_log(log: &str) -> Result<()> {
     let expected_errors = [
@@ -220,10 +228,10 @@ pub fn check_server_log(log: &str) -> Result<()> {
         // PostgreSQL logs this in a parallel worker that starts after its leader has failed.
         let is_orphaned_worker = has_node_stopped
             && line.ends_with("] ERROR:  could not map dynamic shared memory segment");
-        // The log of a promoted server begins with its time as a standby. The message ends with a
-        // character position if the statement was waiting for a lock in parse analysis.
+        // The log of a promoted server begins with its time as a standby.
         let is_recovery_conflict = is_standby
-            && line.contains("] ERROR:  canceling statement due to conflict with recovery");
+            && strip_character_position(line)
+                .ends_with("] ERROR:  canceling statement due to conflict with recovery");
         ensure!(
             !is_error
                 || is_recovery_conflict

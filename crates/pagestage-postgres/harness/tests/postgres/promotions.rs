@@ -5,6 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use pagestage_cluster::CertificateAuthority;
 use pagestage_fault::{Action, Rule};
+use pagestage_postgres_harness::kill_run::check_server_log;
 use pagestage_postgres_harness::{DATABASE, TIMEOUT, send_signal};
 use pagestage_transport::Role;
 
@@ -448,4 +449,26 @@ fn promotion_cancels_the_query_for_whose_lock_replay_already_waits() -> Result<(
     standby.promote()?;
     assert!(blocker.count_rows("items").is_err());
     Ok(())
+}
+
+#[test]
+fn log_check_permits_only_a_recovery_conflict_before_a_promotion() {
+    let start = "[1] LOG:  entering standby mode
+                 [2] LOG:  database system is ready to accept read-only connections\n";
+    let promotion = "[2] LOG:  database system is ready to accept connections\n";
+    let conflict = "[3] ERROR:  canceling statement due to conflict with recovery";
+    for suffix in ["", " at character 22"] {
+        check_server_log(&[start, conflict, suffix, "\n", promotion].concat()).unwrap();
+        check_server_log(&[start, promotion, conflict, suffix].concat()).unwrap_err();
+        check_server_log(&[conflict, suffix].concat()).unwrap_err();
+        let other = "[3] ERROR:  invalid page in block 1";
+        check_server_log(&[start, other, suffix].concat()).unwrap_err();
+    }
+    for suffix in [
+        ": invalid page",
+        " at character ",
+        " at character 22 of a page",
+    ] {
+        check_server_log(&[start, conflict, suffix].concat()).unwrap_err();
+    }
 }
