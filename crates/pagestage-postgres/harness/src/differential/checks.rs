@@ -198,10 +198,10 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
             // one that crashed for running, and a concurrent rebuild omits their TOAST values.
             let problems: Vec<String> = session.query_column(&format!(
                 "SELECT msg FROM verify_heapam('{name}', check_toast => true)
-                 WHERE NOT ({has_old_transaction} AND pg_is_in_recovery()
-                            AND msg ~ '^tuple is root of chain')
-                 AND NOT ({has_old_transaction} AND msg ~ '^toast value .* not found in toast table'
-                          AND NOT EXISTS (SELECT FROM {name} WHERE ctid = format('(%s,%s)', blkno, offnum)::tid))"
+                 WHERE NOT ({has_old_transaction}
+                            AND (msg ~ '^toast value .* not found in toast table'
+                                 OR pg_is_in_recovery() AND msg ~ '^tuple is root of chain')
+                            AND NOT EXISTS (SELECT FROM {name} WHERE ctid = format('(%s,%s)', blkno, offnum)::tid))"
             ))?;
             ensure!(problems.is_empty(), "amcheck: {name}: {problems:?}");
             continue;
@@ -253,20 +253,41 @@ fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<(
             )?;
             let query = format!("SELECT ctid::text FROM {table}");
             let distance = index_method::DISTANCE.replace("{number}", number);
-            let actual: Vec<String> =
-                session.query_with_index(index, &format!("{query} ORDER BY {distance}"))?;
+            let (actual, entry_count) =
+                query_and_count_entries(session, index, &format!("{query} ORDER BY {distance}"))?;
             let mut missing = BTreeSet::<String>::from_iter(session.query_without_index(&query)?);
             let row_count = missing.len();
             ensure!(
                 actual.iter().all(|tuple| missing.remove(tuple))
-                    && actual.len() >= row_count * min_percentage / 100,
-                "{index} returns {} rows, and misses {} of the {row_count} of {table}",
+                    && actual.len() >= row_count * min_percentage / 100
+                    && (entry_count > 0 || row_count == 0),
+                "{index} returns {} rows for {entry_count} entries, and misses {} of the {row_count} of {table}",
                 actual.len(),
                 missing.len()
             );
         }
     }
     Ok(())
+}
+
+/// Returns the rows of `query`, and the number of entries that its scan of `index` has returned. That
+/// includes the entries of dead rows, which can be all that an approximate scan finds.
+fn query_and_count_entries(
+    session: &mut Session,
+    index: &str,
+    query: &str,
+) -> Result<(Vec<String>, i64)> {
+    let count_query = format!(
+        "SELECT sum(pg_stat_get_xact_tuples_returned(oid))::bigint FROM pg_class
+         WHERE relname ~ '^{index}(_|$)'"
+    );
+    // A session resets these counters only between transactions.
+    session.run_statement("BEGIN")?;
+    let previous_count: i64 = session.query_value(&count_query)?;
+    let rows = session.query_with_index(index, query)?;
+    let entry_count = session.query_value::<i64>(&count_query)? - previous_count;
+    session.run_statement("COMMIT")?;
+    Ok((rows, entry_count))
 }
 
 /// Checks that the store holds the logged `relations` of its tablespace and no others (P2).

@@ -326,7 +326,7 @@ impl<'a, 'b> Generator<'a, 'b> {
         let Some(script) = self.expand_template(template)? else {
             return Ok(());
         };
-        if self.meets_stock_fault(&script)? || self.may_leave_unlogged_invalid_index(&script)? {
+        if self.meets_stock_fault(&script)? {
             return Ok(());
         }
         for sql in script.split(';') {
@@ -402,18 +402,6 @@ impl<'a, 'b> Generator<'a, 'b> {
             transaction.moved_tables.insert(table.clone());
         }
         Ok(!transaction.used_tables.insert(table) && has_spgist)
-    }
-
-    /// Such an index has no init fork, so it has no storage in the tablespace after a restart.
-    fn may_leave_unlogged_invalid_index(&mut self, script: &str) -> Result<bool> {
-        let Some(table) = (self.values.get("table")).filter(|_| script.contains("CONCURRENTLY"))
-        else {
-            return Ok(false);
-        };
-        let query = format!("SELECT relpersistence FROM pg_class WHERE oid = '{table}'::regclass");
-        let is_unlogged = self.runner.query_reference(&self.session, &query)? == ["u"];
-        let may_fail = script.contains("UNIQUE") || !self.transactions.is_empty();
-        Ok(is_unlogged && (may_fail || !self.list_prepared()?.is_empty()))
     }
 
     fn list_relations(&mut self, kind: char) -> Result<Vec<String>> {

@@ -32,6 +32,8 @@ pub type Outcome = Result<Vec<String>, StatementError>;
 pub struct StatementError {
     pub code: SqlState,
     pub message: String,
+    /// The names of the table, the column and the constraint.
+    pub object_names: [Option<String>; 3],
 }
 
 pub struct Instance {
@@ -229,6 +231,8 @@ impl Instance {
                 Err(StatementError {
                     code: error.code().clone(),
                     message: error.message().to_owned(),
+                    object_names: [error.table(), error.column(), error.constraint()]
+                        .map(|name| name.map(str::to_owned)),
                 })
             });
             outcome.ok_or(error)

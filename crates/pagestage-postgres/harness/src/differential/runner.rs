@@ -222,8 +222,11 @@ impl<'a> Runner<'a> {
         }
         let expected = (reference.run_statement(session, sql)).context("on the reference")?;
         // Messages contain OIDs and paths, which differ.
-        let [actual_summary, expected_summary] =
-            [&actual, &expected].map(|outcome| outcome.as_ref().map_err(|error| &error.code));
+        let [actual_summary, expected_summary] = [&actual, &expected].map(|outcome| {
+            outcome
+                .as_ref()
+                .map_err(|error| (&error.code, &error.object_names))
+        });
         ensure!(
             actual_summary == expected_summary,
             "the statement returns {actual:?}, but {expected:?} on the reference"
@@ -474,9 +477,8 @@ impl Servers {
     fn append_setting(&self, setting: &str) -> Result<()> {
         (self.list_extended_instances())
             .try_for_each(|instance| instance.server.append_settings(setting))?;
-        // With these, PostgreSQL can lose the pages of a new database, or crash in the redo of BRIN.
-        let setting = (setting.replace("wal_level = minimal", "wal_level = replica"))
-            .replace("full_page_writes = off", "full_page_writes = on");
+        // With this, PostgreSQL can lose the pages of a new database.
+        let setting = setting.replace("wal_level = minimal", "wal_level = replica");
         self.reference.server.append_settings(&setting)
     }
 

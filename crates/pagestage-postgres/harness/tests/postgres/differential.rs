@@ -108,3 +108,29 @@ fn standby_reuses_the_location_of_a_tablespace_that_left_orphaned_files() -> Res
           \verify-standby 0",
     )
 }
+
+#[test]
+fn redo_without_full_pages_passes_the_insertion_into_a_dropped_brin_index() -> Result<()> {
+    replay_script(
+        r"\set full_page_writes = off
+          0@postgres: CREATE TABLE table_1 AS SELECT generate_series(1, 1000) AS key
+          0@postgres: CREATE INDEX brin_1 ON table_1 USING brin (key) WITH (pages_per_range = 1)
+          0@postgres: CHECKPOINT
+          0@postgres: INSERT INTO table_1 SELECT generate_series(1, 1000)
+          0@postgres: SELECT brin_summarize_new_values('brin_1')
+          0@postgres: DROP INDEX brin_1
+          \crash",
+    )
+}
+
+#[test]
+fn invalid_unlogged_index_can_be_moved_after_a_crash() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE pagestage LOCATION '{tablespaces}/pagestage'
+          0@postgres: CREATE UNLOGGED TABLE table_1 AS SELECT 1 AS id FROM generate_series(1, 2)
+          0@postgres: CREATE UNIQUE INDEX CONCURRENTLY unique_2 ON table_1 (id) TABLESPACE pagestage
+          \crash
+          0@postgres: ALTER INDEX unique_2 SET TABLESPACE pg_default
+          \restart",
+    )
+}
