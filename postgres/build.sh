@@ -117,7 +117,7 @@ build_server() {
         ICU_CFLAGS=" " ICU_LIBS="-licui18n -licuuc -licudata" \
         LDFLAGS="-Wl,-rpath,$prefix/lib:$packages/lib,--disable-new-dtags" --disable-rpath
     make --silent -j"$(nproc)"
-    for module in . contrib/{amcheck,bloom,pg_buffercache,pg_prewarm,pg_visibility} src/test/regress; do
+    for module in . contrib/{amcheck,bloom,pg_buffercache,pg_prewarm,pg_surgery,pg_visibility} src/test/regress; do
         make --silent -j"$(nproc)" -C "$module" install
     done
     ln -s "$packages"/lib/{postgis*,vector}.so "$("$prefix/bin/pg_config" --pkglibdir)"

@@ -199,9 +199,13 @@ fn gin_page_reuse_cancels_only_snapshots_from_before_the_page_deletion() -> Resu
 }
 
 #[test]
-fn concurrent_detach_waits_only_for_transactions_that_have_used_the_parent() -> Result<()> {
+fn concurrent_detach_waits_for_the_same_transactions_as_on_the_primary() -> Result<()> {
     const DETACH: &str = "ALTER TABLE events DETACH PARTITION events_old";
-    for mode in ["CONCURRENTLY", "FINALIZE"] {
+    for (mode, has_used_parent) in [
+        ("CONCURRENTLY", true),
+        ("FINALIZE", true),
+        ("FINALIZE", false),
+    ] {
         let (testbed, mut primary, standby) = start_without_conflicts(
             "CREATE TABLE events (id int) PARTITION BY RANGE (id);
              CREATE TABLE events_old PARTITION OF events FOR VALUES FROM (0) TO (100)
@@ -211,9 +215,10 @@ fn concurrent_detach_waits_only_for_transactions_that_have_used_the_parent() -> 
         )?;
         let mut observer = standby.wait_for_replay(&mut primary)?;
         let (mut reader, mut unrelated) = (standby.connect()?, standby.connect()?);
-        unrelated.run_script(BEGIN_SNAPSHOT)?;
         reader.run_script(BEGIN_SNAPSHOT)?;
-        assert_eq!(reader.count_rows("events WHERE id >= 100")?, 100);
+        if has_used_parent {
+            assert_eq!(reader.count_rows("events WHERE id >= 100")?, 100);
+        }
         if mode == "FINALIZE" {
             let mut locker = testbed.connect()?;
             locker.run_script("BEGIN; LOCK ONLY events IN ACCESS SHARE MODE")?;
@@ -222,11 +227,15 @@ fn concurrent_detach_waits_only_for_transactions_that_have_used_the_parent() -> 
             assert_eq!(*error.code(), SqlState::LOCK_NOT_AVAILABLE);
             primary.run_statement("RESET lock_timeout")?;
             locker.run_statement("COMMIT")?;
+            primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+            standby.wait_for_replay(&mut primary)?;
         }
+        unrelated.run_script(BEGIN_SNAPSHOT)?;
         primary.run_statement(&format!("{DETACH} {mode}"))?;
         wait_until(
             &mut observer,
             "EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+             OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')
              OR EXISTS (SELECT FROM pg_class WHERE relname = 'events_old' AND NOT relispartition)",
         )?;
         assert_eq!(reader.count_rows("events")?, 200, "{mode}");
@@ -333,5 +342,111 @@ fn start_invalidates_a_logical_slot_only_if_its_catalog_rows_are_gone() -> Resul
         let source = "pg_replication_slots WHERE NOT conflicting";
         assert_eq!(session.count_rows(source)?, valid_count, "{script}");
     }
+    Ok(())
+}
+
+/// Waits until replay has passed the WAL of `primary`, or waits for a lock.
+fn wait_for_replay_or_lock(observer: &mut Session, primary: &mut Session) -> Result<()> {
+    let position: String =
+        primary.query_value("SELECT pg_logical_emit_message(true, '', '')::text")?;
+    let condition = format!(
+        "pg_last_wal_replay_lsn() >= '{position}' OR EXISTS (
+             SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event_type = 'Lock')"
+    );
+    wait_until(observer, &condition)
+}
+
+#[test]
+fn hnsw_search_finds_the_live_rows_during_the_replay_of_a_vacuum() -> Result<()> {
+    // On the standby, the search blocks at the first live element that follows a deleted one. It
+    // holds that element's buffer lock meanwhile, so each vector leaves no room for links in its page.
+    let (_testbed, mut primary, standby) = start_without_conflicts("CREATE EXTENSION vector")?;
+    primary.run_statement(
+        "CREATE FUNCTION compute_distance(query vector, element vector) RETURNS float8
+         LANGUAGE plpgsql AS $$BEGIN
+             IF pg_is_in_recovery() AND public.vector_norm(element) <= 180 THEN
+                 PERFORM set_config('test.has_seen_deleted', 'on', true);
+             ELSIF current_setting('test.has_seen_deleted', true) = 'on' THEN
+                 PERFORM pg_advisory_xact_lock_shared(1);
+             END IF;
+             RETURN public.vector_l2_squared_distance(query, element);
+         END$$",
+    )?;
+    let format_vector = |value| format!("({value} || array_fill(0, ARRAY[1999]))::vector(2000)");
+    primary.run_script(&format!(
+        "CREATE OPERATOR CLASS blocking_ops FOR TYPE vector USING hnsw AS
+         OPERATOR 1 <-> (vector, vector) FOR ORDER BY float_ops,
+         FUNCTION 1 compute_distance(vector, vector);
+         CREATE TABLE points WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off)
+         AS SELECT id, {} AS embedding FROM generate_series(1, 200) AS id;
+         CREATE INDEX ON points USING hnsw (embedding blocking_ops) WITH (m = 16, ef_construction = 32);
+         DELETE FROM points WHERE id <= 180",
+        format_vector("id")
+    ))?;
+    primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+    let mut locker = standby.wait_for_replay(&mut primary)?;
+    locker.run_statement("SELECT pg_advisory_lock(1)")?;
+    let mut session = standby.connect()?;
+    session
+        .run_script("SET enable_seqscan = off; SET enable_sort = off; SET hnsw.ef_search = 1000")?;
+    let query = format!(
+        "SELECT id FROM points ORDER BY embedding <-> {}",
+        format_vector("0")
+    );
+    let search = thread::spawn(move || session.query_column::<i32>(&query));
+    wait_until(
+        &mut locker,
+        "EXISTS (SELECT FROM pg_locks WHERE NOT granted)",
+    )?;
+    primary.run_statement("VACUUM (TRUNCATE off) points")?;
+    wait_for_replay_or_lock(&mut locker, &mut primary)?;
+    let waiter_count = locker.count_rows("pg_locks WHERE locktype = 'page' AND NOT granted")?;
+    drop(locker);
+    let ids = search.join().expect("the query does not panic")?;
+    assert!(!ids.is_empty() && ids.iter().all(|&id| id > 180), "{ids:?}");
+    assert_eq!(waiter_count, 1);
+    standby.wait_for_replay(&mut primary).map(drop)
+}
+
+#[test]
+fn ivfflat_scan_keeps_its_rows_during_the_replay_of_a_vacuum() -> Result<()> {
+    let (_testbed, mut primary, standby) = start_without_conflicts(
+        "CREATE EXTENSION vector;
+         CREATE TABLE points WITH (autovacuum_enabled = off)
+         AS SELECT id, ARRAY[id]::vector(1) AS embedding FROM generate_series(1, 2000) AS id;
+         CREATE INDEX ON points USING ivfflat (embedding) WITH (lists = 4);
+         DELETE FROM points WHERE id % 2 = 0 AND id > 500",
+    )?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    // The cursor pins only the first heap page, and has not yet read three of the lists.
+    session.run_script(
+        "SET enable_sort = off; SET ivfflat.iterative_scan = relaxed_order; BEGIN;
+         DECLARE nearest CURSOR FOR SELECT id FROM points ORDER BY embedding <-> '[0]'; MOVE nearest",
+    )?;
+    primary.run_script(
+        "VACUUM (TRUNCATE off) points;
+         INSERT INTO points SELECT id, ARRAY[id % 2000] FROM generate_series(2001, 3000) AS id",
+    )?;
+    standby.wait_for_replay(&mut primary)?;
+    let mut ids: Vec<i32> = session.query_column("FETCH ALL nearest")?;
+    ids.sort();
+    let expected = (2..=2000).filter(|id| id % 2 == 1 || *id <= 500);
+    assert_eq!(ids, Vec::from_iter(expected));
+    Ok(())
+}
+
+#[test]
+fn heap_surgery_waits_for_a_scan_of_the_page() -> Result<()> {
+    let (_testbed, mut primary, standby) = start_without_conflicts(
+        "CREATE EXTENSION pg_surgery; CREATE TABLE entries AS SELECT generate_series(1, 3) AS id",
+    )?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script("BEGIN; DECLARE scan CURSOR FOR TABLE entries; MOVE scan")?;
+    primary.run_statement("SELECT heap_force_kill('entries', ARRAY['(0,2)'::tid])")?;
+    wait_for_replay_or_lock(&mut standby.connect()?, &mut primary)?;
+    assert_eq!(session.query_text("FETCH ALL scan")?, ["2", "3", "2 rows"]);
+    session.run_statement("COMMIT")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_column::<i32>("TABLE entries")?, [1, 3]);
     Ok(())
 }
