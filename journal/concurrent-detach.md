@@ -8,10 +8,12 @@
 
 **Fix.** Patch 0097: the second phase and `FINALIZE` log an exclusive lock of the parent, in a subtransaction that aborts at once. Rejected: a snapshot conflict, which
 cancels the queries of other tables; and holding the lock until the commit, which blocks the standby's queries while the primary waits for the partition's lock.
+On the primary, `FINALIZE` also waits for older snapshots that have not used the parent. Patch 0122 logs a conflict with those that precede the first phase.
 
-**Test.** `concurrent_detach_waits_only_for_transactions_that_have_used_the_parent`.
+**Test.** `concurrent_detach_waits_for_the_same_transactions_as_on_the_primary`.
 
 **Cost.** Replay waits for the transactions that have used the parent, up to `max_standby_streaming_delay`, and new queries of the parent wait behind it.
+After `FINALIZE` it also waits for those snapshots of the database.
 
-**Limit.** A transaction that first uses the parent after that wait does not see the partition, even with an older snapshot. The same holds on the primary, except
-that `FINALIZE` waits for all older snapshots there.
+Without `FINALIZE`, a transaction that first uses the parent after the detach does not see the partition, even with an older snapshot. The primary
+gives the same answer, and no promise covers more.

@@ -23,6 +23,15 @@ Each fix was reverted by itself, by a temporary change to redo.
 | Redo repeats the drop of a database whose OID is reused | 5 of 38 | Missing relations, and an index without pages |
 | Redo recreates a dropped relation | 2 of 249 | The startup process crashes, with BRIN and `full_page_writes = off`. The check of the store was off; with it, 5 of 38 fail on leaked relations. |
 
+The snapshots of a standby were checked on a server without [the conflicts for omitted row versions and newer indexes](standby-snapshots-missed-rows.md), patches 70 and 71.
+Of the seeds 1 to 40, nine failed, all in an old snapshot. The planner hook was not reverted.
+
+| Seeds | Symptom |
+|---|---|
+| 4, 6, 11, 12, 30, 35 | A prepared statement returns other rows than at the start of the snapshot |
+| 18, 24 | A sequential scan does |
+| 23 | "missing chunk number 0 for toast value" |
+
 ## Results
 
 These runs had restores, standbys and the page cache. Each was on a later commit than the one before.
@@ -52,17 +61,19 @@ Kill runs with a standby passed 200 and 120 kills, and then 200 on the version b
 | A standby whose lease had expired fenced the primary, and then stopped | No primary | A promotion takes a lease first |
 | A standby took the orphaned files of a dropped tablespace for another server's | It stopped when the location was reused | It recognizes its own link |
 | A promotion cancels conflicting queries at once, and a waiting `pg_promote` holds a snapshot | The caller got an error for a promotion that succeeded | A plain call releases the lock by which replay finds it. [An audit](promise-audit.md#read-only-nodes-and-standbys) corrected that fix. |
-| An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Not fixed; documented and excluded |
+| An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Patch 85 |
 
 The first fix flushed the target's buffers instead of taking a restartpoint. The sync requests of files that an administrator had removed then
 outlived their directory, and the checkpointer panicked.
 
 ## Faults of the test
 
+[A review](reviewed-postgres-checks.md) has since narrowed or removed some of these exceptions.
+
 - An HNSW scan found none of the live rows when the coordinates formed two clusters, or when 2 rows were among 300 dead ones. The reference did the same
   without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
 - amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
-- The reference crashed once in the redo of BRIN with `full_page_writes = off`. It now always writes full pages.
+- The reference crashed once in the redo of BRIN with `full_page_writes = off`. That was [a fault of PostgreSQL](brin-redo-of-dropped-index.md).
 - Database commands inspect directories, whose orphaned files differed: the reference lacked a checkpoint, or a restore lacked the record that removes the source of a move.
 - A rebuild made the leftover of a failed `REINDEX CONCURRENTLY` valid, and the planner chose its original, on the reference too. The scan now accepts either, so one of such a pair has only amcheck, if it is a B-tree.
 - Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.
