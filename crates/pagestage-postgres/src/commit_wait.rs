@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use pagestage::StorageManager;
 use pagestage_proto::RelationNumber;
-use pgrx::pg_sys::{CommandTag, XactEvent};
+use pgrx::pg_sys::{CommandTag, LockTagType, XactEvent};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{service, transaction};
+use crate::{admission, service, transaction};
 
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,14 +46,18 @@ pub fn register_callback() {
     unsafe { pg_sys::RegisterXactCallback(Some(complete_statement), std::ptr::null_mut()) };
 }
 
+/// Returns the statement inside which the current commit runs, if it is not a statement's last one.
+fn get_active_command() -> Option<CommandTag::Type> {
+    // SAFETY: a portal exists while it is the active one.
+    unsafe { pg_sys::ActivePortal.as_ref() }.map(|portal| portal.commandTag)
+}
+
 /// Returns whether the current commit is inside an index statement, which will commit again before
 /// the client gets its result.
 fn is_intermediate_commit() -> bool {
-    // SAFETY: a portal exists while it is the active one.
-    let portal = unsafe { pg_sys::ActivePortal.as_ref() };
-    portal.is_some_and(|portal| {
+    get_active_command().is_some_and(|command| {
         matches!(
-            portal.commandTag,
+            command,
             CommandTag::CMDTAG_REINDEX
                 | CommandTag::CMDTAG_CREATE_INDEX
                 | CommandTag::CMDTAG_DROP_INDEX
@@ -70,9 +74,15 @@ pub fn flush_log(manager: &StorageManager) -> Result<()> {
     Ok(())
 }
 
-/// Runs the deferred flush.
+/// Runs the deferred flush, and ends the admission of a `DROP DATABASE`.
 #[pg_guard]
 unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument: *mut c_void) {
+    if matches!(
+        event,
+        XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_ABORT
+    ) {
+        admission::end_database_drop();
+    }
     match event {
         XactEvent::XACT_EVENT_COMMIT if !is_intermediate_commit() && IS_FLUSH_DEFERRED.take() => {
             transaction::finish_exposure(
@@ -199,11 +209,11 @@ fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
         resolve::drop_relations(dropped.iter().copied(), Phase::Running)?;
     }
     interrupt::repeat_wait(|is_repeated| {
-        // The statement that would free space may be waiting for this transaction's locks.
+        // The statement that would free space may be this one, or be waiting for its locks.
         if is_repeated
             && let Some(manager) = node::get_attached_manager()
             && manager.is_store_full()
-            && has_exclusive_lock_waiter()
+            && (get_active_command() == Some(CommandTag::CMDTAG_DROP_INDEX) || has_waiting_drop())
         {
             manager.request_log_admission();
         }
@@ -211,8 +221,9 @@ fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
     })
 }
 
-/// Returns whether a process waits for the lock that `DROP` and `TRUNCATE` take on a relation.
-fn has_exclusive_lock_waiter() -> bool {
+/// Returns whether a process waits for the lock that `DROP` and `TRUNCATE` take on a relation or
+/// another object, or for the end of this transaction, as `DROP INDEX CONCURRENTLY` does.
+fn has_waiting_drop() -> bool {
     // SAFETY: the processes and locks are in shared memory, which is never unmapped. Without the
     // lock manager's locks a value can be stale, and the caller repeats the check.
     unsafe {
@@ -220,11 +231,20 @@ fn has_exclusive_lock_waiter() -> bool {
         (0..(*header).allProcCount as usize).any(|index| {
             let process = (*header).allProcs.add(index);
             let lock = (&raw const (*process).waitLock).read_volatile();
-            !lock.is_null()
-                && (&raw const (*process).waitLockMode).read_volatile()
-                    == pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE
-                && (&raw const (*lock).tag.locktag_type).read_volatile()
-                    == pg_sys::LockTagType::LOCKTAG_RELATION as u8
+            if lock.is_null() {
+                return false;
+            }
+            let tag = (&raw const (*lock).tag).read_volatile();
+            let mode = (&raw const (*process).waitLockMode).read_volatile();
+            match tag.locktag_type.into() {
+                LockTagType::LOCKTAG_RELATION | LockTagType::LOCKTAG_OBJECT => {
+                    mode == pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE
+                }
+                LockTagType::LOCKTAG_VIRTUALTRANSACTION => {
+                    tag.locktag_field1 == pg_sys::MyProcNumber as u32
+                }
+                _ => false,
+            }
         })
     }
 }

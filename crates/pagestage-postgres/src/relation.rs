@@ -8,7 +8,7 @@ use pagestage_proto::{Fork, RelationId, RelationNumber};
 use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, Result};
-use crate::{node, participant, standby};
+use crate::{node, participant, standby, tablespace};
 
 /// Returns the database OID in the high 32 bits and the file number in the low 32 bits.
 ///
@@ -101,4 +101,22 @@ pub fn get_block_count(
         return Ok(manager.get_block_count(descriptor.relation, fork)?);
     }
     Ok(block_count)
+}
+
+/// Yields the dirty shared buffers of the store's tablespace. It takes no lock, so a tag can be
+/// stale or inconsistent.
+pub fn iterate_dirty_buffers() -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::BufferTag)> {
+    // SAFETY: the number of buffers is fixed at server start.
+    (0..unsafe { pg_sys::NBuffers }).filter_map(|index| {
+        // SAFETY: the index is valid.
+        let (tag, state) = unsafe {
+            let descriptor = &raw const (*pg_sys::BufferDescriptors.add(index as usize)).bufferdesc;
+            (
+                (&raw const (*descriptor).tag).read_volatile(),
+                (&raw const (*descriptor).state.value).read_volatile(),
+            )
+        };
+        (state & pg_sys::BM_DIRTY != 0 && tablespace::is_owned(tag.spcOid))
+            .then_some((index + 1, tag))
+    })
 }

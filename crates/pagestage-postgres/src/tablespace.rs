@@ -66,6 +66,11 @@ unsafe extern "C-unwind" fn handle_object_access(
         register_tablespace(object).or_raise();
     } else if access == ObjectAccessType::OAT_DROP && class == pg_sys::RelationRelationId {
         commit_wait::record_relation_drop(object);
+    } else if access == ObjectAccessType::OAT_DROP
+        && class == pg_sys::DatabaseRelationId
+        && !list_relations(object).or_raise().is_empty()
+    {
+        admission::begin_database_drop();
     }
 }
 

@@ -7,8 +7,8 @@ use pagestage_proto::{BlockNumber, FORK_COUNT, Fork, Lsn, RelationNumber};
 use pgrx::pg_sys;
 
 use crate::error::{Error, Result};
+use crate::relation;
 use crate::wal::Publication;
-use crate::{relation, tablespace};
 
 thread_local! {
     static REPLAYER: RefCell<Option<Replayer>> = const { RefCell::new(None) };
@@ -61,20 +61,9 @@ fn cancel_old_snapshots() {
 /// That version could replace a newer one in the store. A standby that started with the newer one
 /// has not replayed the changes between them, and would lose them.
 fn update_overlay_pages(node: &ReadOnlyNode) -> Result<()> {
-    // SAFETY: the number of buffers is fixed at server start.
-    for index in 0..unsafe { pg_sys::NBuffers } {
-        // SAFETY: the index is valid. After redo, a buffer gets another tag only once it has been
-        // written, so an inconsistent copy does no harm.
-        let (tag, state) = unsafe {
-            let descriptor = &raw const (*pg_sys::BufferDescriptors.add(index as usize)).bufferdesc;
-            (
-                (&raw const (*descriptor).tag).read_volatile(),
-                (&raw const (*descriptor).state.value).read_volatile(),
-            )
-        };
-        if state & pg_sys::BM_DIRTY == 0 || !tablespace::is_owned(tag.spcOid) {
-            continue;
-        }
+    // After redo, a buffer gets another tag only once it has been written, so an inconsistent tag
+    // does no harm.
+    for (buffer, tag) in relation::iterate_dirty_buffers() {
         let locator = pg_sys::RelFileLocator {
             spcOid: tag.spcOid,
             dbOid: tag.dbOid,
@@ -85,7 +74,6 @@ fn update_overlay_pages(node: &ReadOnlyNode) -> Result<()> {
         };
         let (fork, block) = (Fork(tag.forkNum as u8), BlockNumber(tag.blockNum));
         if node.has_overlay_page(descriptor.relation, fork, block)? {
-            let buffer = index + 1;
             // SAFETY: the first call pins the buffer if it still has the page.
             unsafe {
                 if pg_sys::ReadRecentBuffer(locator, tag.forkNum, tag.blockNum, buffer) {

@@ -317,6 +317,39 @@ fn full_store_accepts_a_commit_whose_lock_blocks_a_drop() -> Result<()> {
 }
 
 #[test]
+fn full_store_accepts_drops_that_first_commit_checkpoint_or_wait_for_an_object() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB\nautovacuum = off")?;
+    session.run_statement("CREATE DATABASE other TABLESPACE pagestage")?;
+    session.run_script(
+        "CREATE TABLE events (id int); CREATE INDEX events_id ON events (id);
+         CREATE SCHEMA maps; CREATE TABLE maps.places (id int); CHECKPOINT",
+    )?;
+    restart_store_without_space(&testbed)?;
+    session.run_statement("SET statement_timeout = '60s'")?;
+    for (blocked_statement, drop_statement) in [
+        (
+            "INSERT INTO events VALUES (1)",
+            "DROP INDEX CONCURRENTLY events_id",
+        ),
+        (
+            "CREATE VIEW maps.constant AS SELECT 1",
+            "DROP SCHEMA maps CASCADE",
+        ),
+        ("INSERT INTO events VALUES (2)", "DROP DATABASE other"),
+        // The admission has ended with that statement.
+        ("INSERT INTO events VALUES (3)", "DROP TABLE events"),
+    ] {
+        let writer = BackgroundScript::start(&testbed, blocked_statement)?;
+        wait_for_event(&mut session, &format!("pid = {}", writer.pid), "SyncRep")?;
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!writer.thread.is_finished(), "{blocked_statement}");
+        session.run_statement(drop_statement)?;
+        writer.join()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn full_store_accepts_a_drop_behind_more_wal_than_the_log_holds() -> Result<()> {
     let (testbed, mut session) = start_with_items(
         "shared_buffers = 128MB\nmax_wal_size = 1GB\nautovacuum = off\npagestage.log_capacity = 64kB",

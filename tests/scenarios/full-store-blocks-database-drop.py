@@ -1,0 +1,40 @@
+"""Usage: full-store-blocks-database-drop.py [--control]
+
+The store is below the default min_free_space, and more buffers are dirty than the node's log holds. DROP DATABASE must still
+complete. --control writes those buffers before the store is full. Requires root.
+"""
+
+import subprocess
+import time
+
+from history_harness import BackgroundCall, Server, Store, create_directory, require, run_script
+
+TIMEOUT_S = 30
+
+
+def run_test(root, is_control):
+    directory = create_directory(f"{create_directory(root + '/cluster')}/store-0")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3g,uid=65534,mode=700", "tmpfs", directory], check=True)
+    store = Store(root, 1, settings={"database.retention": "2s"})
+    settings = {"shared_buffers": "256MB", "autovacuum": "off", "bgwriter_lru_maxpages": "0"}
+    server = Server(store).initialize_primary(settings)
+    server.run_sql(
+        "SET default_tablespace = pagestage",
+        "CREATE TABLE events (payload text)",
+        "CREATE DATABASE other TABLESPACE pagestage",
+        "CHECKPOINT",
+        "INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 50000)",
+    )
+    if is_control:
+        server.run_sql("CHECKPOINT")
+    subprocess.run(["mount", "-o", "remount,size=500m", directory], check=True)
+    time.sleep(2)
+    writer = BackgroundCall(server.try_sql, "INSERT INTO events VALUES ('')")
+    require(not writer.wait_for_completion(2), f"the store has accepted a commit: {writer.result}")
+    drop = BackgroundCall(server.try_sql, "DROP DATABASE other")
+    is_complete = drop.wait_for_completion(TIMEOUT_S)
+    require(drop.result is None, f"DROP DATABASE: {drop.result}")
+    return not is_complete, f"DROP DATABASE completed within {TIMEOUT_S} s: {is_complete}"
+
+
+run_script(run_test)
