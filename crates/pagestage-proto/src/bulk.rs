@@ -62,8 +62,8 @@ pub enum Disposition {
     Reclaimable,
 }
 
-/// A request on the bulk channel. A database's writer may acquire credits, and put and list
-/// extents; only store nodes send the other requests, and put the extents of rewrites.
+/// A request on the bulk channel. A database's writer may acquire credits, and put, list and
+/// discard extents; only store nodes send the other requests, and put the extents of rewrites.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulkRequest {
     /// Asks for credit for build pages that go through the log. Answers
@@ -98,6 +98,9 @@ pub enum BulkRequest {
     /// logged holders. It deletes each once the holders confirm a full set of copies. Answers
     /// [`BulkResponse::Done`] at once.
     ReleaseExtents(BuildId, Vec<ExtentDescriptor>),
+    /// Deletes the extents of a running build with these sequence numbers. Its writer must never
+    /// have listed them in a manifest, and never do so. Answers [`BulkResponse::Done`].
+    DiscardExtents(BuildId, Vec<u32>),
 }
 
 /// A successful response on the bulk channel.

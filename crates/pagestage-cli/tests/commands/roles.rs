@@ -195,6 +195,8 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (BulkRequest::GetManifest(build), &[STORE]),
         (BulkRequest::TakeRetainedExtent(extent), &[STORE]),
         (BulkRequest::ReleaseExtents(build, Vec::new()), &[STORE]),
+        (BulkRequest::DiscardExtents(build, Vec::new()), &[WRITER]),
+        (BulkRequest::DiscardExtents(rewrite, Vec::new()), &[]),
     ];
     assert_all_variants(cases.iter().map(|(request, _)| request));
     check_permissions(&cluster, Channel::Bulk, &cases, BulkResult::err);

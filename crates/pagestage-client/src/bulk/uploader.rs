@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use pagestage_proto::bulk::BulkRequest;
 use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
 use pagestage_proto::{
     BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, StoreNodeId,
@@ -59,8 +60,10 @@ pub struct Uploader {
     selector: NodeSelector,
     codec_selector: CodecSelector,
     next_sequence: u32,
-    /// The latest extent of each block range.
-    extents: Mutex<BTreeMap<(Fork, BlockNumber), ExtentDescriptor>>,
+    /// The latest extent of each block range, or `None` between its deletion and its replacement.
+    extents: Mutex<BTreeMap<(Fork, BlockNumber), Option<ExtentDescriptor>>>,
+    /// Extents that have left `extents`, and that their holders still have.
+    discarded_extents: Vec<ExtentDescriptor>,
 }
 
 /// The extents that a pass has not started, or the error that ends it.
@@ -86,17 +89,45 @@ impl Uploader {
             codec_selector: CodecSelector::new(config),
             next_sequence: 0,
             extents: Mutex::default(),
+            discarded_extents: Vec::new(),
         }
     }
 
     /// Returns the latest extent of each uploaded range, in manifest order.
     pub fn get_extents(&self) -> Vec<ExtentDescriptor> {
-        self.extents.lock().values().cloned().collect()
+        self.extents.lock().values().flatten().cloned().collect()
     }
 
     /// Leaves the extents of `fork` that start at or after `first_block` out of the manifest.
     pub fn discard_extents_from(&mut self, fork: Fork, first_block: BlockNumber) {
-        (self.extents.get_mut()).retain(|key, _| key.0 != fork || key.1 < first_block);
+        let keys = (fork, first_block)..=(fork, BlockNumber(u32::MAX));
+        let removed = self.extents.get_mut().extract_if(keys, |_, _| true);
+        (self.discarded_extents).extend(removed.filter_map(|(_, extent)| extent));
+    }
+
+    /// Has the holders delete the discarded extents and those of `ranges`, which a later pass must
+    /// replace. No manifest may have been sent yet, because the store could still commit that one.
+    ///
+    /// A holder that does not answer keeps its copies until the build ends.
+    pub fn delete_obsolete_extents(&mut self, ranges: &[BlockRange]) {
+        let mut extents = std::mem::take(&mut self.discarded_extents);
+        for (fork, blocks) in split_ranges(ranges, self.config.extent_page_count) {
+            let key = (fork, BlockNumber(blocks.start));
+            extents.extend((self.extents.get_mut().get_mut(&key)).and_then(Option::take));
+        }
+        let members = self.selector.get_members();
+        let requests = Vec::from_iter(members.iter().filter_map(|member| {
+            let held_extents =
+                (extents.iter()).filter(|extent| extent.holders.contains(&member.id));
+            let sequences = Vec::from_iter(held_extents.map(|extent| extent.id.sequence));
+            (!sequences.is_empty())
+                .then_some((member, BulkRequest::DiscardExtents(self.build, sequences)))
+        }));
+        let requests = requests.iter().map(|(member, request)| (*member, request));
+        let results = self.pool.call_all(requests, RESPONSE_TIMEOUT);
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::debug!(build = %self.build, %error, "cannot delete obsolete extents");
+        }
     }
 
     /// Uploads `ranges`, and returns when every extent is durable. The new extents replace those
@@ -189,7 +220,8 @@ impl Uploader {
             let descriptor = header.to_descriptor(self.store_extent(header.id, extent)?);
             pagestage_fault::hit("upload.extent.stored");
             (self.codec_selector).record_extent(compression_time, start_time.elapsed());
-            let replaced = (self.extents.lock()).insert((fork, header.first_block), descriptor);
+            let replaced =
+                (self.extents.lock()).insert((fork, header.first_block), Some(descriptor));
             if replaced.is_none() {
                 self.control.add_published_bytes(page_bytes);
             }

@@ -155,6 +155,10 @@ impl Session<'_> {
                 }
                 BulkResponse::Done
             }
+            BulkRequest::DiscardExtents(build, sequences) => {
+                discard_extents(node, build, sequences)?;
+                BulkResponse::Done
+            }
             BulkRequest::GetDispositions(builds) => {
                 let get_disposition = |build| get_local_disposition(node, build);
                 BulkResponse::Dispositions(builds.into_iter().map(get_disposition).collect())
@@ -186,12 +190,7 @@ impl Session<'_> {
     fn receive_extent(&mut self, request: CreditRequest) -> Result<(), RequestError> {
         let node = self.node;
         check_not_draining(node)?;
-        if !matches!(
-            node.cluster.get_build_extents(request.build),
-            BuildExtents::Undecided
-        ) {
-            return Err(StoreError::BuildEnded(request.build).into());
-        }
+        check_undecided(node, request.build)?;
         let work = Work::Upload(request.build);
         let _credit = acquire_write_credit(node, work, request.byte_count, request.priority)?;
         let mut extent = node.buffers.take_buffer(request.byte_count)?;
@@ -299,15 +298,38 @@ fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError>
         // It is accepted only after a granted credit.
         BulkRequest::PutExtent { .. } | BulkRequest::PutRelayedExtent(_) => true,
         BulkRequest::ListExtents(build) => role.can_write(build.database) || role.can_replicate(),
+        BulkRequest::DiscardExtents(build, _) => {
+            role.can_write(build.database) && !build.generation.is_rewrite()
+        }
         _ => role.can_replicate(),
     };
     is_allowed
         .then_some(())
         .ok_or_else(|| StoreError::PermissionDenied {
             detail: format!(
-                "role {role} may upload and list only the extents of a database that it writes"
+                "role {role} may upload, list and discard only the extents of a database that it writes"
             ),
         })
+}
+
+fn check_undecided(node: &BulkNode, build: BuildId) -> Result<(), StoreError> {
+    match node.cluster.get_build_extents(build) {
+        BuildExtents::Undecided => Ok(()),
+        _ => Err(StoreError::BuildEnded(build)),
+    }
+}
+
+/// Deletes at the rate of an upload, because the extents' replacements may need the space (R6).
+fn discard_extents(node: &BulkNode, build: BuildId, sequences: Vec<u32>) -> Result<(), StoreError> {
+    check_undecided(node, build)?;
+    for sequence in sequences {
+        if let Some(extent) = node.storage.find_extent(ExtentId { build, sequence }) {
+            node.storage.remove_extent(extent.header().id);
+            (node.wait_for_credit(Work::Deletion, extent.get_stored_bytes()))
+                .map_err(|_| build_unavailable_error("the node is stopping"))?;
+        }
+    }
+    Ok(())
 }
 
 fn check_not_draining(node: &BulkNode) -> Result<(), StoreError> {

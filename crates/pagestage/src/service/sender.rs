@@ -176,6 +176,7 @@ impl<'a> PageSender<'a> {
         self.source.resize_fork(Fork::MAIN, Some(block_count));
         let mut uploader = self.take_uploader(node.config.upload.extent_page_count)?;
         let pages = UnsentPages::from_main_fork(ranges);
+        uploader.delete_obsolete_extents(&pages.0);
         let result = self.upload_pages(&mut uploader, &pages);
         self.early_uploader = Some(uploader);
         match result {
@@ -243,6 +244,7 @@ impl<'a> PageSender<'a> {
             unsent.0.extend(UnsentPages::from_main_fork(remaining).0);
         }
         let mut uploader = self.take_uploader(extent_page_count as u32)?;
+        uploader.delete_obsolete_extents(&unsent.0);
         let mut retry_count = 0;
         let (mut holder_timeout, mut first_refusal_time) = (INITIAL_HOLDER_TIMEOUT, None);
         loop {

@@ -92,6 +92,35 @@ fn truncation_discards_uploaded_extents() {
 }
 
 #[test]
+fn replaced_and_truncated_extents_leave_room_for_the_rest_of_the_build() {
+    const PAGE_COUNT: u32 = 512;
+    for kept_count in [PAGE_COUNT, 0] {
+        // The store has room for one and a half times the build.
+        let cluster = TestCluster::start_with_config(3, |config| {
+            config.bulk.quota = Some(convert_to_size(u64::from(PAGE_COUNT) * 3 / 2));
+        });
+        let node = TestNode::start_with_cluster(cluster, |config| {
+            config.publish.mode = PublishMode::Overlapped;
+            config.upload.codec = pagestage_proto::extent_format::Codec::None;
+            config.upload.store_full_timeout = Duration::from_secs(10);
+        });
+        let build = node.stage_build(NUMBER, PAGE_COUNT);
+        let relation = build.relation();
+        wait_for_early_pages(&node, PAGE_COUNT.into());
+        node.manager.truncate(relation, MAIN, kept_count).unwrap();
+        node.manager
+            .zero_extend(relation, MAIN, PAGE_COUNT)
+            .unwrap();
+        write_pages(&node.manager, relation, 0..PAGE_COUNT, 2).unwrap();
+        build.finish(|_| Ok(())).unwrap();
+        assert_eq!(
+            node.read_published(NUMBER, MAIN),
+            Some(vec![2; PAGE_COUNT as usize])
+        );
+    }
+}
+
+#[test]
 fn abort_after_an_early_upload_leaves_nothing() {
     let node = start_node();
     let build = stage_uploaded_build(&node);
