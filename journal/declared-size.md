@@ -15,4 +15,5 @@
 **Cost.** With several file systems, a build reserves up to four segments more than its share on each. Taking a surplus back holds the
 build's fence exclusive, like a truncation. The default region grows by 2 MB.
 
-**Remaining.** Where `fallocate` reserves nothing, the cache counts granted blocks as free until they are written, and shrinks as that happens.
+**Remaining.** Where `fallocate` reserves nothing, the cache counts granted blocks as free until they are written, and shrinks as that happens. That breaks no
+promise: on those file systems the manual excludes a reservation against other users of the disk, and a build that finds it full aborts with `StagingFull`.

@@ -16,5 +16,6 @@ the store would lose a table whose drop it has no commit record of. The commit's
 
 **Cost.** Admitted pages can take three eighths of `min_free_space` instead of a quarter. No message or format changes.
 
-**Remaining.** These drops wait once the second budget is spent. A follower whose disk has filled completely still cannot reach a drop:
-it would have to skip to a snapshot, and free its old images before that snapshot is durable.
+**Remaining.** These drops wait once the second budget is spent, as the manual states: admission without a bound would fill the disk that
+has to log the drop. [Other statements](full-store-blocks-other-drops.md), [a change of leader](admission-budgets-reset.md) and
+[a full follower](full-follower-cannot-reach-drop.md) have their own entries.

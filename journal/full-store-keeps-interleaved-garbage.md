@@ -11,4 +11,5 @@ Holes alone were rejected: compressed pages of several relations share disk bloc
 
 **Cost.** A full node copies up to seven bytes for each one that it frees.
 
-**Remaining.** In a file that is under an eighth garbage, a dead image that shares all its blocks with live ones stays.
+**Remaining.** In a file that is under an eighth garbage, a dead image that shares all its blocks with live ones stays. That breaks no
+promise: no read returns it, it takes less than an eighth of the file, and later drops add to it until the file is compacted.

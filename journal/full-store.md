@@ -17,7 +17,7 @@ Only the last was built.
 | Accept any append that contains a drop | The backlog is up to 32 MiB and an append 4 MiB. Routine drops of small relations would use up the margin. |
 | The writer describes its backlog, and the leader admits it within a budget | Chosen. The drops must free at least as many pages as precede them. |
 
-The budget is a quarter of the margin, because each page is written twice and a change of leader can
+The budget is a quarter of the margin, because each page is written twice and a restart can
 grant it again. The first version let a drop use bulk log capacity whenever foreground capacity was
 exhausted. An existing test showed that a drop then no longer waits during an outage, so this now
 applies only while the store is full.
@@ -33,4 +33,4 @@ were reasoned about, and none was built.
 | The follower deletes its replica and takes a snapshot | A node would destroy a copy of acknowledged data on `ENOSPC`, which another program can cause, and would repeat that forever if the live data does not fit. |
 | Move its replicas to other members | On a store that is filling evenly, this fills the next disk. |
 
-It therefore waits, continues by itself once it has space, and `cluster status` names it.
+It now [frees dropped relations on its leader's evidence](full-follower-cannot-reach-drop.md) instead.

@@ -1,4 +1,7 @@
-"""One follower fills completely, and cannot apply the drop that would free its disk. --control gives it a large disk."""
+"""One follower fills completely, and must catch up once a drop has expired. --control gives it a large disk.
+
+Its disk has room for the live data and the Raft log, about 115 MiB, and for min_free_space.
+"""
 
 from disks_harness import *
 
@@ -6,7 +9,7 @@ INSERT = "CREATE TABLE large AS SELECT payload FROM generate_series(1, 100), ran
 
 
 def run_follower(testbed):
-    volume = testbed.create_volume("small", "tmpfs", 1000 if IS_CONTROL else 140)
+    volume = testbed.create_volume("small", "tmpfs", 1000 if IS_CONTROL else 200)
     directories = [f"{testbed.root}/store-0", f"{testbed.root}/store-1", volume.path + "/data"]
     store = testbed.create_store(
         settings=SMALL_STORE | {"database.retention": "15s"}, data_directories=directories
@@ -16,6 +19,7 @@ def run_follower(testbed):
     # A fix may also make the writer wait before the follower is full.
     result = server.try_sql(INSERT, "CHECKPOINT", timeout_s=40)
     log_step("load:", result or "succeeded", f"free space of the follower: {volume.get_free_mib():.1f} MiB")
+    require(IS_CONTROL or wait_until(lambda: volume.get_free_mib() < 1, 30, 0.1), "the follower's disk is not full")
     server.try_sql(
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'"
     )

@@ -8,6 +8,7 @@ use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, PageImage, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 use rand::seq::SliceRandom;
+use serde::de::DeserializeOwned;
 
 use crate::NodeError;
 use crate::consensus::{Context, Group, PeerRequest};
@@ -25,9 +26,19 @@ fn fetch_images(
     database: DatabaseId,
     keys: &[ImageKey],
 ) -> Result<Answer, TransportError> {
+    let keys = keys.to_vec();
+    call_peer(context, peer, &PeerRequest::ReadImages { database, keys })
+}
+
+/// Sends `request` on a new connection, and returns its answer.
+pub(crate) fn call_peer<T: DeserializeOwned>(
+    context: &Context,
+    peer: StoreNodeId,
+    request: &PeerRequest,
+) -> Result<T, TransportError> {
     let mut connection = context.network.connect(peer)?;
-    let (keys, deadline) = (keys.to_vec(), Instant::now() + REQUEST_TIMEOUT);
-    connection.send(&PeerRequest::ReadImages { database, keys }, deadline)?;
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    connection.send(request, deadline)?;
     connection.receive(deadline)
 }
 

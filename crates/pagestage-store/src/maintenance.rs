@@ -10,11 +10,11 @@ use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 
 use crate::NodeError;
-use crate::consensus::{LeaderReport, NodeReport, PeerMessage};
+use crate::consensus::{LeaderReport, NodeReport, PeerMessage, PeerRequest};
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
-use crate::image_repair::repair_images;
+use crate::image_repair::{call_peer, repair_images};
 use crate::metadata::MetadataCommand;
 use crate::rewriter::run_rewriter;
 use crate::service::{REQUEST_TIMEOUT, Service};
@@ -145,6 +145,7 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
             .available_bytes)
             .saturating_sub(groups.config.replication.min_free_space.as_u64()),
         replica_bytes: groups.replica_bytes.lock().clone(),
+        admissions: service.backlogs.get_admissions(),
         is_drained: service.is_drained(),
         led_groups: groups
             .list_groups()
@@ -351,4 +352,31 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
         let _ = replica.group.submit_maintenance_command(command);
     }
     repair_images(groups, replica);
+    if groups.context.is_low_on_space() {
+        fetch_retained_relations(groups, replica);
+    }
+}
+
+/// Lets a follower that lags for lack of space free the relations that its leader has released.
+fn fetch_retained_relations(groups: &Groups, replica: &DatabaseReplica) {
+    let terms = groups.liveness.collect_values(|report| {
+        let mut led_groups = report.led_groups.iter();
+        led_groups.find_map(|leader| (leader.group == replica.group.id).then_some(leader.term))
+    });
+    let Some((leader, Some(_))) = (terms.into_iter().max_by_key(|(_, term)| *term))
+        .filter(|(node, _)| *node != groups.config.node_id)
+    else {
+        return;
+    };
+    let request = PeerRequest::ListRetainedRelations {
+        database: replica.id,
+        applied_index: replica.database.get_applied_index(),
+    };
+    match call_peer(&groups.context, leader, &request) {
+        Ok(Some(retained)) => replica.database.request_early_reclamation(retained),
+        Ok(None) => {}
+        Err(error) => {
+            tracing::debug!(database = %replica.id, %leader, %error, "cannot list the retained relations")
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Messages of the peer channel.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use super::recovery::INITIAL_POSITION;
 use super::storage::{Configuration, LogPosition};
 use super::witness::WitnessMessage;
 use crate::database::ImageKey;
+use crate::service::Admission;
 
 /// The `sender_incarnation` of a node that has no replica of the group.
 pub(super) const NO_INCARNATION: u64 = 0;
@@ -37,6 +39,12 @@ pub(crate) enum PeerRequest {
     },
     /// Answered with an empty message. Only further echo requests follow.
     Echo,
+    /// Answered with optional [`crate::database::RetainedRelations`]. There are none unless the
+    /// replica has applied more than `applied_index`.
+    ListRetainedRelations {
+        database: DatabaseId,
+        applied_index: u64,
+    },
 }
 
 /// A one-way message. It may be lost, delayed or reordered.
@@ -110,6 +118,8 @@ pub(crate) struct NodeReport {
     pub(crate) spare_bytes: u64,
     /// The size of each replica of a database.
     pub(crate) replica_bytes: Vec<(DatabaseId, u64)>,
+    /// What the sender's databases have spent of the budgets of a full store.
+    pub(crate) admissions: HashMap<DatabaseId, Admission>,
     pub(crate) is_drained: bool,
     pub(crate) led_groups: Vec<LeaderReport>,
     /// The peers whose reports the sender does not receive.

@@ -255,6 +255,7 @@ mod tests {
             address: Some("x".repeat(byte_count)),
             log_write_latency: Duration::ZERO,
             is_low_on_space: false,
+            admissions: Default::default(),
             is_drained: false,
             led_groups: Vec::new(),
             silent_peers: Vec::new(),

@@ -22,6 +22,7 @@ use super::witness::Shutdown;
 use super::{Context, ELECTION_TICKS, Group, HEARTBEAT_TICKS, to_node_id, to_raft_id};
 use crate::NodeError;
 use crate::database::CommandResult;
+use crate::disk::measure_free_bytes;
 
 /// Unacknowledged appends per follower. Further entries wait and then share a message.
 pub(super) const MAX_INFLIGHT_MESSAGES: usize = 32;
@@ -270,7 +271,7 @@ impl Replica {
                 MessageType::MsgRequestPreVoteResponse => {
                     message.reject || message.term > self.node.raft.term
                 }
-                MessageType::MsgAppend => !self.is_overloaded(),
+                MessageType::MsgAppend => !self.is_overloaded() && !self.is_saving_space(),
                 _ => true,
             };
         let match_index = self.get_match_index(sender);
@@ -280,6 +281,19 @@ impl Replica {
         if let Some(previous_index) = match_index {
             self.observe_acknowledgement(sender, previous_index);
         }
+    }
+
+    /// Returns whether a follower must drop appends, so that its log does not take all the space that
+    /// an early reclamation has freed. It would lack the space for the checkpoint that frees the log.
+    fn is_saving_space(&self) -> bool {
+        let directory = &self.context.directory;
+        self.id != GroupId::Metadata
+            && directory.get_shared_space().has_recent_early_reclamation()
+            && measure_free_bytes(&directory.data_volume.path).is_ok_and(|free_bytes| {
+                // An entry can still take space in the log and in an image file.
+                free_bytes.saturating_sub(2 * self.count_unapplied_bytes())
+                    < self.context.config.disk_reserve.as_u64()
+            })
     }
 
     /// Returns whether a follower must drop appends to bound its memory. A backlog that only waits

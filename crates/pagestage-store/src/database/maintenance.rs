@@ -138,6 +138,8 @@ struct Maintainer {
     /// Whether the disk has been low on space ever since it was full. Reclamation that stopped at
     /// the limit would let the next writes fill it again.
     was_disk_full: bool,
+    /// The applied index and the number of released relations at the last early reclamation.
+    early_reclaimed_position: (u64, usize),
     scrub_cursor: Option<ScrubCursor>,
     scrub_end_time: Instant,
     /// [`Storage::unlisted_image_count`] at the start of the running scrub.
@@ -159,6 +161,7 @@ impl Maintainer {
             reclaimed_appended_bytes: 0,
             can_defer: false,
             was_disk_full: false,
+            early_reclaimed_position: (0, 0),
             scrub_cursor: None,
             scrub_end_time: now,
             scrubbed_report_count: 0,
@@ -183,6 +186,8 @@ impl Maintainer {
         let needs_space = self.is_low_on_space();
         self.was_disk_full = needs_space && (self.was_disk_full || self.is_disk_full());
         (self.storage).discard_received_images(&mut self.storage.appender.lock(), needs_space);
+        self.reclaim_released_relations()
+            .unwrap_or_else(log_failure);
         match self.free_unused_space() {
             // A failed truncation must not prevent reclamation.
             Err(Interruption::Storage(error)) => log_failure(error),
@@ -203,6 +208,24 @@ impl Maintainer {
         }
         self.continue_scrub()?;
         Ok(self.flush_if_due()?)
+    }
+
+    /// Frees the relations that the leader has released, because a full disk can keep this replica
+    /// from applying their drops (R5).
+    fn reclaim_released_relations(&mut self) -> StorageResult<()> {
+        let Some(retained) = self.storage.retained_relations.lock().take() else {
+            return Ok(());
+        };
+        let released_ids = retained.list_released_relations(&self.storage.get_version().state);
+        let position = (retained.lagging_index, released_ids.len());
+        if !released_ids.is_empty() && position != self.early_reclaimed_position {
+            *self.storage.space.early_reclamation_time.write() = Some(Instant::now());
+            self.storage.punch_garbage(Some(&retained))?;
+            // Only a checkpoint lets the Raft log shrink.
+            (self.storage.is_checkpoint_requested).store(true, Ordering::Relaxed);
+            self.early_reclaimed_position = position;
+        }
+        Ok(())
     }
 
     fn measure_free_bytes(&self) -> u64 {
@@ -306,14 +329,14 @@ impl Maintainer {
         self.reclaimed_appended_bytes = self.storage.get_appended_bytes();
         match &result {
             Err(Interruption::NoSpaceForCopies) => {
-                self.storage.punch_garbage()?;
+                self.storage.punch_garbage(None)?;
                 return Ok(true);
             }
             Err(Interruption::Storage(error)) if error.is_disk_full() => {
-                self.storage.punch_garbage()?;
+                self.storage.punch_garbage(None)?;
             }
             Ok(true) if self.is_disk_full() => {
-                self.storage.punch_garbage()?;
+                self.storage.punch_garbage(None)?;
             }
             _ => {}
         }

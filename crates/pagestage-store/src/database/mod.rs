@@ -57,6 +57,7 @@ pub use self::error::StorageError;
 use self::horizon::HorizonTracker;
 use self::maintenance::MaintenanceThread;
 pub use self::reader_leases::ReaderLeaseCommand;
+pub use self::reclaim::RetainedRelations;
 pub use self::repair::ImageKey;
 pub use self::rewrite::RewriteTarget;
 pub use self::rewrite_plan::RewritePlan;
@@ -176,6 +177,24 @@ impl Database {
     /// the maintenance thread.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
         maintenance::reclaim_space(&self.storage)
+    }
+
+    /// Returns the relations whose images are still needed, for a replica that is at
+    /// `applied_index`. Returns `None` unless this replica has applied more.
+    pub fn list_retained_relations(&self, applied_index: u64) -> Option<RetainedRelations> {
+        let state = &self.storage.get_version().state;
+        (state.applied_index > applied_index).then(|| RetainedRelations {
+            lagging_index: applied_index,
+            ids: (state.iter_page_indexes().map(|(id, _)| id))
+                .filter(|id| !state.relations.contains_key(id) || state.get_relation(*id).is_some())
+                .collect(),
+        })
+    }
+
+    /// Has the maintenance thread free the images of all other relations, unless this replica has
+    /// applied an entry since it asked for `retained` (R5).
+    pub fn request_early_reclamation(&self, retained: RetainedRelations) {
+        *self.storage.retained_relations.lock() = Some(retained);
     }
 
     /// Fails once an fsync has failed.

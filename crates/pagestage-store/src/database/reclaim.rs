@@ -7,16 +7,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pagestage_proto::RelationId;
+use serde::{Deserialize, Serialize};
 
 use super::compaction_policy::{FileUsage, Urgency, select_files};
 use super::error::StorageResult;
 use super::images::{DiskBlockSet, FileId, ImageFile};
 use super::page_index::PageEntry;
-use super::state::split_into_batches;
+use super::state::{State, split_into_batches};
 use super::storage::{Storage, Version};
 
 /// Catalog entries that one update removes.
 const PRUNE_BATCH_SIZE: usize = 64;
+
+/// The open builds and unexpired relations of a replica that has applied more than `lagging_index`.
+/// A committed entry has released every other one that existed at that index.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RetainedRelations {
+    pub(super) lagging_index: u64,
+    pub(super) ids: BTreeSet<RelationId>,
+}
+
+impl RetainedRelations {
+    /// Returns the released relations of `state`. It has none unless it is at `lagging_index`: a
+    /// later state can have relations that are newer than `ids`.
+    pub(super) fn list_released_relations(&self, state: &State) -> BTreeSet<RelationId> {
+        (state.iter_page_indexes().map(|(id, _)| id))
+            .filter(|id| state.applied_index == self.lagging_index && !self.ids.contains(id))
+            .collect()
+    }
+}
 
 /// A catalog entry that pruning removes.
 enum Removal<ImageKey, ChangeKey> {
@@ -151,7 +170,9 @@ impl Storage {
     /// The last checkpoint or an open view may still reference them. Those images then fail their
     /// hash like any damaged one, and only until the replica applies the committed entries that
     /// released them. Copied images stay: no log entry would release them after a crash.
-    pub fn punch_garbage(&self) -> StorageResult<()> {
+    ///
+    /// With `retained`, the same holds for relations whose release this replica has not applied.
+    pub fn punch_garbage(&self, retained: Option<&RetainedRelations>) -> StorageResult<()> {
         // Without the lock, a file could have images that only the next version references.
         let appender = self.appender.lock();
         let version = self.get_version();
@@ -162,7 +183,11 @@ impl Storage {
             used_blocks.insert(file.id, (blocks, file.get_size_bytes()));
         }
         drop(appender);
-        for image in version.state.iter_stored_images() {
+        let released_ids = retained.map_or_else(BTreeSet::new, |retained| {
+            retained.list_released_relations(&version.state)
+        });
+        let entries = version.state.iter_stored_entries();
+        for (_, (_, image)) in entries.filter(|(id, _)| !released_ids.contains(id)) {
             (used_blocks.entry(image.file)).and_modify(|(blocks, _)| blocks.insert_image(&image));
         }
         for (id, (blocks, file_bytes)) in used_blocks {

@@ -1,15 +1,20 @@
 //! The free disk space that all replicas of a node share (R5).
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pagestage_scheduler::{PacingConfig, Scheduler};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 /// The copies of all running compactions take at most the free space divided by this.
 const NODE_DIVISOR: u64 = 4;
 
 /// One compaction takes at most the unreserved part of that space divided by this.
 const ROUND_DIVISOR: u64 = 4;
+
+/// How long an early reclamation counts as recent. It spans several checkpoints, purges of the Raft
+/// log and further reclamations, each of which runs once per second.
+const EARLY_RECLAMATION_PERIOD: Duration = Duration::from_secs(5);
 
 /// Keeps the compactions of a node from filling its disk: each frees nothing until it has copied
 /// all its images.
@@ -18,6 +23,8 @@ pub struct SharedSpace {
     /// With at most this much free space, a replica keeps no space for later reuse or compaction.
     pub(super) low_space_bytes: u64,
     reserved_bytes: Mutex<u64>,
+    /// When a lagging replica last freed relations that its leader has released.
+    pub(super) early_reclamation_time: RwLock<Option<Instant>>,
     /// Admits all background work of the node (R6).
     pub(crate) scheduler: Arc<Scheduler>,
 }
@@ -36,6 +43,11 @@ impl SharedSpace {
             scheduler: Arc::new(Scheduler::new(pacing)),
             ..Self::default()
         }
+    }
+
+    pub(crate) fn has_recent_early_reclamation(&self) -> bool {
+        (self.early_reclamation_time.read())
+            .is_some_and(|time| time.elapsed() < EARLY_RECLAMATION_PERIOD)
     }
 
     /// Returns whether `copy_bytes` can be reserved once no other compaction is running.

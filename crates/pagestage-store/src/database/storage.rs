@@ -18,6 +18,7 @@ use super::checkpoint::CheckpointHistory;
 use super::config::DatabaseConfig;
 use super::error::{StorageError, StorageResult};
 use super::images::{FileId, ImageBatch, ImageFile};
+use super::reclaim::RetainedRelations;
 use super::repair::ImageKey;
 use super::shared_space::SharedSpace;
 use super::snapshot::ReceivedImages;
@@ -72,6 +73,8 @@ pub(super) struct Storage {
     pub corrupt_images: Mutex<BTreeSet<ImageKey>>,
     /// Reports for which `corrupt_images` had no room, and that no complete scrub has followed.
     pub unlisted_image_count: AtomicU64,
+    /// The leader's last answer, until the maintenance thread takes it.
+    pub retained_relations: Mutex<Option<RetainedRelations>>,
     /// The applied index of the newest checkpoint.
     pub durable_index: AtomicU64,
     /// The value of `appended_bytes` when the last image sync started.
@@ -108,6 +111,7 @@ impl Storage {
             }),
             corrupt_images: Mutex::default(),
             unlisted_image_count: AtomicU64::default(),
+            retained_relations: Mutex::default(),
             durable_index: version.state.applied_index.into(),
             synced_bytes: AtomicU64::default(),
             is_checkpoint_requested: AtomicBool::default(),

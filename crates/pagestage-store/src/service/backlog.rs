@@ -6,12 +6,15 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
+use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
     AppendRequest, Backlog, DatabaseId, Epoch, Lsn, PAGE_SIZE, ReadPoint, StoreError,
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Service;
+use crate::consensus::NodeReport;
 
 /// `min_free_space` divided by this bounds the admitted pages. Each is written to the log and to an
 /// image file, and the rest of the space must still hold the records that reclaim the drop.
@@ -29,14 +32,15 @@ enum Budget {
     Uncovered,
 }
 
-#[derive(Default, Clone, Copy)]
-struct Admission {
+/// What a full store has admitted of one database's log.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Admission {
     end: (Epoch, Lsn),
     /// All that the database was granted since it ran out of space, by [`Budget`].
     total_bytes: [u64; 2],
 }
 
-/// The backlogs that this node admitted, for the databases that are still low on space.
+/// The admitted backlogs of this node's databases that are still low on space.
 #[derive(Default)]
 pub(crate) struct AdmittedBacklogs(Mutex<HashMap<DatabaseId, Admission>>);
 
@@ -52,6 +56,10 @@ impl AdmittedBacklogs {
             Some((epoch, lsn)) if epoch == request.epoch => lsn,
             _ => Lsn(0),
         }
+    }
+
+    pub(crate) fn get_admissions(&self) -> HashMap<DatabaseId, Admission> {
+        self.0.lock().clone()
     }
 
     fn add_backlog(
@@ -73,7 +81,7 @@ impl AdmittedBacklogs {
         let admission = admissions.entry(backlog.database).or_default();
         let size_bytes = backlog.page_count.saturating_mul(PAGE_SIZE as u64);
         if (backlog.epoch, backlog.last_lsn) > admission.end {
-            if size_bytes > budget_bytes - used_bytes {
+            if size_bytes > budget_bytes.saturating_sub(used_bytes) {
                 return Err(StoreError::StoreFull);
             }
             admission.end = (backlog.epoch, backlog.last_lsn);
@@ -114,6 +122,25 @@ impl Service {
         };
         let min_free_bytes = self.groups.config.replication.min_free_space.as_u64();
         self.backlogs.add_backlog(backlog, budget, min_free_bytes)
+    }
+
+    /// Copies the admissions of the databases that the sender of `report` leads. Their pages take
+    /// this node's space too, so it must not grant the budgets again as the next leader.
+    pub(super) fn copy_admissions(&self, report: &NodeReport) {
+        for leader in &report.led_groups {
+            if let GroupId::Database(database) = leader.group
+                && let admission = report.admissions.get(&database)
+                && (admission.is_some() || self.backlogs.0.lock().contains_key(&database))
+                && let Some(replica) = self.groups.get_database(database)
+                && replica.group.check_leadership().is_err()
+            {
+                let mut admissions = self.backlogs.0.lock();
+                match admission {
+                    Some(admission) => admissions.insert(database, *admission),
+                    None => admissions.remove(&database),
+                };
+            }
+        }
     }
 
     /// Returns the budget of the databases that have space again.

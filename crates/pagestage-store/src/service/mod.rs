@@ -13,6 +13,7 @@ use std::time::Duration;
 use pagestage_proto::{DatabaseId, StoreError};
 use pagestage_transport::{Channel, Connection, Peer, Role, TransportError};
 
+pub(crate) use self::backlog::Admission;
 use crate::NodeError;
 use crate::bulk::BulkStore;
 use crate::groups::Groups;

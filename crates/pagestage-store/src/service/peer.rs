@@ -57,6 +57,15 @@ impl Service {
                 Ok(connection.send(&images, Instant::now() + SEND_TIMEOUT)?)
             }
             PeerRequest::Echo => self.answer_echoes(connection),
+            PeerRequest::ListRetainedRelations {
+                database,
+                applied_index,
+            } => {
+                let retained = (self.groups.get_database(database))
+                    .filter(|replica| replica.group.is_serving())
+                    .and_then(|replica| replica.database.list_retained_relations(applied_index));
+                Ok(connection.send(&retained, Instant::now() + SEND_TIMEOUT)?)
+            }
         }
     }
 
@@ -101,6 +110,7 @@ impl Service {
                         // The sender has its address from the metadata.
                         self.groups.metadata_group.mark_established();
                     }
+                    self.copy_admissions(&report);
                     self.groups.liveness.record_report(sender, report);
                     carries_reports = true;
                 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use pagestage_client::Route;
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::*;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -348,6 +349,51 @@ fn a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs() {
         .appender
         .append_records(vec![record], TIMEOUT)
         .unwrap();
+}
+
+#[test]
+fn the_budget_of_small_drops_stays_spent_under_a_new_leader() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let last_lsn = writer.append_pages(4);
+    (0..3).for_each(|node| restart_without_space(&mut cluster, node));
+    let min_free_bytes = (cluster.get_config_mut(0).replication.min_free_space).as_u64();
+    let budget_page_count = min_free_bytes / 8 / PAGE_SIZE as u64;
+    let mut client = create_client(&cluster);
+    let mut admit_backlog = |last_lsn, page_count| {
+        let request = Request::AdmitBacklog(Backlog {
+            database: DATABASE,
+            epoch: writer.epoch,
+            last_lsn,
+            page_count,
+            dropped_relations: vec![writer.relation],
+            has_abort: false,
+        });
+        client.send_request(Route::Leader(DATABASE), &request)
+    };
+    let (first_lsn, second_lsn) = (last_lsn.next(), last_lsn.next().next());
+    let refusal = get_refusal(admit_backlog(first_lsn, budget_page_count + 1));
+    assert_eq!(refusal, StoreError::StoreFull);
+    admit_backlog(first_lsn, budget_page_count).unwrap();
+    assert_eq!(
+        get_refusal(admit_backlog(second_lsn, 5)),
+        StoreError::StoreFull
+    );
+
+    // The followers learn of the admission from the leader's periodic reports.
+    std::thread::sleep(STALL_DURATION);
+    let leader = create_client(&cluster).find_leader(DATABASE).unwrap();
+    cluster.stop_node(leader.0 as usize);
+    assert_eq!(
+        get_refusal(admit_backlog(second_lsn, 5)),
+        StoreError::StoreFull
+    );
+    // The admitted backlog is not charged again, and a drop that covers its backlog has its own budget.
+    admit_backlog(first_lsn, budget_page_count).unwrap();
+    admit_backlog(second_lsn, 4).unwrap();
+    writer.submit_pages(1);
+    let relation = writer.relation;
+    writer.append_records(vec![Record::DropRelation { relation }]);
 }
 
 #[test]

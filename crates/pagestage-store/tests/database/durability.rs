@@ -506,3 +506,38 @@ fn full_disk_frees_a_drop_that_leaves_its_file_mostly_live() {
         assert_eq!(replica.read_latest(live, 0..120), Ok(vec![1; 120]));
     }
 }
+
+#[test]
+fn lagging_replica_frees_only_the_relations_that_its_leader_has_released() {
+    let mut leader = Replica::new();
+    let live = leader.create_relation(1, &[1; 10]);
+    let expired = leader.create_relation(2, &[2; 20]);
+    let retained = leader.create_relation(3, &[3; 30]);
+    let build = leader.begin_build(4);
+    leader.append_records([make_build_page(build, 0, 4, None)]);
+    let follower = leader.copy_by_snapshot();
+    let lagging_index = follower.database.get_applied_index();
+    assert!((leader.database.list_retained_relations(lagging_index)).is_none());
+
+    let lsn = leader.append_records([Record::DropRelation { relation: expired }]);
+    leader.append_records([Record::DropRelation { relation: retained }]);
+    leader.advance_horizon(lsn);
+    let answer = (leader.database.list_retained_relations(lagging_index)).unwrap();
+
+    // The answer does not list this relation, and must not apply to a replica that has it.
+    let newer = leader.create_relation(5, &[5; 5]);
+    let current_follower = leader.copy_by_snapshot();
+    (current_follower.database).request_early_reclamation(answer.clone());
+
+    follower.database.request_early_reclamation(answer);
+    wait_until(|| count_allocated_pages(&follower) == 10 + 30 + 1);
+    assert_eq!(follower.read_latest(live, 0..10), Ok(vec![1; 10]));
+    assert_eq!(follower.read_latest(retained, 0..30), Ok(vec![3; 30]));
+    assert!(matches!(
+        follower.read_latest(expired, 0..20),
+        Err(StoreError::Corrupt { .. })
+    ));
+    // The maintenance thread takes the answer at its next tick, within one second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(current_follower.read_latest(newer, 0..5), Ok(vec![5; 5]));
+}
