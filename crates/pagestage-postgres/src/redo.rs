@@ -11,7 +11,7 @@ mod stale_slots;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pagestage_pgdata::{TablespaceMapping, create_private_directory};
 use pagestage_proto::RelationNumber;
@@ -30,6 +30,8 @@ thread_local! {
     /// The intents that have a file, with the position of their record; 0 if redo has not met it.
     static INTENTS: RefCell<HashMap<RelationNumber, Vec<(Intent, u64)>>> = RefCell::default();
     static STORED_POSITION: Cell<u64> = const { Cell::new(0) };
+    /// The tablespaces that redo has created and not dropped, with their original locations.
+    static CREATED_TABLESPACES: RefCell<Vec<(Oid, Option<PathBuf>)>> = RefCell::default();
 }
 
 /// Precedes redo, in the startup process.
@@ -44,6 +46,22 @@ pub fn prepare_redo(wal: WalSummary) -> Result<()> {
 /// Returns the position before which the store has every change.
 pub fn get_stored_position() -> u64 {
     STORED_POSITION.get()
+}
+
+pub fn has_created_tablespace(tablespace: Oid) -> bool {
+    CREATED_TABLESPACES.with_borrow(|created| created.iter().any(|(oid, _)| *oid == tablespace))
+}
+
+/// Like [`tablespace::check_new_locations`], for the `records` that follow the current redo position.
+pub fn check_next_locations(records: &[(Oid, Option<PathBuf>)]) -> Result<()> {
+    if records.is_empty() {
+        return Ok(());
+    }
+    // The original location of an earlier creation shows whether it was uncommitted.
+    tablespace::check_new_locations(&WalSummary {
+        tablespaces: CREATED_TABLESPACES.with_borrow(|created| [created, records].concat()),
+        ..WalSummary::default()
+    })
 }
 
 /// Returns whether the server must skip the record.
@@ -63,10 +81,12 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
         unsafe { stale_slots::invalidate_conflicting_slots(reader) };
     }
     match record.or_raise() {
-        // SAFETY: as above.
-        Record::DropTablespace(tablespace) => unsafe {
-            tablespace::redo_drop(reader, tablespace).map(|()| true)
-        },
+        Record::DropTablespace(tablespace) => {
+            CREATED_TABLESPACES
+                .with_borrow_mut(|created| created.retain(|(oid, _)| *oid != tablespace));
+            // SAFETY: as above.
+            unsafe { tablespace::redo_drop(reader, tablespace).map(|()| true) }
+        }
         record => apply_record(record, start),
     }
     .or_raise()
@@ -103,7 +123,10 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
         | Record::StoreCheckpoint { .. }
         | Record::DatabaseDrop(_) => {}
         Record::CreateTablespace(tablespace, location) => {
-            return create_restored_tablespace(tablespace, &location);
+            let is_redone = create_restored_tablespace(tablespace, &location)?;
+            CREATED_TABLESPACES
+                .with_borrow_mut(|created| created.push((tablespace, Some(location))));
+            return Ok(is_redone);
         }
         Record::RelationMap {
             tablespace,

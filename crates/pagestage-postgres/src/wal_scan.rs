@@ -40,14 +40,23 @@ pub struct WalSummary {
     pub has_store_tablespace: bool,
     /// The highest value to which a record changes this setting; 0 for none.
     pub max_prepared_transactions: i32,
+    /// The last change of settings, unless a transaction has been prepared since.
+    pub last_settings: Option<pg_sys::xl_parameter_change>,
+    /// The changed settings with which a transaction was prepared.
+    pub prepare_settings: Vec<pg_sys::xl_parameter_change>,
 }
 
 /// Reads the WAL from `redo_position` to its end.
-pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
-    let mut summary = WalSummary {
-        end: redo_position,
+pub fn scan_wal(files: WalFiles, redo_position: u64) -> Result<WalSummary> {
+    let summary = WalSummary {
+        last_record_end: redo_position,
         ..WalSummary::default()
     };
+    continue_scan(files, summary)
+}
+
+/// Adds the records that have arrived since the scan that returned `summary`.
+pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<WalSummary> {
     let mut store_tablespace = node::get_node().get_tablespace();
     let mut routine = pg_sys::XLogReaderRoutine {
         page_read: Some(read_page),
@@ -62,12 +71,15 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
             (&raw mut files).cast(),
         );
         assert!(!reader.is_null(), "out of memory for a WAL reader");
-        pg_sys::XLogBeginRead(reader, redo_position);
+        pg_sys::XLogBeginRead(reader, summary.last_record_end);
         while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null() {
-            summary.end = (*reader).EndRecPtr;
+            summary.last_record_end = (*reader).EndRecPtr;
             if let Some(change) = decode_parameter_change(reader) {
                 summary.max_prepared_transactions =
                     (summary.max_prepared_transactions).max(change.max_prepared_xacts);
+                summary.last_settings = Some(change);
+            } else if is_prepare_record(reader) {
+                (summary.prepare_settings).extend(summary.last_settings.take());
             }
             summary.add_record(
                 Record::decode(reader)?,
@@ -75,9 +87,8 @@ pub fn scan_wal(mut files: WalFiles, redo_position: u64) -> Result<WalSummary> {
                 &mut store_tablespace,
             );
         }
-        summary.last_record_end = summary.end;
         // A write can end at a page boundary inside a record.
-        summary.end = summary.end.max((*reader).missingContrecPtr);
+        summary.end = summary.last_record_end.max((*reader).missingContrecPtr);
         pg_sys::XLogReaderFree(reader);
     }
     Ok(summary)
@@ -103,6 +114,16 @@ unsafe fn decode_parameter_change(
                     .read()
             })
     }
+}
+
+/// # Safety
+///
+/// `reader` must be positioned on a record.
+unsafe fn is_prepare_record(reader: *mut XLogReaderState) -> bool {
+    // SAFETY: the record has been decoded.
+    let header = unsafe { &(*(*reader).record).header };
+    header.xl_rmid == pg_sys::RmgrIds::RM_XACT_ID as u8
+        && u32::from(header.xl_info) & pg_sys::XLOG_XACT_OPMASK == pg_sys::XLOG_XACT_PREPARE
 }
 
 impl WalSummary {

@@ -12,7 +12,7 @@ use pagestage_pgdata::{
     Attachment, Control, RunId, Snapshot, TablespaceMapping, create_private_directory,
 };
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
-use pagestage_proto::{DatabaseId, Epoch, Lsn, ReaderLease};
+use pagestage_proto::{DatabaseId, ReaderLease};
 use pgrx::prelude::*;
 
 use super::startup::get_control;
@@ -21,7 +21,8 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
 use crate::wal_files::{self, WalFiles};
-use crate::{base_copy, lifecycle, redo, tablespace, wal_scan};
+use crate::wal_scan::{self, WalSummary};
+use crate::{base_copy, lifecycle, redo, tablespace};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,8 +35,9 @@ thread_local! {
     static LEASE: Cell<Option<ReaderLease>> = const { Cell::new(None) };
 }
 
-/// An error before the fence leaves a standby, which can be promoted later. A later failure resets
-/// the server, whose start then continues with [`recover_as_primary`].
+/// An error before the control page's write leaves a standby, which can be promoted later, and a
+/// primary that can start again. A later failure resets the server, whose start then continues with
+/// [`recover_as_primary`].
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
     let result = check_replay_settings()
@@ -52,10 +54,12 @@ pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
 fn check_replay_settings() -> Result<()> {
     // SAFETY: the settings are fixed at server start.
     let (target, is_hot_standby) = unsafe { (pg_sys::recoveryTarget, pg_sys::EnableHotStandby) };
+    let control_file = base_copy::read_control_file()?.1;
     if target != pg_sys::RecoveryTargetType::RECOVERY_TARGET_UNSET {
         Err(Error::IncompleteReplay)
-    } else if is_hot_standby {
-        super::check_required_settings(&base_copy::read_control_file()?.1)
+    // Any recovery needs a lock table for the locks of the primary's prepared transactions.
+    } else if is_hot_standby || control_file.max_prepared_xacts > 0 {
+        super::check_required_settings(&control_file)
     } else {
         Ok(())
     }
@@ -80,13 +84,18 @@ fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<(
 }
 
 /// Fails if the redo of the remaining WAL would also fail in [`recover_as_primary`].
-fn check_remaining_wal() -> Result<()> {
+///
+/// Reads only the records that follow those of the `previous` result.
+fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
     let control_file = base_copy::read_control_file()?.1;
     let checkpoint = control_file.checkPointCopy;
     let files = WalFiles::new(checkpoint.ThisTimeLineID, control_file.xlog_seg_size.into());
     // SAFETY: the timeline is optional. The position is 0 until redo begins.
     let position = unsafe { pg_sys::GetXLogReplayRecPtr(std::ptr::null_mut()) };
-    let wal = wal_scan::scan_wal(files, position.max(checkpoint.redo))?;
+    let wal = match previous {
+        Some(wal) => wal_scan::continue_scan(files, wal)?,
+        None => wal_scan::scan_wal(files, position.max(checkpoint.redo))?,
+    };
 
     // SAFETY: the setting is fixed at server start.
     let value = unsafe { super::max_prepared_xacts };
@@ -98,9 +107,19 @@ fn check_remaining_wal() -> Result<()> {
             required,
         });
     }
+    for settings in &wal.prepare_settings {
+        // These settings determine the size of the lock table.
+        super::check_required_settings(&pg_sys::ControlFileData {
+            MaxConnections: settings.MaxConnections,
+            max_worker_processes: settings.max_worker_processes,
+            max_wal_senders: settings.max_wal_senders,
+            max_locks_per_xact: settings.max_locks_per_xact,
+            ..Default::default()
+        })?;
+    }
 
     tablespace::check_directories(&wal)?;
-    tablespace::check_new_locations(&wal)?;
+    redo::check_next_locations(&wal.tablespaces)?;
     // Only its creation shows whether this machine permits a directory.
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
     for (tablespace, location) in &wal.tablespaces {
@@ -110,7 +129,7 @@ fn check_remaining_wal() -> Result<()> {
             create_private_directory(mapping.map_location(location))?;
         }
     }
-    Ok(())
+    Ok(wal)
 }
 
 fn wait_for_received_wal(wal_end: u64) {
@@ -123,9 +142,11 @@ fn wait_for_received_wal(wal_end: u64) {
 /// The result of the attach that has ended the primary's epoch.
 struct Fence {
     client: StoreClient,
-    epoch: Epoch,
-    last_lsn: Lsn,
-    run_id: RunId,
+    attachment: Attachment,
+    /// The next contents of the control page.
+    control: Control,
+    /// The end of the fenced primary's WAL, all of which has arrived.
+    wal_end: u64,
 }
 
 fn fence_primary() -> Result<Fence> {
@@ -144,7 +165,8 @@ fn fence_primary() -> Result<Fence> {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
     wait_for_received_wal(retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?);
-    check_remaining_wal()?;
+    let wal = check_remaining_wal(None)?;
+    pagestage_fault::hit("postgres.promotion.checked");
     retry_on_timeout(|| check_store_space(&mut client, database))?;
     // The service may not have noticed yet that its lease has expired.
     let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
@@ -159,33 +181,28 @@ fn fence_primary() -> Result<Fence> {
     state.next_run_id = run_id;
     state.write(Path::new(""))?;
     let (epoch, last_lsn) = retry_on_timeout(|| Ok(client.send_attach(&request)?))?;
-    Ok(Fence {
-        client,
-        epoch,
-        last_lsn,
-        run_id,
-    })
-}
-
-/// Writes the control page, and returns the end of the fenced primary's WAL once it has arrived.
-fn begin_run(fence: Fence) -> Result<u64> {
-    let Fence {
-        mut client,
-        epoch,
-        last_lsn,
-        run_id,
-    } = fence;
-    let database = node::get_node().config.database;
-    // SAFETY: reads shared memory that never changes.
-    let system_id = unsafe { pg_sys::GetSystemIdentifier() };
     let attachment =
         retry_on_timeout(|| Ok(Attachment::read(&mut client, database, epoch, last_lsn)?))?;
     pagestage_fault::hit("postgres.promotion.attached");
     let control = get_restorable_control(&attachment.snapshot, system_id)?;
-    let mut write = attachment.submit_control(&client, [], &Control { run_id, ..control });
+    let wal_end = retry_on_timeout(|| Ok(attachment.snapshot.find_wal_end(&mut client)?))?;
+    wait_for_received_wal(wal_end);
+    // The primary was still writing during the first check.
+    check_remaining_wal(Some(wal))?;
+    Ok(Fence {
+        client,
+        attachment,
+        control: Control { run_id, ..control },
+        wal_end,
+    })
+}
+
+/// Writes the control page, and returns the end of the fenced primary's WAL.
+fn begin_run(fence: Fence) -> Result<u64> {
+    let (run_id, wal_end) = (fence.control.run_id, fence.wal_end);
+    let mut write = (fence.attachment).submit_control(&fence.client, [], &fence.control);
     let checkpoint_lsn =
         retry_on_timeout(|| Ok(write.wait_until_durable(Duration::from_secs(2))?))?;
-    let wal_end = retry_on_timeout(|| Ok(attachment.snapshot.find_wal_end(&mut client)?))?;
     let state = RunState {
         run_id,
         next_run_id: run_id,
@@ -196,7 +213,6 @@ fn begin_run(fence: Fence) -> Result<u64> {
     };
     state.write(Path::new(""))?;
     pagestage_fault::hit("postgres.promotion.control_written");
-    wait_for_received_wal(wal_end);
     Ok(wal_end)
 }
 

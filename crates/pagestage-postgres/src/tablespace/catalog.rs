@@ -10,14 +10,18 @@ use pgrx::pg_sys::{HeapTupleHeaderData, ItemIdData, Oid, PageHeaderData, Transac
 use pgrx::prelude::*;
 
 use crate::error::Result;
-use crate::{base_copy, ffi};
+use crate::{base_copy, ffi, redo};
 
 /// The commit log has two bits per transaction, and 32 pages per file.
 const TRANSACTIONS_PER_SEGMENT: u32 = 4 * PAGE_SIZE as u32 * 32;
 
-/// Returns false if the last checkpoint certainly had no such tablespace. Redo can still create it, and
-/// the file can be torn, so the result must not decide a removal.
+/// Returns false if there is certainly no such tablespace before the remaining redo. That can still
+/// create it, and the file can be torn, so the result must not decide a removal.
 pub fn may_exist_before_redo(tablespace: Oid) -> Result<bool> {
+    // The file may lack the rows since the last checkpoint.
+    if redo::has_created_tablespace(tablespace) {
+        return Ok(true);
+    }
     let next_xid = base_copy::read_control_file()?.1.checkPointCopy.nextXid;
     let tablespaces = list_tablespaces(get_file_number(), next_xid)?;
     // The redo of a rewrite switches the relation map before the new file has its pages.

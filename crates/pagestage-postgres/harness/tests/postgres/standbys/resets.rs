@@ -7,13 +7,17 @@ use pagestage_postgres_harness::create_command;
 
 use super::*;
 use crate::promotions::expect_refused_promotion;
-use crate::restores::base_copies::create_local_tablespace;
+use crate::restores::base_copies::{create_local_tablespace, wait_for_log_text};
+
+fn request_promotion(standby: &Server) -> Result<()> {
+    let mut command = create_command("pg_ctl");
+    command.args(["promote", "--no-wait", "-D"]);
+    run_command(command.arg(standby.get_data_directory())).map(drop)
+}
 
 /// Requests a promotion, and returns a session once the server is a primary, also after a reset.
 fn wait_for_promotion(standby: &Server) -> Result<Session> {
-    let mut command = create_command("pg_ctl");
-    command.args(["promote", "--no-wait", "-D"]);
-    run_command(command.arg(standby.get_data_directory()))?;
+    request_promotion(standby)?;
     let result = retry_until_ok(|| {
         let mut session = standby.connect()?;
         ensure!(!session.query_value::<bool>("SELECT pg_is_in_recovery()")?);
@@ -237,5 +241,103 @@ fn promotion_that_cannot_create_a_tablespace_leaves_the_primary_running() -> Res
 
     fs::set_permissions(&mount_point, PermissionsExt::from_mode(0o700))?;
     assert_eq!(wait_for_promotion(&mapped)?.count_rows("local")?, 10);
+    Ok(())
+}
+
+#[test]
+fn promotion_that_needs_a_larger_lock_table_leaves_the_primary_running() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    let mut cold = Server::new(testbed.directory.get_path().join("cold"))?;
+    run_command(&mut testbed.create_standby_command(&cold)?)?;
+    pause_replay(&standby, &mut primary)?;
+    testbed.server.stop()?;
+    (testbed.server).append_settings("max_locks_per_transaction = 2000")?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(
+        "BEGIN; SELECT count(pg_advisory_xact_lock(key)) FROM generate_series(1, 50000) AS key;
+         PREPARE TRANSACTION 'pending'",
+    )?;
+    expect_refused_promotion(&standby)?;
+    assert!(
+        standby
+            .read_log()
+            .contains("max_locks_per_transaction = 64")
+    );
+
+    // Without hot standby, replay does not pause at the change.
+    cold.append_settings("hot_standby = off\nmax_locks_per_transaction = 64")?;
+    cold.spawn_postmaster()?;
+    wait_for_log_text(&cold, "consistent recovery state reached")?;
+    request_promotion(&cold)?;
+    wait_for_log_text(&cold, "max_locks_per_transaction = 64 is lower")?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+
+    standby.stop()?;
+    standby.append_settings("max_locks_per_transaction = 2000")?;
+    standby.start()?;
+    let mut session = wait_for_promotion(&standby)?;
+    assert_eq!(session.count_rows("pg_prepared_xacts")?, 1);
+    Ok(())
+}
+
+#[test]
+fn promotion_that_cannot_redo_the_wal_since_its_check_lets_the_primary_restart() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let fault = (standby.enable_faults()?)
+        .arm_point("postgres.promotion.checked", Rule::once(Action::Pause))?;
+    request_promotion(&standby)?;
+    fault.wait_for_hit(TIMEOUT)?;
+    let location = testbed.directory.get_path().join("disk");
+    create_local_tablespace(&testbed, &mut primary, &location)?;
+    drop(fault);
+    wait_for_log_text(&standby, "The promotion is refused")?;
+    assert!(standby.read_log().contains("is in use"));
+    testbed.server.wait_for_reset(1)?;
+    let mut primary = testbed.connect()?;
+    primary.run_statement("DELETE FROM local WHERE id > 10")?;
+    assert_eq!(primary.count_rows("local")?, 10);
+    testbed.check_consistency()
+}
+
+#[test]
+fn promotion_checks_a_tablespace_that_is_newer_than_the_last_restartpoint() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let root = testbed.directory.get_path();
+    let mut standby = Server::new(root.join("standby"))?;
+    let [first, second, shared] = ["first", "second", "shared"].map(|name| root.join(name));
+    let mut command = testbed.create_standby_command(&standby)?;
+    command.args([&first, &second].map(|location| {
+        format!(
+            "--tablespace-mapping={}={}",
+            location.display(),
+            shared.display()
+        )
+    }));
+    run_command(&mut command)?;
+    // The catalog's page must stay in the buffers.
+    standby.append_settings("shared_buffers = 128MB\nbgwriter_lru_maxpages = 0")?;
+    standby.start()?;
+    create_local_tablespace(&testbed, &mut primary, &first)?;
+    pause_replay(&standby, &mut primary)?;
+
+    let unmounted = root.join("unmounted");
+    fs::rename(&shared, &unmounted)?;
+    expect_refused_promotion(&standby)?;
+    assert!(standby.read_log().contains("is missing or unreadable"));
+    fs::rename(&unmounted, &shared)?;
+
+    standby.clear_log()?;
+    fs::create_dir(&second)?;
+    primary.run_statement(&format!(
+        "CREATE TABLESPACE second LOCATION '{}'",
+        second.display()
+    ))?;
+    expect_refused_promotion(&standby)?;
+    assert!(standby.read_log().contains(&*shared.to_string_lossy()));
+    primary.run_statement("DELETE FROM local WHERE id > 10")?;
+    assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
