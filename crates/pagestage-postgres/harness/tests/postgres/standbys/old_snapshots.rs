@@ -450,3 +450,109 @@ fn heap_surgery_waits_for_a_scan_of_the_page() -> Result<()> {
     assert_eq!(session.query_column::<i32>("TABLE entries")?, [1, 3]);
     Ok(())
 }
+
+
+const CREATE_POINTS: &str = "
+    CREATE TABLE points (id int, location point, payload text) WITH (autovacuum_enabled = off);
+    INSERT INTO points SELECT id, point(id, id), repeat('x', 900) FROM generate_series(1, 100) AS id";
+const DELETE_POINTS: &str = "DELETE FROM points WHERE id BETWEEN 41 AND 80";
+const INDEX_ONLY_PLANS: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off";
+
+/// Returns a session whose open transaction keeps later changes from causing a recovery conflict.
+fn begin_writer(testbed: &Testbed) -> Result<Session> {
+    let mut session = testbed.connect()?;
+    session.run_script("BEGIN; SELECT pg_current_xact_id()")?;
+    Ok(session)
+}
+
+#[test]
+fn index_only_scan_returns_no_row_that_a_replayed_vacuum_has_removed() -> Result<()> {
+    for (method, column, condition) in [
+        ("btree", "id", "id >= 0"),
+        ("gist", "location", "location <@ box '(0,0),(999,999)'"),
+        ("spgist", "location", "location <@ box '(0,0),(999,999)'"),
+    ] {
+        let (testbed, mut primary, standby) = start_without_conflicts(&format!(
+            "{CREATE_POINTS}; CREATE INDEX ON points USING {method} ({column}); VACUUM points;
+             {DELETE_POINTS}; {INDEX_ONLY_PLANS}"
+        ))?;
+        let mut session = standby.wait_for_replay(&mut primary)?;
+        let _writer = begin_writer(&testbed)?;
+        let query = format!("SELECT {column} FROM points WHERE {condition}");
+        session.run_script(&format!(
+            "{INDEX_ONLY_PLANS}; BEGIN; DECLARE scan CURSOR FOR {query}; MOVE scan"
+        ))?;
+        if method == "btree" {
+            // The insertion deletes the entries that the query marks, and redo ignores the scan's pin.
+            primary.run_script(&format!(
+                "{query}; INSERT INTO points SELECT id, point(id, id), repeat('x', 900)
+                 FROM generate_series(1001, 1400) AS id"
+            ))?;
+        }
+        primary.run_statement("VACUUM (TRUNCATE off) points")?;
+        primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+        standby.wait_for_replay(&mut primary)?;
+        assert_eq!(session.query_rows("FETCH ALL scan")?.len(), 59, "{method}");
+
+        // A later snapshot uses the visibility map, also in a parallel worker.
+        session.run_script("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+        for mode in ["off", "on"] {
+            session.run_statement(&format!("SET debug_parallel_query = {mode}"))?;
+            let limit = if method == "btree" { " AND id <= 80" } else { "" };
+            let plan = session.query_text(&format!("EXPLAIN ANALYZE {query}{limit}"))?;
+            assert!(plan.concat().contains("Heap Fetches: 0"), "{plan:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn index_only_scan_of_a_retired_index_returns_no_deleted_row() -> Result<()> {
+    let (testbed, mut primary, standby) = start_without_conflicts(&format!(
+        "{CREATE_POINTS}; CREATE INDEX points_id ON points (id); VACUUM points; {DELETE_POINTS}"
+    ))?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    let _writer = begin_writer(&testbed)?;
+    // The scan begins only with the first fetch.
+    session.run_script(&format!(
+        "{INDEX_ONLY_PLANS}; BEGIN; DECLARE scan CURSOR FOR SELECT id FROM points WHERE id >= 0"
+    ))?;
+    // The state after a concurrent drop or rebuild that was interrupted in its last wait.
+    primary.run_script(
+        "UPDATE pg_index SET indisvalid = false, indisready = false, indislive = false
+         WHERE indexrelid = 'points_id'::regclass",
+    )?;
+    (testbed.connect()?).run_script(
+        "VACUUM (TRUNCATE off) points; SELECT pg_logical_emit_message(true, '', '')",
+    )?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_rows("FETCH ALL scan")?.len(), 60);
+    Ok(())
+}
+
+#[test]
+fn logical_slot_keeps_its_changes_through_a_promotion() -> Result<()> {
+    const COUNT_INSERTIONS: &str = "
+        SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+            'changes', NULL, NULL, 'proto_version', '1', 'publication_names', 'exports')
+        WHERE get_byte(data, 0) = ascii('I')";
+    let testbed = Testbed::start("autovacuum = off\nwal_level = logical")?;
+    (testbed.connect()?).run_statement("CREATE DATABASE stored TABLESPACE pagestage")?;
+    let mut primary = testbed.server.connect_to("stored")?;
+    primary.run_script(
+        "CREATE TABLE items (id int PRIMARY KEY); CREATE PUBLICATION exports FOR TABLE items;
+         CHECKPOINT",
+    )?;
+    let standby = testbed.start_standby("standby", "")?;
+    create_logical_slot(standby.connect_to("stored")?, &mut primary)?;
+    // The deletion looks up the table's publications, and finds a dead catalog row.
+    primary.run_script(
+        "INSERT INTO items SELECT generate_series(1, 100); ALTER PUBLICATION exports DROP TABLE items;
+         DELETE FROM items WHERE id = 0; CHECKPOINT",
+    )?;
+    standby.wait_for_replay(&mut primary)?;
+    standby.promote()?;
+    let mut session = standby.connect_to("stored")?;
+    assert_eq!(session.query_value::<i64>(COUNT_INSERTIONS)?, 100);
+    Ok(())
+}
