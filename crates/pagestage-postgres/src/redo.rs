@@ -213,7 +213,7 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
     if !link.is_symlink() {
         // The start has checked the other records.
         if replay::is_live() {
-            tablespace::check_location(&mapping, location)?;
+            check_next_locations(&[(tablespace, Some(location.to_owned()))])?;
         }
         mapping.create_link(location, &link)?;
     } else if !link.exists() {

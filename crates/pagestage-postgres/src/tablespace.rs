@@ -129,15 +129,6 @@ fn list_links() -> Result<Vec<(Oid, PathBuf)>> {
     Ok(names.iter().filter_map(read_link).collect())
 }
 
-/// Fails if the mapped `location` is in use. Without a mapping, the original server has checked it
-/// against its own tablespaces, of which a dropped one can have left its link.
-pub fn check_location(mapping: &TablespaceMapping, location: &Path) -> Result<()> {
-    if !(mapping.is_empty() && list_links()?.iter().any(|(_, own)| own == location)) {
-        mapping.check_unused(location)?;
-    }
-    Ok(())
-}
-
 /// Returns whether the redo of `wal` creates or drops `tablespace`.
 fn is_in_wal(tablespace: Oid, wal: &WalSummary) -> bool {
     (wal.tablespaces.iter()).any(|(other, _)| *other == tablespace)

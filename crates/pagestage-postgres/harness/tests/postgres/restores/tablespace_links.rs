@@ -188,3 +188,28 @@ fn restore_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<
     assert_eq!(standby.connect()?.count_rows("local")?, ITEM_COUNT);
     Ok(())
 }
+
+#[test]
+fn running_standby_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<()> {
+    for has_restarted in [false, true] {
+        let (mut testbed, mut session) = start_with_items("")?;
+        let (mut standby, _) = restore_standby(&testbed)?;
+        standby.start()?;
+        let location = testbed.server.get_directory().join("disk");
+        create_local_tablespace(&testbed, &mut session, &location)?;
+        // As after a crash before the commit, the WAL creates a tablespace that has no row.
+        session.run_script("DROP TABLE local; DELETE FROM pg_tablespace WHERE spcname = 'disk'")?;
+        testbed.server.kill_and_restart()?;
+        let mut session = testbed.connect()?;
+        if has_restarted {
+            session.run_statement("CHECKPOINT")?;
+            (standby.wait_for_replay(&mut session)?).run_statement("CHECKPOINT")?;
+            standby.kill_and_restart()?;
+        }
+        fs::remove_dir_all(&location)?;
+        create_local_tablespace(&testbed, &mut session, &location)?;
+        let row_count = standby.wait_for_replay(&mut session)?.count_rows("local")?;
+        assert_eq!(row_count, ITEM_COUNT);
+    }
+    Ok(())
+}

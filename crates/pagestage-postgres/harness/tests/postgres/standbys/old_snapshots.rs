@@ -451,7 +451,6 @@ fn heap_surgery_waits_for_a_scan_of_the_page() -> Result<()> {
     Ok(())
 }
 
-
 const CREATE_POINTS: &str = "
     CREATE TABLE points (id int, location point, payload text) WITH (autovacuum_enabled = off);
     INSERT INTO points SELECT id, point(id, id), repeat('x', 900) FROM generate_series(1, 100) AS id";
@@ -498,7 +497,11 @@ fn index_only_scan_returns_no_row_that_a_replayed_vacuum_has_removed() -> Result
         session.run_script("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")?;
         for mode in ["off", "on"] {
             session.run_statement(&format!("SET debug_parallel_query = {mode}"))?;
-            let limit = if method == "btree" { " AND id <= 80" } else { "" };
+            let limit = if method == "btree" {
+                " AND id <= 80"
+            } else {
+                ""
+            };
             let plan = session.query_text(&format!("EXPLAIN ANALYZE {query}{limit}"))?;
             assert!(plan.concat().contains("Heap Fetches: 0"), "{plan:?}");
         }
@@ -522,9 +525,8 @@ fn index_only_scan_of_a_retired_index_returns_no_deleted_row() -> Result<()> {
         "UPDATE pg_index SET indisvalid = false, indisready = false, indislive = false
          WHERE indexrelid = 'points_id'::regclass",
     )?;
-    (testbed.connect()?).run_script(
-        "VACUUM (TRUNCATE off) points; SELECT pg_logical_emit_message(true, '', '')",
-    )?;
+    (testbed.connect()?)
+        .run_script("VACUUM (TRUNCATE off) points; SELECT pg_logical_emit_message(true, '', '')")?;
     standby.wait_for_replay(&mut primary)?;
     assert_eq!(session.query_rows("FETCH ALL scan")?.len(), 60);
     Ok(())
