@@ -8,10 +8,9 @@ after its promotion lacked the tables. A promotion also fenced the primary altho
 names a file without pages. The checks before the fence omitted the directories.
 
 **Fix.** A row whose transaction is not in the commit log counts as live, and so does every link if the file lacks `pg_default`. A promotion checks the directories before the fence.
+The file also lacks the rows since the last restartpoint, so the startup process remembers the tablespaces that its redo has created.
 
 **Tests.** The scenarios `restore-reads-truncated-commit-log`, `standby-start-reads-truncated-commit-log`, `vacuum-full-hides-lost-tablespace` and
-`promotion-with-lost-tablespace` in `tests/scenarios`.
+`promotion-with-lost-tablespace` in `tests/scenarios`, and `promotion_checks_a_tablespace_that_is_newer_than_the_last_restartpoint`.
 
 **Cost.** In those two states a stale link can refuse the start, until it is removed. The catalog's file is read once per link.
-
-**Limit.** A promotion does not check a tablespace that is newer than the last restartpoint (`promotion-misses-recent-tablespace`).
