@@ -11,4 +11,4 @@ role, and it would change the log and the checkpoints.
 
 **Cost.** None.
 
-**Remaining.** Any client can still take all 1,024 leases of a database.
+A client can take all 1,024 leases of a database. That breaks no promise: the fault model excludes a malicious holder of a certificate, and the bound is documented.

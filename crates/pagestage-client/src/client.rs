@@ -49,8 +49,9 @@ impl StoreClient {
         if config.store_nodes.is_empty() {
             return Err(ClientError::NoStoreNodes);
         }
-        let connector =
-            Connector::new(config.cluster_id, config.tls.as_ref()).map_err(ClientError::Setup)?;
+        let connector = Connector::new(config.cluster_id, config.tls.as_ref())
+            .map_err(ClientError::Setup)?
+            .with_trusted_user(config.trusted_user);
         Ok(Self::from_parts(
             connector,
             RoutingTable::new(&config.store_nodes),

@@ -19,6 +19,9 @@ pub struct ClientConfig {
     /// Required unless every store node is on loopback.
     #[serde(default)]
     pub tls: Option<TlsConfig>,
+    /// Without TLS, the store nodes must run as this process's user, as root or as this user.
+    #[serde(skip)]
+    pub trusted_user: Option<u32>,
 }
 
 fn get_default_timeout() -> Duration {
@@ -33,6 +36,7 @@ impl ClientConfig {
             timeout: get_default_timeout(),
             store_nodes,
             tls: None,
+            trusted_user: None,
         }
     }
 }

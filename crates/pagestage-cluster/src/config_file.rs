@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use pagestage_client::{ClientConfig, TlsConfig};
@@ -36,7 +37,7 @@ const REMOVED_KEYS: [(&str, &str); 9] = [
     ("bulk", "scrub_rate"),
 ];
 
-/// Reads `client.toml` in `cluster_directory`.
+/// Reads `client.toml` in `cluster_directory`. The file's owner is trusted, since it chooses the nodes.
 pub fn load_client_config(cluster_directory: impl AsRef<Path>) -> Result<ClientConfig> {
     let path = cluster_directory.as_ref().join(CLIENT_FILE_NAME);
     if path.try_exists().is_ok_and(|exists| !exists) {
@@ -48,6 +49,7 @@ pub fn load_client_config(cluster_directory: impl AsRef<Path>) -> Result<ClientC
     let file = ConfigFile::read(&path)?;
     let mut config: ClientConfig = file.deserialize()?;
     file.resolve_tls_paths(config.tls.as_mut());
+    config.trusted_user = Some(fs::metadata(&path).with_path("read", &path)?.uid());
     Ok(config)
 }
 

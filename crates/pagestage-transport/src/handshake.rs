@@ -12,7 +12,7 @@ use socket2::{Domain, Socket, Type};
 use crate::credentials::TlsSession;
 use crate::input_buffer::InputBuffer;
 use crate::partition::PartitionFilter;
-use crate::socket_owner;
+use crate::socket_owner::ServerUserCheck;
 use crate::stream::Stream;
 use crate::{
     Connection, NameResolver, Refusal, Role, SystemResolver, TlsConfig, TlsCredentials,
@@ -69,6 +69,7 @@ pub struct Connector {
     cluster: ClusterId,
     origin: Option<StoreNodeId>,
     tls: Option<Arc<TlsCredentials>>,
+    trusted_user: Option<u32>,
     resolver: Arc<dyn NameResolver>,
     reclaimer: Option<DescriptorReclaimer>,
 }
@@ -80,6 +81,7 @@ impl Connector {
             cluster,
             origin: None,
             tls: tls.map(TlsCredentials::load).transpose()?,
+            trusted_user: None,
             resolver: Arc::new(SystemResolver),
             reclaimer: None,
         })
@@ -89,6 +91,14 @@ impl Connector {
     pub fn with_origin(self, origin: StoreNodeId) -> Self {
         Self {
             origin: Some(origin),
+            ..self
+        }
+    }
+
+    /// Without TLS, accepts a server that runs as `trusted_user`, besides this user and root.
+    pub fn with_trusted_user(self, trusted_user: Option<u32>) -> Self {
+        Self {
+            trusted_user,
             ..self
         }
     }
@@ -147,12 +157,12 @@ impl Connector {
     ) -> Result<Connection, TransportError> {
         let socket_address: SocketAddr =
             (address.parse()).or_else(|_| self.resolver.resolve_address(address))?;
-        if self.tls.is_none() {
-            if !socket_address.ip().is_loopback() {
-                return Err(TransportError::TlsRequired(socket_address));
-            }
-            socket_owner::check_listener(socket_address)?;
+        if self.tls.is_none() && !socket_address.ip().is_loopback() {
+            return Err(TransportError::TlsRequired(socket_address));
         }
+        let user_check = (self.tls.is_none())
+            .then(|| ServerUserCheck::new(self.trusted_user))
+            .transpose()?;
         let socket = Socket::new(
             Domain::for_address(socket_address),
             Type::STREAM.nonblocking(),
@@ -176,6 +186,9 @@ impl Connector {
             origin,
             channel,
         })?;
+        if let Some(user_check) = user_check {
+            connection.require_server_check(user_check);
+        }
         Ok(connection)
     }
 

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netlink};
 use rustix::process::geteuid;
+use socket2::Socket;
 
 use crate::{Refusal, TransportError};
 
@@ -25,9 +26,23 @@ const STATE_OFFSET: usize = HEADER_BYTES + 1;
 const USER_OFFSET: usize = HEADER_BYTES + 64;
 const INODE_OFFSET: usize = HEADER_BYTES + 68;
 
+fn open_netlink_socket() -> io::Result<Socket> {
+    let socket = rustix::net::socket_with(
+        AddressFamily::NETLINK,
+        SocketType::DGRAM,
+        SocketFlags::CLOEXEC | SocketFlags::NONBLOCK,
+        Some(netlink::SOCK_DIAG),
+    )?;
+    Ok(socket.into())
+}
+
 /// Returns the owner of the socket at `local` that is connected to `remote`, or with `None` that of
 /// the listener. Returns `None` if no process has such a socket open.
-fn find_owner(local: SocketAddr, remote: Option<SocketAddr>) -> io::Result<Option<u32>> {
+fn find_owner(
+    mut netlink_socket: &Socket,
+    local: SocketAddr,
+    remote: Option<SocketAddr>,
+) -> io::Result<Option<u32>> {
     let (family, any_address) = match local {
         SocketAddr::V4(_) => (AddressFamily::INET, IpAddr::from(Ipv4Addr::UNSPECIFIED)),
         SocketAddr::V6(_) => (AddressFamily::INET6, IpAddr::from(Ipv6Addr::UNSPECIFIED)),
@@ -53,15 +68,9 @@ fn find_owner(local: SocketAddr, remote: Option<SocketAddr>) -> io::Result<Optio
     ]
     .concat();
     // The kernel queues its reply during the write, so the read does not wait.
-    let mut socket = socket2::Socket::from(rustix::net::socket_with(
-        AddressFamily::NETLINK,
-        SocketType::DGRAM,
-        SocketFlags::CLOEXEC | SocketFlags::NONBLOCK,
-        Some(netlink::SOCK_DIAG),
-    )?);
-    socket.send(&request)?;
+    netlink_socket.send(&request)?;
     let mut reply = [0; 512];
-    let reply_bytes = socket.read(&mut reply)?;
+    let reply_bytes = netlink_socket.read(&mut reply)?;
     let get_field = |offset: usize| u32::from_ne_bytes(reply.as_chunks().0[offset / 4]);
     if reply[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
         return match (get_field(ERROR_OFFSET) as i32).wrapping_neg() {
@@ -79,15 +88,26 @@ fn find_owner(local: SocketAddr, remote: Option<SocketAddr>) -> io::Result<Optio
 
 /// Fails unless the kernel reports the owner of this process's listener at `address`.
 pub(crate) fn check_support(address: SocketAddr) -> Result<(), TransportError> {
-    (find_owner(address, None).and_then(|owner| owner.ok_or(Errno::NOENT.into())))
+    open_netlink_socket()
+        .and_then(|socket| find_owner(&socket, address, None))
+        .and_then(|owner| owner.ok_or(Errno::NOENT.into()))
         .map(drop)
         .map_err(TransportError::UsersUnknown)
 }
 
+fn get_peer_user(netlink_socket: &Socket, socket: &TcpStream) -> Result<u32, TransportError> {
+    find_owner(
+        netlink_socket,
+        socket.peer_addr()?,
+        Some(socket.local_addr()?),
+    )?
+    .ok_or(TransportError::Closed)
+}
+
 /// Returns a refusal unless the client of the accepted `socket` runs as this user or as root.
 pub(crate) fn check_client(socket: &TcpStream) -> Result<Result<(), Refusal>, TransportError> {
-    let owner = find_owner(socket.peer_addr()?, Some(socket.local_addr()?))?;
-    let (client_user, server_user) = (owner.ok_or(TransportError::Closed)?, geteuid().as_raw());
+    let client_user = get_peer_user(&open_netlink_socket()?, socket)?;
+    let server_user = geteuid().as_raw();
     let is_allowed = [server_user, ROOT_USER].contains(&client_user);
     Ok(is_allowed.then_some(()).ok_or(Refusal::UserDenied {
         client_user,
@@ -95,19 +115,34 @@ pub(crate) fn check_client(socket: &TcpStream) -> Result<Result<(), Refusal>, Tr
     }))
 }
 
-/// Fails if another user listens at `address`, as anyone can while its store node is stopped. Root
-/// trusts every listener, and every user trusts root's.
-pub(crate) fn check_listener(address: SocketAddr) -> Result<(), TransportError> {
-    let client_user = geteuid().as_raw();
-    if client_user == ROOT_USER {
-        return Ok(());
+/// A client's check of its server's user. Anyone can listen at the address of a stopped store node.
+#[derive(Debug)]
+pub(crate) struct ServerUserCheck {
+    /// Opened in advance, so that the descriptor limit can fail only the connect.
+    netlink_socket: Socket,
+    trusted_user: Option<u32>,
+}
+
+impl ServerUserCheck {
+    pub(crate) fn new(trusted_user: Option<u32>) -> io::Result<Self> {
+        Ok(Self {
+            netlink_socket: open_netlink_socket()?,
+            trusted_user,
+        })
     }
-    match find_owner(address, None)? {
-        None => Err(io::Error::from(Errno::CONNREFUSED).into()),
-        Some(user) if [client_user, ROOT_USER].contains(&user) => Ok(()),
-        Some(server_user) => Err(TransportError::Refused(Refusal::UserDenied {
+
+    /// Fails unless the server that has accepted `socket` runs as this user, as root or as
+    /// `trusted_user`. The kernel reports no owner before the accept.
+    pub(crate) fn check_server(&self, socket: &TcpStream) -> Result<(), TransportError> {
+        let server_user = get_peer_user(&self.netlink_socket, socket)?;
+        let client_user = geteuid().as_raw();
+        if [client_user, ROOT_USER].contains(&server_user) || self.trusted_user == Some(server_user)
+        {
+            return Ok(());
+        }
+        Err(TransportError::Refused(Refusal::UserDenied {
             client_user,
             server_user,
-        })),
+        }))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -116,17 +116,20 @@ fn exchange_bytes(server: &Server, bytes: &[u8]) -> Vec<u8> {
 }
 
 fn encode_hello(version: u32) -> Vec<u8> {
-    let body = encode(&(
+    encode_frame(&encode(&(
         version,
         CLUSTER,
         NODE,
         None::<StoreNodeId>,
         Channel::Foreground,
-    ));
+    )))
+}
+
+fn encode_frame(body: &[u8]) -> Vec<u8> {
     [
         &(body.len() as u32).to_le_bytes()[..],
-        &crc32c::crc32c(&body).to_le_bytes(),
-        &body,
+        &crc32c::crc32c(body).to_le_bytes(),
+        body,
     ]
     .concat()
 }
@@ -206,7 +209,7 @@ fn damaged_tls_record_header_is_no_permanent_error() {
         Connector::new(CLUSTER, Some(&authority.issue_certificate(Role::Reader))).unwrap();
     // These change the record's type, its version, and its length to more than the limit.
     for (offset, mask) in [(0, 0x80), (1, 0x80), (3, 0x80)] {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let is_damaging = AtomicBool::new(false);
         std::thread::scope(|scope| {
@@ -415,7 +418,7 @@ fn without_tls_both_ends_refuse_another_user() {
         client_user,
         server_user,
     };
-    let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+    let has_ipv6 = TcpListener::bind("[::1]:0").is_ok();
     for address in ["127.0.0.1:0", "[::1]:0"]
         .into_iter()
         .take(1 + usize::from(has_ipv6))
@@ -425,8 +428,13 @@ fn without_tls_both_ends_refuse_another_user() {
             ..create_config(None)
         };
         let server = run_as_user(server_user, || start_echo_server(config));
-        let connect = || connect_to(&server, None, Channel::Foreground);
-        for user in [server_user, 0] {
+        let server_address = server.local_address().to_string();
+        for (user, trusted_user) in [(server_user, None), (0, Some(server_user))] {
+            let connector = Connector::new(CLUSTER, None)
+                .unwrap()
+                .with_trusted_user(trusted_user);
+            let connect =
+                || connector.connect(NODE, &server_address, Channel::Foreground, get_deadline());
             check_echo(&mut run_as_user(user, connect).unwrap(), Role::Local);
         }
         let hello = encode_hello(pagestage_proto::PROTOCOL_VERSION);
@@ -436,13 +444,30 @@ fn without_tls_both_ends_refuse_another_user() {
             Err(expected.clone())
         );
 
-        // This listener checks nothing, and must receive nothing.
-        let listener = run_as_user(server_user, || std::net::TcpListener::bind(address)).unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let connector = Connector::new(CLUSTER, None).unwrap();
-        let result = run_as_user(client_user, || {
-            connector.start_connect(NODE, &address, Channel::Log)
-        });
-        assert!(matches!(result, Err(TransportError::Refused(refusal)) if refusal == expected));
+        for client_user in [client_user, 0] {
+            // This server accepts everyone, and must receive nothing but the hello.
+            let listener = run_as_user(server_user, || TcpListener::bind(address)).unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let connector = Connector::new(CLUSTER, None).unwrap();
+            let mut connection = connector
+                .start_connect(NODE, &address, Channel::Foreground)
+                .unwrap();
+            connection.enqueue("page").unwrap();
+            connection.try_flush().unwrap();
+            let (mut socket, _) = run_as_user(server_user, || listener.accept()).unwrap();
+            socket
+                .write_all(&encode_frame(&encode(&Ok::<(), Refusal>(()))))
+                .unwrap();
+            let result = run_as_user(client_user, || connection.flush(get_deadline()));
+            let expected = Refusal::UserDenied {
+                client_user,
+                server_user,
+            };
+            assert!(matches!(result, Err(TransportError::Refused(refusal)) if refusal == expected));
+            drop(connection);
+            let mut received = Vec::new();
+            socket.read_to_end(&mut received).unwrap();
+            assert_eq!(received, hello);
+        }
     }
 }
