@@ -23,6 +23,9 @@ def run_scenario(testbed, is_control):
         site.start_node(name)
         if not site.wait_until_ready(name):
             return True, f"{name} is not ready after its restart"
+        # With zones, the status rightly names a risk until the last node has its zone.
+        if is_control and not site.wait_until_healthy(60):
+            return True, f"cluster status still fails 60 s after the restart of {name}"
     if not site.wait_until_healthy(60):
         return True, f"cluster status still fails 60 s after the last restart: {get_status(site.admin)['problems']}"
     return False, f"cluster status succeeded after {site.store_count} restarts"
