@@ -138,12 +138,28 @@ impl Connector {
         address: &str,
         channel: Channel,
     ) -> Result<Connection, TransportError> {
-        let connect = || self.open_connection(node, address, channel);
-        match (connect(), &self.reclaimer) {
+        let create_check = || Ok(ServerUserCheck::new(self.trusted_user)?);
+        let user_check = (self.tls.is_none())
+            .then(|| self.retry_at_descriptor_limit(create_check))
+            .transpose()?;
+        let mut connection =
+            self.retry_at_descriptor_limit(|| self.open_connection(node, address, channel))?;
+        if let Some(user_check) = user_check {
+            connection.require_server_check(user_check);
+        }
+        Ok(connection)
+    }
+
+    /// Calls `open`, which needs one descriptor, and once more if the reclaimer has freed one.
+    fn retry_at_descriptor_limit<T>(
+        &self,
+        open: impl Fn() -> Result<T, TransportError>,
+    ) -> Result<T, TransportError> {
+        match (open(), &self.reclaimer) {
             (Err(_), Some(DescriptorReclaimer(reclaim)))
                 if is_at_descriptor_limit() && reclaim.lock().is_ok_and(|reclaim| reclaim()) =>
             {
-                connect()
+                open()
             }
             (result, _) => result,
         }
@@ -160,9 +176,6 @@ impl Connector {
         if self.tls.is_none() && !socket_address.ip().is_loopback() {
             return Err(TransportError::TlsRequired(socket_address));
         }
-        let user_check = (self.tls.is_none())
-            .then(|| ServerUserCheck::new(self.trusted_user))
-            .transpose()?;
         let socket = Socket::new(
             Domain::for_address(socket_address),
             Type::STREAM.nonblocking(),
@@ -186,9 +199,6 @@ impl Connector {
             origin,
             channel,
         })?;
-        if let Some(user_check) = user_check {
-            connection.require_server_check(user_check);
-        }
         Ok(connection)
     }
 
