@@ -30,13 +30,6 @@ const FRAME_TIMEOUT: Duration = Duration::from_secs(30);
 /// Send buffer capacity that a connection keeps however small its frames are.
 const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
 
-/// Without TLS, a client sends only its hello until the server has replied and passed `user_check`.
-#[derive(Debug)]
-struct ServerCheck {
-    hello_bytes: usize,
-    user_check: ServerUserCheck,
-}
-
 /// One end of a connection.
 #[derive(Debug)]
 pub struct Connection {
@@ -44,7 +37,8 @@ pub struct Connection {
     pub(crate) max_frame_bytes: usize,
     /// Set on a client until the server's reply to its hello has arrived.
     pub(crate) awaits_hello_reply: bool,
-    server_check: Option<ServerCheck>,
+    /// Set on a client without TLS, which sends nothing before it has passed.
+    pub(crate) server_check: Option<ServerUserCheck>,
     open_time: Instant,
     input: InputBuffer,
     frame_deadline: Option<Instant>,
@@ -91,17 +85,9 @@ impl Connection {
         }
     }
 
-    /// Holds back all output after the hello, which is queued, until the server's user is checked.
-    pub(crate) fn require_server_check(&mut self, user_check: ServerUserCheck) {
-        self.server_check = Some(ServerCheck {
-            hello_bytes: self.output.len(),
-            user_check,
-        });
-    }
-
     /// Queues `message` without sending it. The caller bounds the queue.
     pub fn enqueue<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), TransportError> {
-        if self.server_check.is_none() && self.sent_bytes > self.output.len() / 2 {
+        if self.sent_bytes > self.output.len() / 2 {
             self.output.drain(..std::mem::take(&mut self.sent_bytes));
         }
         let frame_start = self.output.len();
@@ -134,14 +120,11 @@ impl Connection {
         if self.stream.is_handshaking() {
             self.read_input()?;
         }
-        if let Some(ServerCheck { hello_bytes, .. }) = self.server_check {
-            if self.sent_bytes < hello_bytes {
-                let hello = &self.output[self.sent_bytes..hello_bytes];
-                self.sent_bytes += self.stream.try_write(hello)?;
-            }
-            if !self.try_receive_hello_reply()? {
+        if let Some(check) = &self.server_check {
+            if !check.try_check_server(&self.stream.socket)? {
                 return Ok(false);
             }
+            self.server_check = None;
         }
         while self.has_queued_output() {
             match self.stream.try_write(&self.output[self.sent_bytes..])? {
@@ -179,7 +162,7 @@ impl Connection {
     /// preceding message tells the peer its length. A call with the remainder may follow a timeout.
     /// As after [`Self::enqueue`], the next flush or receive sends what TLS still buffers.
     pub fn send_raw(&mut self, data: &mut &[u8], deadline: Instant) -> Result<(), TransportError> {
-        if self.count_queued_bytes() > 0 || self.server_check.is_some() {
+        if self.count_queued_bytes() > 0 {
             self.flush(deadline)?;
         }
         while !data.is_empty() {
@@ -195,8 +178,11 @@ impl Connection {
     pub fn try_receive<T: DeserializeOwned>(&mut self) -> Result<Option<T>, TransportError> {
         // A refusal that is already in the socket explains a failed write, so it is read first.
         let flush_result = self.try_flush();
-        if let Err(error @ (TransportError::Tls(_) | TransportError::Refused(_))) = flush_result {
+        if let Err(error @ TransportError::Tls(_)) = flush_result {
             return Err(error);
+        }
+        if self.server_check.is_some() {
+            return flush_result.map(|_| None);
         }
         let message = if self.try_receive_hello_reply()? {
             self.try_receive_frame()?
@@ -263,10 +249,6 @@ impl Connection {
             && let Some(reply) = self.try_receive_frame::<HelloReply>()?
         {
             reply.map_err(TransportError::Refused)?;
-            if let Some(check) = &self.server_check {
-                check.user_check.check_server(&self.stream.socket)?;
-                self.server_check = None;
-            }
             self.awaits_hello_reply = false;
         }
         Ok(!self.awaits_hello_reply)
@@ -328,11 +310,9 @@ impl Connection {
     }
 
     pub(crate) fn to_poll_descriptor(&self) -> PollFd<'_> {
-        // Messages are held back during a handshake, so a writable socket is no progress.
+        // Messages are held back during the TLS handshake, so a writable socket is no progress.
         let has_output = if self.stream.is_handshaking() {
             self.stream.has_buffered_output()
-        } else if let Some(check) = &self.server_check {
-            self.sent_bytes < check.hello_bytes
         } else {
             self.has_queued_output()
         };
@@ -346,7 +326,7 @@ impl Connection {
 
     fn wait_writable(&self, deadline: Instant) -> Result<(), TransportError> {
         check_deadline(deadline)?;
-        let descriptor = if self.stream.is_handshaking() || self.server_check.is_some() {
+        let descriptor = if self.stream.is_handshaking() {
             self.to_poll_descriptor()
         } else {
             PollFd::new(&self.stream.socket, PollFlags::OUT)

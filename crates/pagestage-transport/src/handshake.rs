@@ -124,8 +124,8 @@ impl Connector {
     ) -> Result<Connection, TransportError> {
         let mut connection = self.start_connect(node, address, channel)?;
         connection.wait_until(deadline, |connection| {
-            connection.try_flush()?;
-            Ok(connection.try_receive_hello_reply()?.then_some(()))
+            let is_sent = connection.try_flush()?;
+            Ok((is_sent && connection.try_receive_hello_reply()?).then_some(()))
         })?;
         Ok(connection)
     }
@@ -144,9 +144,7 @@ impl Connector {
             .transpose()?;
         let mut connection =
             self.retry_at_descriptor_limit(|| self.open_connection(node, address, channel))?;
-        if let Some(user_check) = user_check {
-            connection.require_server_check(user_check);
-        }
+        connection.server_check = user_check;
         Ok(connection)
     }
 

@@ -95,19 +95,14 @@ pub(crate) fn check_support(address: SocketAddr) -> Result<(), TransportError> {
         .map_err(TransportError::UsersUnknown)
 }
 
-fn get_peer_user(netlink_socket: &Socket, socket: &TcpStream) -> Result<u32, TransportError> {
-    find_owner(
-        netlink_socket,
-        socket.peer_addr()?,
-        Some(socket.local_addr()?),
-    )?
-    .ok_or(TransportError::Closed)
-}
-
 /// Returns a refusal unless the client of the accepted `socket` runs as this user or as root.
 pub(crate) fn check_client(socket: &TcpStream) -> Result<Result<(), Refusal>, TransportError> {
-    let client_user = get_peer_user(&open_netlink_socket()?, socket)?;
-    let server_user = geteuid().as_raw();
+    let owner = find_owner(
+        &open_netlink_socket()?,
+        socket.peer_addr()?,
+        Some(socket.local_addr()?),
+    )?;
+    let (client_user, server_user) = (owner.ok_or(TransportError::Closed)?, geteuid().as_raw());
     let is_allowed = [server_user, ROOT_USER].contains(&client_user);
     Ok(is_allowed.then_some(()).ok_or(Refusal::UserDenied {
         client_user,
@@ -131,14 +126,34 @@ impl ServerUserCheck {
         })
     }
 
-    /// Fails unless the server that has accepted `socket` runs as this user, as root or as
-    /// `trusted_user`. The kernel reports no owner before the accept.
-    pub(crate) fn check_server(&self, socket: &TcpStream) -> Result<(), TransportError> {
-        let server_user = get_peer_user(&self.netlink_socket, socket)?;
+    /// Returns whether `socket` has connected. Fails unless its server runs as this user, as root
+    /// or as `trusted_user`.
+    pub(crate) fn try_check_server(&self, socket: &TcpStream) -> Result<bool, TransportError> {
+        let server_address = match socket.peer_addr() {
+            Err(error) if error.kind() == io::ErrorKind::NotConnected => {
+                // A read reports a failed connect, and otherwise that it would block.
+                return match socket.peek(&mut [0]) {
+                    Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error.into()),
+                    Ok(0) => Err(TransportError::Closed),
+                    _ => Ok(false),
+                };
+            }
+            result => result?,
+        };
+        // A socket has no owner before its accept. It ends with its listener, so one that has no
+        // owner in the second query belongs to the listener of the first, or is closed.
+        let listener_user = find_owner(&self.netlink_socket, server_address, None)?;
+        let server_user = find_owner(
+            &self.netlink_socket,
+            server_address,
+            Some(socket.local_addr()?),
+        )?
+        .or(listener_user)
+        .ok_or(TransportError::Closed)?;
         let client_user = geteuid().as_raw();
         if [client_user, ROOT_USER].contains(&server_user) || self.trusted_user == Some(server_user)
         {
-            return Ok(());
+            return Ok(true);
         }
         Err(TransportError::Refused(Refusal::UserDenied {
             client_user,

@@ -116,20 +116,17 @@ fn exchange_bytes(server: &Server, bytes: &[u8]) -> Vec<u8> {
 }
 
 fn encode_hello(version: u32) -> Vec<u8> {
-    encode_frame(&encode(&(
+    let body = encode(&(
         version,
         CLUSTER,
         NODE,
         None::<StoreNodeId>,
         Channel::Foreground,
-    )))
-}
-
-fn encode_frame(body: &[u8]) -> Vec<u8> {
+    ));
     [
         &(body.len() as u32).to_le_bytes()[..],
-        &crc32c::crc32c(body).to_le_bytes(),
-        body,
+        &crc32c::crc32c(&body).to_le_bytes(),
+        &body,
     ]
     .concat()
 }
@@ -444,20 +441,20 @@ fn without_tls_both_ends_refuse_another_user() {
             Err(expected.clone())
         );
 
-        for client_user in [client_user, 0] {
-            // This server accepts everyone, and must receive nothing but the hello.
+        for (client_user, is_replaced) in [(client_user, false), (0, false), (client_user, true)] {
+            // This listener checks nothing, and must receive nothing.
             let listener = run_as_user(server_user, || TcpListener::bind(address)).unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let connector = Connector::new(CLUSTER, None).unwrap();
             let mut connection = connector
-                .start_connect(NODE, &address, Channel::Foreground)
+                .start_connect(NODE, &address, Channel::Log)
                 .unwrap();
-            connection.enqueue("page").unwrap();
-            connection.try_flush().unwrap();
-            let (mut socket, _) = run_as_user(server_user, || listener.accept()).unwrap();
-            socket
-                .write_all(&encode_frame(&encode(&Ok::<(), Refusal>(()))))
-                .unwrap();
+            let accept = || run_as_user(server_user, || listener.accept()).unwrap().0;
+            let accepted = is_replaced.then(accept);
+            if is_replaced {
+                rustix::net::shutdown(&listener, rustix::net::Shutdown::Both).unwrap();
+            }
+            let _trusted_listener = is_replaced.then(|| TcpListener::bind(&address).unwrap());
             let result = run_as_user(client_user, || connection.flush(get_deadline()));
             let expected = Refusal::UserDenied {
                 client_user,
@@ -465,9 +462,7 @@ fn without_tls_both_ends_refuse_another_user() {
             };
             assert!(matches!(result, Err(TransportError::Refused(refusal)) if refusal == expected));
             drop(connection);
-            let mut received = Vec::new();
-            socket.read_to_end(&mut received).unwrap();
-            assert_eq!(received, hello);
+            assert_eq!(accepted.unwrap_or_else(accept).read(&mut [0]).unwrap(), 0);
         }
     }
 }
