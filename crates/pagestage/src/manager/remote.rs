@@ -14,10 +14,10 @@ use parking_lot::MutexGuard;
 
 use super::prefetch::PrefetchBuffer;
 use super::{Attachment, InterruptCheck, StorageManager, check_fork};
-use crate::Result;
-use crate::node::Node;
+use crate::node::{Node, WAIT_SLICE};
 use crate::staging::file_cache::DescriptorBudget;
 use crate::statistics::Statistic;
+use crate::{Error, Result};
 
 /// Bounds the buffer of a scattered read.
 const MAX_BUFFERED_PAGES: usize = 4 * MAX_READ_BLOCKS as usize;
@@ -306,6 +306,29 @@ impl Attachment {
             .filter(|status| matches!(status.outcome, BuildOutcome::Committed { .. }))
             .map(|status| status.build.generation)
             .collect())
+    }
+
+    /// Waits until the build of `generation` has ended. Returns `None` if the store has no such build.
+    pub(super) fn wait_for_build_outcome(
+        &self,
+        generation: Generation,
+    ) -> Result<Option<BuildOutcome>> {
+        let build = BuildId {
+            database: self.node.config.database,
+            generation,
+        };
+        loop {
+            let status = match self.retry_on_timeout(|remote| remote.client.get_build_status(build))
+            {
+                Err(Error::Store(StoreError::BuildNotFound { .. })) => return Ok(None),
+                result => result?,
+            };
+            if status.outcome != BuildOutcome::Running {
+                return Ok(status.relation.map(|_| status.outcome));
+            }
+            self.check_wait()?;
+            std::thread::sleep(WAIT_SLICE);
+        }
     }
 
     fn retry_on_timeout<T>(

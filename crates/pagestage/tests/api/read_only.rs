@@ -49,6 +49,10 @@ impl Standby {
         self.node.lookup_relation(NUMBER).unwrap().relation
     }
 
+    fn find_relation(&mut self, relation: RelationId) -> Option<RelationId> {
+        self.replayer.find_replayed_relation(relation).unwrap()
+    }
+
     fn replay_write(&self, position: u64, block: u32, version: u32) -> Result<()> {
         self.replayer.set_position(position);
         self.replayer
@@ -349,13 +353,67 @@ fn build_that_the_base_has_truncated_or_replaced_is_readable() {
 #[test]
 fn replay_finds_no_generation_that_the_base_has_replaced() {
     let (writer, replaced) = start_writer();
-    let early = Standby::start(&writer, 16);
+    let mut early = Standby::start(&writer, 16);
     let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
-    let late = Standby::start(&writer, 16);
-    let find = |standby: &Standby, relation| standby.replayer.find_replayed_relation(relation);
-    assert_eq!(find(&early, replaced), Some(early.get_relation()));
-    assert_eq!(find(&late, replaced), None);
-    assert_eq!(find(&late, report.relation), Some(late.get_relation()));
+    let mut late = Standby::start(&writer, 16);
+    assert_eq!(early.find_relation(replaced), Some(early.get_relation()));
+    assert_eq!(late.find_relation(replaced), None);
+    assert_eq!(
+        late.find_relation(report.relation),
+        Some(late.get_relation())
+    );
+}
+
+#[test]
+fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
+    for predecessor in ["none", "in the base", "replayed"] {
+        let writer = TestNode::start(|_| {});
+        let create = || {
+            writer
+                .manager
+                .create(NUMBER, RelationKind::Permanent)
+                .unwrap()
+        };
+        if predecessor == "in the base" {
+            create();
+        }
+        writer.manager.flush_log().unwrap();
+        let mut standby = Standby::start(&writer, 16);
+        standby.replayer.set_position(5);
+        if predecessor == "replayed" {
+            let (created, local) = (create(), standby.replayer.create(NUMBER).unwrap());
+            assert_eq!(standby.find_relation(created), Some(local));
+        }
+        let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+        let local = standby.find_relation(report.relation).expect(predecessor);
+        standby.replay_write(10, 1, 7).unwrap();
+        assert_eq!(standby.read_versions(), Ok(vec![1, 7, 1]), "{predecessor}");
+        // A late record of the commit keeps the change.
+        let sizes = [Some(3), None, None, None];
+        let adopted = (standby.replayer).adopt_build(report.relation, report.commit_lsn, sizes);
+        assert_eq!(adopted, Ok(local));
+
+        let _service = standby.start_service();
+        assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+        standby.node.drain_overlay().unwrap();
+        assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1, 7, 1]));
+    }
+}
+
+#[test]
+fn creation_that_a_build_in_the_base_has_replaced_is_recognized() {
+    let writer = TestNode::start(|_| {});
+    let early = Standby::start(&writer, 16);
+    let created = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+    writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+    let mut late = Standby::start(&writer, 16);
+    assert!(!early.replayer.has_later_generation(created));
+    assert!(late.replayer.has_later_generation(created));
+    assert_eq!(late.find_relation(created), None);
+
+    let _service = late.start_service();
+    assert_eq!(late.replayer.promote(0), Ok(vec![]));
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1; 3]));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_proto::{
-    FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationInfo, RelationNumber,
-    Visibility,
+    BuildOutcome, FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationInfo,
+    RelationNumber, Visibility,
 };
 
 use super::ReadOnlyNode;
@@ -26,7 +26,7 @@ pub(super) struct Truncation {
 }
 
 /// What the node knows about the store's generation of a replayed relation.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum StoredGeneration {
     Exact(Generation),
     /// The relation was created after the base, and this is its newest known predecessor, or zero.
@@ -61,6 +61,8 @@ pub(super) struct ReplayedRelation {
     pub kind: RelationKind,
     /// Whether an expose has been replayed.
     pub is_exposed: bool,
+    /// Whether [`Replayer::find_replayed_relation`] has returned it.
+    has_replayed_change: bool,
 }
 
 impl ReplayedRelation {
@@ -81,6 +83,8 @@ pub struct Replayer {
     pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
     /// The drops after the base position. The store may still have these relations.
     pub(super) drops: HashMap<RelationNumber, ReplayedDrop>,
+    /// Whether each generation that was looked up in the store since the last advance is a build.
+    queried_generations: HashMap<Generation, bool>,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
 }
@@ -101,6 +105,7 @@ impl Replayer {
             node,
             relations: HashMap::new(),
             drops: HashMap::new(),
+            queried_generations: HashMap::new(),
             free_indexes: Vec::new(),
             last_generation: 0,
         };
@@ -123,13 +128,61 @@ impl Replayer {
         header.replay_position.store(position, SeqCst);
     }
 
-    /// Returns the node's relation for the writer's `relation`, or `None` if the base has dropped
+    /// Returns whether the store has already replaced the writer's `relation`. The host then skips
+    /// its creation, which would discard the successor.
+    pub fn has_later_generation(&self, relation: RelationId) -> bool {
+        self.get_newest_generation(relation.number) > relation.generation
+    }
+
+    /// Returns the node's relation for the writer's `relation`, or `None` if the store has dropped
     /// or replaced that generation. The host then skips the change, as the writer's recovery would.
-    pub fn find_replayed_relation(&self, relation: RelationId) -> Option<RelationId> {
-        match self.relations.get(&relation.number)?.generation {
-            StoredGeneration::Exact(generation) if generation > relation.generation => None,
-            _ => Some(self.node.lookup_relation(relation.number)?.relation),
+    ///
+    /// It adopts a build whose commit the host's log lacks. The host discards its buffers of the
+    /// number whenever the result changes.
+    pub fn find_replayed_relation(&mut self, relation: RelationId) -> Result<Option<RelationId>> {
+        let is_new = relation.generation > self.get_newest_generation(relation.number);
+        let is_creation = is_new && !self.adopt_unlogged_build(relation)?;
+        let Some(replayed) = self.relations.get_mut(&relation.number) else {
+            return Ok(None);
+        };
+        let is_current = match replayed.generation {
+            StoredGeneration::Exact(generation) => generation == relation.generation,
+            // The first base can already have the generation that the host has created again.
+            StoredGeneration::After(generation) => is_creation || generation == relation.generation,
+        };
+        replayed.has_replayed_change |= is_current;
+        let descriptor = self.node.lookup_relation(relation.number);
+        Ok(descriptor
+            .filter(|_| is_current)
+            .map(|local| local.relation))
+    }
+
+    fn get_newest_generation(&self, number: RelationNumber) -> Generation {
+        (self
+            .relations
+            .get(&number)
+            .map(|replayed| replayed.generation))
+        .or(self.drops.get(&number).map(|replayed| replayed.generation))
+        .map_or(Generation(0), StoredGeneration::get_newest_known)
+    }
+
+    /// Returns whether `relation` is a build. A committed one replaces the relation with its number.
+    fn adopt_unlogged_build(&mut self, relation: RelationId) -> Result<bool> {
+        if let Some(&is_build) = self.queried_generations.get(&relation.generation) {
+            return Ok(is_build);
         }
+        let attachment = &self.node.manager.inner;
+        let outcome = attachment.wait_for_build_outcome(relation.generation)?;
+        if let Some(BuildOutcome::Committed { commit_lsn, .. }) = outcome {
+            let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
+            let infos = attachment.list_relations_at_lsn(lsn)?;
+            match infos.iter().find(|info| info.relation == relation) {
+                Some(info) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
+                None => self.drop_relation(relation.number),
+            }
+        }
+        (self.queried_generations).insert(relation.generation, outcome.is_some());
+        Ok(outcome.is_some())
     }
 
     /// Creates a relation with an empty main fork. It replaces any that has `number`.
@@ -166,6 +219,18 @@ impl Replayer {
         commit_lsn: Lsn,
         fork_sizes: ForkSizes,
     ) -> Result<RelationId> {
+        // Another process of the writer can log a change of the build before its commit is logged.
+        if let Some(replayed) = self.relations.get(&relation.number)
+            && replayed.has_replayed_change
+            && replayed.generation == StoredGeneration::Exact(relation.generation)
+        {
+            return Ok(self
+                .node
+                .memory
+                .catalog
+                .get_entry(replayed.index)
+                .get_relation());
+        }
         let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
         // A base after the commit can have a truncation or a drop that the host has yet to replay.
         let stored_sizes = if lsn > commit_lsn {
@@ -255,6 +320,7 @@ impl Replayer {
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         self.forget_stored_changes(position);
+        self.queried_generations.clear();
         let builds = self.list_possible_replacements()?;
         let mut removed_numbers = Vec::new();
         for (&number, replayed) in &mut self.relations {
@@ -384,6 +450,7 @@ impl Replayer {
             truncations,
             kind: RelationKind::Permanent,
             is_exposed: false,
+            has_replayed_change: false,
         };
         self.relations.insert(number, replayed);
         Ok(descriptor.relation)
