@@ -133,6 +133,18 @@ fn backup_is_an_ordinary_data_directory() -> Result<()> {
 }
 
 #[test]
+fn backup_fails_without_the_directory_of_the_store_tablespace() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let path: String = session.query_value("SELECT pg_relation_filepath('items')")?;
+    let path = testbed.server.get_data_directory().join(path);
+    fs::remove_dir_all(path.ancestors().nth(2).context("no version directory")?)?;
+    let (_backup, mut command) = prepare_backup(&testbed, &testbed.server, "backup")?;
+    let error = run_command(&mut command).expect_err("the backup lacks the relations");
+    assert!(format!("{error:#}").contains("is missing"), "{error:#}");
+    Ok(())
+}
+
+#[test]
 fn indexes_that_are_published_during_a_backup_are_in_it() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
     session.run_script(
