@@ -53,6 +53,14 @@ impl Standby {
         self.replayer.find_replayed_relation(relation).unwrap()
     }
 
+    fn replay_creation(
+        &mut self,
+        relation: RelationId,
+        visibility: Visibility,
+    ) -> Option<RelationId> {
+        self.replayer.replay_creation(relation, visibility).unwrap()
+    }
+
     fn replay_write(&self, position: u64, block: u32, version: u32) -> Result<()> {
         self.replayer.set_position(position);
         self.replayer
@@ -403,12 +411,12 @@ fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
 #[test]
 fn creation_that_a_build_in_the_base_has_replaced_is_recognized() {
     let writer = TestNode::start(|_| {});
-    let early = Standby::start(&writer, 16);
+    let mut early = Standby::start(&writer, 16);
     let created = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
     writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
     let mut late = Standby::start(&writer, 16);
-    assert!(!early.replayer.has_later_generation(created));
-    assert!(late.replayer.has_later_generation(created));
+    assert!(early.replay_creation(created, Visibility::Public).is_some());
+    assert_eq!(late.replay_creation(created, Visibility::Public), None);
     assert_eq!(late.find_relation(created), None);
 
     let _service = late.start_service();
@@ -429,9 +437,11 @@ fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
         replayer.drop_relation(number);
         replayer.create(number).unwrap();
     }
-    replayer.create_provisional(hidden).unwrap();
-    let relation = replayer.create_provisional(exposed).unwrap();
-    replayer.expose(relation).unwrap();
+    let [_, relation] = [hidden, exposed].map(|number| {
+        let generation = Generation(dropped.generation.0 + 100 + number.0);
+        standby.replay_creation(RelationId { number, generation }, Visibility::Provisional)
+    });
+    standby.replayer.expose(relation.unwrap()).unwrap();
 
     let _service = standby.start_service();
     assert_eq!(standby.replayer.promote(0), Ok(vec![]));
@@ -442,6 +452,42 @@ fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
         [reused, hidden, exposed].map(|number| writer.read_published(number, MAIN)),
         [Some(vec![]), None, Some(vec![])]
     );
+}
+
+#[test]
+fn promotion_replaces_a_predecessor_that_was_created_after_the_base() {
+    let writer = TestNode::start(|_| {});
+    let mut standby = Standby::start(&writer, 16);
+    let dropped = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+    writer.manager.flush_log().unwrap();
+    // The store lacks the drop and this creation.
+    let created = RelationId {
+        generation: Generation(dropped.generation.0 + 1),
+        ..dropped
+    };
+    let replay_log = |standby: &mut Standby| {
+        standby.replayer.set_position(10);
+        standby
+            .replay_creation(dropped, Visibility::Public)
+            .unwrap();
+        standby.replayer.drop_relation(NUMBER);
+        let local = standby.replay_creation(created, Visibility::Provisional);
+        assert_eq!(standby.find_relation(created), local);
+        standby.replay_write(11, 0, 7).unwrap();
+    };
+    replay_log(&mut standby);
+
+    let _service = standby.start_service();
+    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    let manager = standby.node.get_manager();
+    manager.flush_log().unwrap();
+    let stored = manager.lookup_relation(NUMBER).unwrap().unwrap();
+    assert!(stored.relation.generation > created.generation);
+    assert_eq!(stored.visibility, Visibility::Provisional);
+    // This node's base has the new generation without its page.
+    let mut late = Standby::start(&writer, 16);
+    replay_log(&mut late);
+    assert_eq!(late.read_versions(), Ok(vec![7]));
 }
 
 #[test]

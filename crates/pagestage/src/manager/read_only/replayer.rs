@@ -29,7 +29,7 @@ pub(super) struct Truncation {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum StoredGeneration {
     Exact(Generation),
-    /// The relation was created after the base, and this is its newest known predecessor, or zero.
+    /// The relation was created after the base, and every generation up to this one precedes it.
     After(Generation),
 }
 
@@ -128,12 +128,6 @@ impl Replayer {
         header.replay_position.store(position, SeqCst);
     }
 
-    /// Returns whether the store has already replaced the writer's `relation`. The host then skips
-    /// its creation, which would discard the successor.
-    pub fn has_later_generation(&self, relation: RelationId) -> bool {
-        self.get_newest_generation(relation.number) > relation.generation
-    }
-
     /// Returns the node's relation for the writer's `relation`, or `None` if the store has dropped
     /// or replaced that generation. The host then skips the change, as the writer's recovery would.
     ///
@@ -141,14 +135,13 @@ impl Replayer {
     /// number whenever the result changes.
     pub fn find_replayed_relation(&mut self, relation: RelationId) -> Result<Option<RelationId>> {
         let is_new = relation.generation > self.get_newest_generation(relation.number);
-        let is_creation = is_new && !self.adopt_unlogged_build(relation)?;
+        let is_new_build = is_new && self.adopt_unlogged_build(relation)?;
         let Some(replayed) = self.relations.get_mut(&relation.number) else {
             return Ok(None);
         };
         let is_current = match replayed.generation {
             StoredGeneration::Exact(generation) => generation == relation.generation,
-            // The first base can already have the generation that the host has created again.
-            StoredGeneration::After(generation) => is_creation || generation == relation.generation,
+            StoredGeneration::After(_) => !is_new_build,
         };
         replayed.has_replayed_change |= is_current;
         let descriptor = self.node.lookup_relation(relation.number);
@@ -196,12 +189,31 @@ impl Replayer {
         self.insert_relation(number, fork_sizes, Base::EMPTY, truncations.into())
     }
 
-    /// Like [`Self::create`], for a relation of [`RelationKind::Provisional`].
-    pub fn create_provisional(&mut self, number: RelationNumber) -> Result<RelationId> {
-        let relation = self.create(number)?;
-        (self.relations.entry(number))
-            .and_modify(|replayed| replayed.kind = RelationKind::Provisional);
-        Ok(relation)
+    /// Like [`Self::create`], for the writer's `relation`. Returns `None` and changes nothing if a
+    /// build in the base has already replaced it.
+    pub fn replay_creation(
+        &mut self,
+        relation: RelationId,
+        visibility: Visibility,
+    ) -> Result<Option<RelationId>> {
+        let newest = self.get_newest_generation(relation.number);
+        // A later generation that is no build can be this one, as a promotion has created it again.
+        if newest > relation.generation
+            && (self.node.manager.inner.wait_for_build_outcome(newest)?).is_some()
+        {
+            return Ok(None);
+        }
+        let local = self.create(relation.number)?;
+        self.relations
+            .entry(relation.number)
+            .and_modify(|replayed| {
+                let predecessor = Generation(relation.generation.0.saturating_sub(1));
+                replayed.generation = StoredGeneration::After(predecessor);
+                if visibility == Visibility::Provisional {
+                    replayed.kind = RelationKind::Provisional;
+                }
+            });
+        Ok(Some(local))
     }
 
     /// Makes the promotion repeat [`crate::StorageManager::expose`], which the store may lack.
