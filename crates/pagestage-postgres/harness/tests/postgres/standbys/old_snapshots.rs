@@ -1,5 +1,9 @@
 //! An old snapshot or logical slot of a standby gets the right answer or a recovery conflict.
 
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
 use super::*;
 
 const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
@@ -556,5 +560,102 @@ fn logical_slot_keeps_its_changes_through_a_promotion() -> Result<()> {
     standby.promote()?;
     let mut session = standby.connect_to("stored")?;
     assert_eq!(session.query_value::<i64>(COUNT_INSERTIONS)?, 100);
+    Ok(())
+}
+
+#[test]
+fn cached_plan_misses_no_row_with_the_snapshot_of_a_slot() -> Result<()> {
+    let (_testbed, mut primary, standby) = start_without_conflicts(CREATE_POINTS)?;
+    let mut observer = standby.wait_for_replay(&mut primary)?;
+    // The replication connection keeps the snapshot until its input ends.
+    let mut exporter = (standby.create_client_command("psql"))
+        .args(["-XAt", "dbname=postgres replication=database"])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()?;
+    let mut input = exporter.stdin.take().context("no input")?;
+    writeln!(
+        input,
+        "CREATE_REPLICATION_SLOT changes LOGICAL pgoutput (SNAPSHOT 'export');"
+    )?;
+    retry_until_ok(|| {
+        primary.run_statement("SELECT pg_log_standby_snapshot()")?;
+        let source = "pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL";
+        ensure!(observer.count_rows(source)? == 1, "the slot is not ready");
+        Ok(())
+    })?;
+    let mut line = String::new();
+    BufReader::new(exporter.stdout.as_mut().context("no output")?).read_line(&mut line)?;
+    let snapshot = line.split('|').nth(2).context(line.clone())?;
+
+    primary.run_script(&format!("{DELETE_POINTS}; CREATE INDEX ON points (id)"))?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(&format!(
+        "SET enable_seqscan = off; PREPARE query AS SELECT count(*) FROM points WHERE id > 0;
+         EXECUTE query; BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
+    ))?;
+    assert_eq!(session.query_value::<i64>("EXECUTE query")?, 100);
+    drop(input);
+    Ok(exporter.wait().map(drop)?)
+}
+
+#[test]
+fn cached_plan_whose_index_is_dropped_during_a_lock_wait_gets_a_conflict() -> Result<()> {
+    let (testbed, mut primary, standby) = start_without_conflicts(&format!(
+        "{CREATE_POINTS}; CREATE INDEX items_id ON items (id); CREATE INDEX points_id ON points (id)"
+    ))?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(
+        "SET enable_seqscan = off;
+         PREPARE query AS SELECT id FROM items WHERE id = 1 UNION ALL SELECT id FROM points WHERE id = 2;
+         EXECUTE query",
+    )?;
+    let mut job = testbed.connect()?;
+    job.run_script("BEGIN; REINDEX INDEX items_id")?;
+    // The first call flushes the records of the open transaction.
+    standby.wait_for_replay(&mut primary)?;
+    let mut observer = standby.wait_for_replay(&mut primary)?;
+    let query = thread::spawn(move || session.expect_error("EXECUTE query"));
+    wait_until(
+        &mut observer,
+        "EXISTS (SELECT FROM pg_locks WHERE NOT granted)",
+    )?;
+    primary.run_statement("DROP INDEX CONCURRENTLY points_id")?;
+    job.run_statement("COMMIT")?;
+    let error = query.join().expect("the query does not panic")?;
+    assert_eq!(
+        *error.code(),
+        SqlState::T_R_SERIALIZATION_FAILURE,
+        "{error}"
+    );
+    Ok(())
+}
+
+#[test]
+fn session_follows_a_catalog_rewrite_that_crashed_before_its_commit() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("restart_after_crash = off")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    let path: String = primary.query_value("SELECT pg_relation_filepath('pg_class')")?;
+    let directory = (testbed.server.get_data_directory().join(&path)).with_file_name("");
+    primary.run_script("BEGIN; CLUSTER pg_class USING pg_class_oid_index")?;
+    // The rename of the relation map fails after its WAL record.
+    fs::write(directory.join("pg_filenode.map.tmp"), "")?;
+    fs::set_permissions(&directory, PermissionsExt::from_mode(0o500))?;
+    assert!(primary.run_statement("COMMIT").is_err());
+    retry_until_ok(|| (testbed.server.has_exited().then_some(())).context("the server runs"))?;
+    fs::set_permissions(&directory, PermissionsExt::from_mode(0o700))?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    assert_ne!(
+        primary.query_value::<String>("SELECT pg_relation_filepath('pg_class')")?,
+        path
+    );
+    primary.run_script(
+        "ALTER TABLE items RENAME TO previous; CREATE TABLE items AS SELECT 1; CHECKPOINT",
+    )?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("items")?, 1);
     Ok(())
 }
