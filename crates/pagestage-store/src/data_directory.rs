@@ -70,6 +70,10 @@ impl DataDirectory {
         self.data_volume.path.join("metadata")
     }
 
+    pub(crate) fn get_start_times_path(&self) -> PathBuf {
+        self.data_volume.path.join("start-times")
+    }
+
     pub(crate) fn get_extents_path(&self) -> PathBuf {
         self.data_volume.path.join("extents")
     }

@@ -109,6 +109,11 @@ impl StoreNode {
         self.service.groups.metadata_group.request_bootstrap();
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_groups(&self) -> Arc<Groups> {
+        self.service.groups.clone()
+    }
+
     /// Returns the address that the node listens on.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address

@@ -3,7 +3,6 @@
 //! table, it never waits for a name server. A file keeps the members across a reset of the node.
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
@@ -12,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{fmt, fs, io};
 
 use pagestage_client::{ClientError, NameResolver, StoreClient};
+use pagestage_fault::DurableFile;
 use pagestage_proto::{ClusterId, StoreAddress, decode, encode};
 use pagestage_shmem::{Shared, SharedBytes};
 use serde::Serialize;
@@ -44,11 +44,14 @@ impl NodeConfig {
     pub(crate) fn save_store_members(&self, members: &[StoreAddress]) -> io::Result<()> {
         let path = self.get_store_members_path();
         let temporary_path = path.with_extension("tmp");
-        (fs::File::options().write(true).create(true).truncate(true))
-            .mode(0o600)
-            .open(&temporary_path)?
-            .write_all(&encode(&(self.store.cluster_id, members)))?;
-        fs::rename(temporary_path, path)
+        let mut options = fs::File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let file = DurableFile::open(&temporary_path, &options)?;
+        file.write_all_at(&encode(&(self.store.cluster_id, members)), 0)?;
+        // After a power loss, an empty or older list may name no member that still runs.
+        file.sync_data()?;
+        fs::rename(temporary_path, path)?;
+        fs::File::open(&self.data_directory)?.sync_all()
     }
 
     fn get_store_members_path(&self) -> PathBuf {

@@ -52,7 +52,7 @@ fn added_node_takes_over_from_a_drained_one() {
 
 #[test]
 fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
     let pages = generate_pages(1, 1024);
     cluster.import_pages(7, &pages);
     cluster.run_json("cluster up --store-nodes 6");
@@ -80,6 +80,12 @@ fn compute_node_restarts_after_all_store_nodes_of_its_configuration_are_retired(
     }
     cluster.import_pages(7, &generate_pages(1, 5));
     cluster.kill_node(Node::Compute(0)).unwrap();
+    pagestage_fault::discard_unsynced_writes(
+        &cluster.get_fault_directory(Node::Compute(0)),
+        &cluster.get_node_directory(Node::Compute(0)),
+        pagestage_fault::PowerLoss::DiscardAll,
+    )
+    .unwrap();
     std::fs::write(config_path, original_config).unwrap();
     cluster.start_node(Node::Compute(0)).unwrap();
 }

@@ -22,13 +22,14 @@ use super::file_system::{
 };
 use super::message::LogSummary;
 use super::recovery_guard::RecoveryGuard;
-use super::storage::DurableState;
+use super::storage::{DurableState, LogPosition};
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::{NodeError, StoreConfig};
 
 const STATE_KEY: &[u8] = b"state";
+const REMOVAL_POSITION_KEY: &[u8] = b"removal";
 
 /// A batch closes at this size, so that a backlog is acknowledged in steps.
 const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -215,8 +216,15 @@ impl LogStore {
     }
 
     pub(crate) fn read_state(&self, group: GroupId) -> Result<Option<StoredReplica>, NodeError> {
-        let encoded = self.engine.get(to_region_id(group), STATE_KEY);
-        Ok(encoded.map(|encoded| decode(&encoded)).transpose()?)
+        let region = to_region_id(group);
+        let encoded = self.engine.get(region, STATE_KEY);
+        let mut replica = encoded.map(|encoded| decode(&encoded)).transpose()?;
+        if let Some(StoredReplica::Live(state)) = &mut replica
+            && let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY)
+        {
+            state.removal_position = decode(&encoded)?;
+        }
+        Ok(replica)
     }
 
     /// Returns the indexes of the stored entries, if there are any.
@@ -342,6 +350,12 @@ impl LogWriter {
             .add_entries::<EntryCodec>(region, &write.entries)?;
         self.batch
             .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
+        if let StoredReplica::Live(state) = &write.state
+            && state.removal_position != LogPosition::default()
+        {
+            let position = encode(&state.removal_position);
+            (self.batch).put(region, REMOVAL_POSITION_KEY.to_vec(), position)?;
+        }
         Ok(write.on_durable)
     }
 

@@ -117,6 +117,7 @@ impl Context {
     ) -> Result<Arc<Self>, NodeError> {
         let network = Network::new(config, lifecycle.clone())?;
         let directory = Arc::new(DataDirectory::open(config, lifecycle.clone())?);
+        network.persist_start_times(directory.get_start_times_path())?;
         let metrics = Metrics::default();
         Ok(Arc::new(Self {
             node_id: config.node_id,

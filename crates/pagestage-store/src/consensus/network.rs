@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +14,8 @@ use parking_lot::RwLock;
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
 use super::process_registry::{NodeReplaced, ProcessRegistry, StartTimes};
-use crate::StoreConfig;
 use crate::lifecycle::Lifecycle;
+use crate::{NodeError, StoreConfig};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -82,6 +83,14 @@ impl Network {
             registry: Arc::new(ProcessRegistry::new(config.node_id)),
             links: RwLock::default(),
         })
+    }
+
+    /// Loads the start times from `path`, and starts the thread that saves them there.
+    pub(super) fn persist_start_times(&self, path: PathBuf) -> Result<(), NodeError> {
+        self.registry.load_file(&path)?;
+        let (registry, lifecycle) = (self.registry.clone(), self.lifecycle.clone());
+        let save_changes = move || registry.save_changes(&path, &lifecycle);
+        Ok(self.lifecycle.spawn_thread("start-times", save_changes)?)
     }
 
     pub(crate) fn connector(&self) -> &Connector {

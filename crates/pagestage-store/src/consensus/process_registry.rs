@@ -3,14 +3,22 @@
 //! A machine that was replaced while it was only frozen would vote beside its replacement. Each node
 //! therefore keeps the latest start time that it knows for every node id, and ignores processes that
 //! started earlier. Every link sends a changed table before its next message, so a node that acts on
-//! a message ignores every process that the sender ignored.
+//! a message ignores every process that the sender ignored. A file keeps the table across a restart.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use pagestage_proto::StoreNodeId;
+use crossbeam_channel::{Receiver, Sender};
+use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
+
+use crate::NodeError;
+use crate::lifecycle::Lifecycle;
+use crate::versioned_file::{read_versioned_file, write_versioned_file};
+
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Microseconds since the Unix epoch. Only the values of one node id are compared.
 pub(crate) type StartTimes = BTreeMap<StoreNodeId, u64>;
@@ -25,6 +33,8 @@ pub(super) struct ProcessRegistry {
     start_times: RwLock<StartTimes>,
     version: AtomicU64,
     has_merged: AtomicBool,
+    /// Holds a signal while the table has a change that is not being saved.
+    changes: (Sender<()>, Receiver<()>),
 }
 
 impl ProcessRegistry {
@@ -35,6 +45,38 @@ impl ProcessRegistry {
             start_times: RwLock::new([(node_id, start_time)].into()),
             version: AtomicU64::new(1),
             has_merged: AtomicBool::new(false),
+            changes: crossbeam_channel::bounded(1),
+        }
+    }
+
+    /// Merges the table that [`Self::save_changes`] wrote to `path`, before any peer's table.
+    pub(super) fn load_file(&self, path: &Path) -> Result<(), NodeError> {
+        let stored_times: StartTimes = match read_versioned_file(path) {
+            Ok(Some((_, body))) => decode(&body)?,
+            Ok(None) => return Ok(()),
+            Err(error @ (NodeError::CorruptFile(_) | NodeError::UnsupportedVersion { .. })) => {
+                tracing::warn!(%error, "ignoring the damaged file; the peers have its start times");
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        self.merge_start_times(&stored_times)
+            .expect("no peer's table has been merged");
+        self.has_merged.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Writes the table to `path` after each change, until the node stops. The threads that merge
+    /// tables must not wait for a disk: a node with a stalled one still admits its restarted peers.
+    pub(super) fn save_changes(&self, path: &Path, lifecycle: &Lifecycle) {
+        let changes = &self.changes.1;
+        while lifecycle.receive_item(changes).is_some() || changes.try_recv().is_ok() {
+            while let Err(error) = write_versioned_file(path, &self.get_start_times()) {
+                tracing::debug!(%error, "cannot save the start times of the store nodes");
+                if !lifecycle.sleep(SAVE_RETRY_DELAY) {
+                    return;
+                }
+            }
         }
     }
 
@@ -75,6 +117,7 @@ impl ProcessRegistry {
                 start_times.insert(node, reported_time.saturating_add(1));
             }
             self.version.fetch_add(1, Ordering::Release);
+            let _ = self.changes.0.try_send(());
         }
         Ok(replaced_nodes)
     }

@@ -46,9 +46,6 @@ pub(super) struct GroupEvidence {
     /// An operator has told this process that the cluster is new.
     pub(super) is_bootstrap_requested: bool,
     newest_configuration: Configuration,
-    /// A removed voter that missed the commit of its removal can campaign with a log up to this
-    /// position. It is outside every quorum that a restarted replica asks.
-    removal_position: LogPosition,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -157,13 +154,17 @@ impl Replica {
         let body = Body::Summary {
             summary: self.summarize_log(),
             is_established: self.is_established(),
-            removal_position: self.evidence.removal_position,
+            removal_position: self.get_removal_position(),
         };
         self.send_body(receiver, body);
     }
 
     pub(super) fn record_removal_position(&mut self, position: LogPosition) {
-        self.evidence.removal_position = position.max(self.evidence.removal_position);
+        self.node.mut_store().state.removal_position = position.max(self.get_removal_position());
+    }
+
+    fn get_removal_position(&self) -> LogPosition {
+        self.node.store().state.removal_position
     }
 
     pub(super) fn handle_probe(
@@ -193,7 +194,7 @@ impl Replica {
         let voters = &self.get_configuration().voters;
         let can_elect_removed_voter = |voter: &StoreNodeId| {
             (self.node.raft.prs().get(to_raft_id(*voter))).is_some_and(|progress| {
-                *voter != peer && progress.matched <= self.evidence.removal_position.index
+                *voter != peer && progress.matched <= self.get_removal_position().index
             })
         };
         // That candidate's term is at most one higher; see `adopt_candidate_term`.
@@ -305,13 +306,13 @@ impl Replica {
         let can_miss_candidate = self.has_removed_voter()
             && (self.list_required_peers().into_iter())
                 .filter_map(|peer| self.get_summary(peer))
-                .any(|summary| summary.last_position <= self.evidence.removal_position);
+                .any(|summary| summary.last_position <= self.get_removal_position());
         let term = term.unwrap_or(0) + u64::from(can_miss_candidate);
         self.require_position(term, self.find_reported_position());
     }
 
     fn has_removed_voter(&self) -> bool {
-        self.evidence.removal_position != LogPosition::default()
+        self.get_removal_position() != LogPosition::default()
     }
 
     fn find_reported_position(&self) -> LogPosition {

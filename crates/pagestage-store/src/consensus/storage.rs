@@ -70,6 +70,11 @@ pub(crate) struct DurableState {
     pub(super) compacted: LogPosition,
     /// The first entry of each later term, so that finding an entry's term reads no file.
     term_starts: Vec<LogPosition>,
+    /// A removed voter that missed the commit of its removal can campaign with a log up to this
+    /// position. It is outside every quorum that a restarted replica asks. The log store keeps it
+    /// under its own key, which the logs of earlier releases lack.
+    #[serde(skip)]
+    pub(super) removal_position: LogPosition,
 }
 
 impl DurableState {

@@ -10,6 +10,7 @@ use raft_engine::env::FileSystem;
 use super::file_system::LogFileSystem;
 use super::log_store::LogWrite;
 use super::*;
+use crate::metadata::MetadataCommand;
 use crate::testing::{TestCluster, wait_until};
 
 /// Appends `entries` to the metadata log of a stopped node.
@@ -129,4 +130,34 @@ fn a_read_of_a_deleted_log_file_fails_instead_of_ending_early() {
     assert_eq!(read_file().unwrap(), 4 << 20);
     file_system.delete(&path).unwrap();
     read_file().unwrap_err();
+}
+
+#[test]
+fn the_position_of_a_removed_voter_survives_restarts() {
+    let mut cluster = TestCluster::start(4);
+    let groups = cluster.get_node(0).get_groups();
+    let command = MetadataCommand::DrainNode(StoreNodeId(2));
+    wait_until(|| groups.change_metadata(&command, Instant::now() + Duration::from_secs(1)));
+    wait_until(|| match groups.metadata_group.get_status().voters {
+        voters if voters == [0, 1, 3].map(StoreNodeId) => Ok(()),
+        voters => Err(voters),
+    });
+    let summary = groups.metadata_group.replica.lock().summarize_log();
+    wait_until(|| {
+        let replica = groups.metadata_group.replica.lock();
+        (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
+    });
+    drop(groups);
+    (0..4).for_each(|node| cluster.stop_node(node));
+    for _ in 0..2 {
+        cluster.start_node(0);
+        let group = cluster.get_node(0).get_groups().metadata_group.clone();
+        let position = group.replica.lock().node.store().state.removal_position;
+        assert!(
+            position.index >= summary.configuration.index,
+            "{position:?}"
+        );
+        drop(group);
+        cluster.stop_node(0);
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
 use pagestage_proto::{ReaderLeaseId, StoreError, StoreMember, StoreNodeId};
-use pagestage_transport::{Channel, Role};
+use pagestage_transport::Role;
 
 use super::{REQUEST_TIMEOUT, Service};
 use crate::bulk::ClusterView;
@@ -13,12 +13,15 @@ use crate::disk::check_write_duration;
 use crate::error::build_unavailable_error;
 use crate::metadata::MetadataCommand;
 
+/// Failed connection attempts after which a member without a report counts as stopped.
+const REMOVAL_PROBE_COUNT: usize = 2;
+
 impl Service {
     pub(super) fn handle_admin_request(
         &self,
         request: AdminRequest,
         role: Role,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<AdminResponse, StoreError> {
         let command = match request {
             AdminRequest::GetNodeStatus => {
@@ -82,6 +85,8 @@ impl Service {
             AdminRequest::DrainNode(node) => MetadataCommand::DrainNode(node),
             AdminRequest::RemoveNode(node) => {
                 self.check_removal(node, deadline)?;
+                // The probes of a silent member outlast a request's timeout.
+                deadline = Instant::now() + REQUEST_TIMEOUT;
                 MetadataCommand::RemoveNode(node)
             }
         };
@@ -116,15 +121,12 @@ impl Service {
         }
     }
 
-    /// It leaves most of a request's time to the removal of a silent member.
+    /// Uses the address and the timeout of the replication links, so no link that carries them is too slow.
     fn accepts_connection(&self, member: &StoreMember) -> bool {
-        let (connector, deadline) = (
-            self.groups.context.network.connector(),
-            Instant::now() + REQUEST_TIMEOUT / 4,
-        );
-        connector
-            .connect(member.id, &member.address, Channel::Peer, deadline)
-            .is_ok()
+        let network = &self.groups.context.network;
+        // A node that has just started may not have learned it yet.
+        network.set_address(member.id, member.address.clone());
+        (0..REMOVAL_PROBE_COUNT).any(|_| network.connect(member.id).is_ok())
     }
 
     /// Returns whether the node is draining and no group or build depends on it.

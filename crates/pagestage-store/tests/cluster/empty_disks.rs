@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
+use pagestage_client::ClientError;
+use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
 use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
 use pagestage_store::testing::{TestCluster, wait_until};
 
@@ -234,14 +235,23 @@ fn an_operator_recovers_from_the_last_of_three_disks() {
     restart_with_empty_disks(&mut cluster, &[0, 1]);
     assert_stalled(&cluster);
     for group in [GroupId::Metadata, GROUP] {
-        wait_until(|| {
-            // It is refused until the new replica has the answers of its peers.
-            let _ = send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine);
-            let replicas = cluster.get_node(0).get_status().replicas;
-            (replicas.iter())
-                .any(|replica| replica.group == group && replica.role != ReplicaRole::Quarantined)
-                .then_some(())
-                .ok_or(replicas)
+        wait_for_replica(&cluster, 0, group, |replica| {
+            replica.missing_peers == [StoreNodeId(1)]
+        });
+        // The status does not tell node 1's empty answer from its silence, which refuses the override.
+        let response = wait_until(|| {
+            match send_admin_request(&cluster, 0, AdminRequest::OverrideQuarantine) {
+                Err(ClientError::Store(StoreError::InvalidRequest { detail }))
+                    if detail.contains(&format!("has no log of {group}")) =>
+                {
+                    Err(detail)
+                }
+                result => Ok(result.unwrap()),
+            }
+        });
+        assert_eq!(response, AdminResponse::Overridden(vec![group]));
+        wait_for_replica(&cluster, 0, group, |replica| {
+            replica.role != ReplicaRole::Quarantined
         });
     }
     writer.verify_replicas(0..3);
@@ -317,6 +327,26 @@ fn an_old_disk_and_former_voters_do_not_revive_the_metadata_group() {
     writer.verify_replicas([0, 3, 4]);
 }
 
+/// Nodes 0 to 2 end up with the logs that they would have if node 3 had never voted, so the wait for a
+/// member that seems to be a mere learner cannot be dropped.
+#[test]
+fn the_only_silent_member_can_hold_the_commits_that_all_known_voters_lack() {
+    let mut cluster = TestCluster::start(4);
+    wait_for_full_replication(&cluster, &[0, 1, 2, 3]);
+    let backups = [0, 2].map(|node| back_up_disk(&mut cluster, node));
+    drain_node(&cluster, 1);
+    send_admin_request(&cluster, 0, AdminRequest::RemoveNode(StoreNodeId(1))).unwrap();
+    restart_with_empty_disks(&mut cluster, &[1]);
+    // The backup of node 2 stands for a disk that was down since then.
+    cluster.stop_node(3);
+    restart_with_disks(&mut cluster, &[0, 2], &backups);
+    let status = wait_for_replica(&cluster, 0, GroupId::Metadata, |replica| {
+        replica.missing_peers == [StoreNodeId(3)]
+    });
+    assert_eq!(status.voters, [0, 1, 2].map(StoreNodeId));
+    assert_quarantined(&cluster, &[0, 2], GroupId::Metadata);
+}
+
 /// The dead voter may be a candidate of the next term, and hold a vote that node 3 has forgotten.
 #[test]
 fn one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable() {
@@ -361,8 +391,12 @@ fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk()
         replica.missing_peers == [StoreNodeId(3)]
     });
     unmount_disk(&mut cluster, 3);
-    cluster.start_node(2);
+    // Node 3 answers without the help of node 2. After an empty answer, every member must answer too.
     cluster.start_node(3);
+    wait_for_replica(&cluster, 1, GroupId::Metadata, |replica| {
+        replica.missing_peers == [StoreNodeId(2)]
+    });
+    cluster.start_node(2);
     writer.append_pages(10);
     writer.verify_replicas(0..2);
 }

@@ -259,7 +259,7 @@ fn the_map_of_a_removed_node_does_not_hide_the_configured_members() {
     let old_map = writer.client.get_cluster_map().unwrap();
     (0..3).for_each(|_| add_node(&mut cluster));
     for node in 0..3 {
-        drain_node(&cluster, node as usize);
+        send_admin_request(&cluster, 3, AdminRequest::DrainNode(StoreNodeId(node))).unwrap();
         send_admin_request(&cluster, 3, AdminRequest::RemoveNode(StoreNodeId(node))).unwrap();
         cluster.stop_node(node as usize);
     }

@@ -5,12 +5,13 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::Duration;
 
-use pagestage_client::ClientError;
-use pagestage_proto::WriterId;
-use pagestage_proto::admin::{GroupId, ReplicaRole};
-use pagestage_store::StoreNode;
+use pagestage_client::{ClientError, Route};
+use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
+use pagestage_proto::{StoreNodeId, WriterId};
 use pagestage_store::testing::{TestCluster, wait_until};
+use pagestage_store::{StoreConfig, StoreNode};
 
 use crate::harness::*;
 
@@ -22,7 +23,8 @@ struct Proxy {
 }
 
 impl Proxy {
-    fn start(destination: SocketAddr) -> Self {
+    /// Forwards each connection after `connect_delay`.
+    fn start(destination: SocketAddr, connect_delay: Duration) -> Self {
         let listener = TcpListener::bind((destination.ip(), 0)).unwrap();
         let proxy = Self {
             address: listener.local_addr().unwrap(),
@@ -35,7 +37,10 @@ impl Proxy {
                     let clones = (server.try_clone().unwrap(), client.try_clone().unwrap());
                     for (input, output) in [(client, server), clones] {
                         let generation = generation.clone();
-                        thread::spawn(move || forward_stream(input, output, &generation));
+                        thread::spawn(move || {
+                            thread::sleep(connect_delay);
+                            forward_stream(input, output, &generation)
+                        });
                     }
                 }
             }
@@ -65,7 +70,7 @@ fn forward_stream(mut input: TcpStream, mut output: TcpStream, generation: &Atom
 /// Returns a cluster whose nodes 0 and 2 connect to node 1 through the proxy.
 fn start_proxied_cluster() -> (TestCluster, Proxy) {
     let mut cluster = TestCluster::start(3);
-    let proxy = Proxy::start(cluster.get_node(1).local_address());
+    let proxy = Proxy::start(cluster.get_node(1).local_address(), Duration::ZERO);
     for node in [0, 2] {
         cluster.stop_node(node);
         cluster.get_config_mut(node).members[1].address = proxy.address.to_string();
@@ -118,6 +123,76 @@ fn a_replaced_process_stops_even_if_its_peer_never_heard_the_replacement() {
     wait_for_replica(&cluster, 2, GroupId::Metadata, |replica| {
         replica.leader.is_some()
     });
+}
+
+/// Node 1 keeps running, and is cut off while its peers and its replacement use other ports.
+#[test]
+fn a_replaced_process_stops_even_if_all_peers_restart_without_the_replacement() {
+    const PEERS: [usize; 2] = [0, 2];
+    let mut cluster = TestCluster::start(3);
+    let original_configs = [0, 1, 2].map(|node| cluster.get_config_mut(node).clone());
+    let host = original_configs[0].listen_address.ip();
+    let listeners = [0, 1, 2].map(|_| TcpListener::bind((host, 0)).unwrap());
+    let addresses = listeners.map(|listener| listener.local_addr().unwrap());
+    let mut configs = original_configs.clone();
+    for (config, address) in configs.iter_mut().zip(addresses) {
+        config.listen_address = address;
+        (config.members.iter_mut().zip(addresses))
+            .for_each(|(member, address)| member.address = address.to_string());
+    }
+    let restart_peers = |cluster: &mut TestCluster, configs: &[StoreConfig]| {
+        PEERS.into_iter().for_each(|node| cluster.stop_node(node));
+        for node in PEERS {
+            cluster.get_config_mut(node).clone_from(&configs[node]);
+            cluster.start_node(node);
+        }
+    };
+
+    restart_peers(&mut cluster, &configs);
+    configs[1].data_directory.set_extension("replacement");
+    let replacement = StoreNode::start(configs[1].clone()).unwrap();
+    wait_until(|| replacement.check_readiness());
+    drop(replacement);
+    assert_eq!(cluster.get_node(1).get_failure(), None);
+
+    restart_peers(&mut cluster, &original_configs);
+    let failure = wait_until(|| cluster.get_node(1).get_failure().ok_or("it is running"));
+    assert!(failure.contains("replaced"), "{failure}");
+}
+
+#[test]
+fn a_running_node_on_a_slow_link_is_not_removed_for_lack_of_reports() {
+    let mut cluster = TestCluster::start(3);
+    let mut member = cluster.start_new_node(|_| {});
+    // Nothing accepts connections here, so no report of the new node arrives.
+    cluster.stop_node(3);
+    let config = cluster.get_config_mut(3);
+    let listener = TcpListener::bind((config.listen_address.ip(), 0)).unwrap();
+    let silent_address = listener.local_addr().unwrap().to_string();
+    (config.members.iter_mut()).for_each(|member| member.address.clone_from(&silent_address));
+    cluster.start_node(3);
+    let proxy = Proxy::start(
+        cluster.get_node(3).local_address(),
+        Duration::from_millis(300),
+    );
+    member.address = proxy.address.to_string();
+    send_admin_request(&cluster, 0, AdminRequest::AddNode(member)).unwrap();
+    wait_until(|| {
+        let member = cluster.get_node(0).get_status().members.remove(3);
+        (!member.is_reachable).then_some(()).ok_or(member)
+    });
+
+    let mut client = create_client(&cluster);
+    client.set_timeout(Some(STALL_DURATION));
+    let request = AdminRequest::RemoveNode(StoreNodeId(3));
+    let result = client.send_admin_request(Route::Nodes(&[StoreNodeId(0)]), request.clone());
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "{result:?}"
+    );
+    assert_eq!(client.fetch_current_cluster_map().unwrap().members.len(), 4);
+    cluster.stop_node(3);
+    send_admin_request(&cluster, 0, request).unwrap();
 }
 
 #[test]
