@@ -209,3 +209,19 @@ fn checker_detects_a_stale_fill() {
 fn checker_detects_a_vote_from_an_old_disk() {
     assert_detected(Mutation::VoteFromOldDisk, &[Property::P1, Property::P5]);
 }
+
+#[test]
+fn checker_detects_a_vote_from_a_replaced_process() {
+    assert_detected(
+        Mutation::AcceptReplacedProcess,
+        &[Property::P1, Property::P5],
+    );
+}
+
+#[test]
+fn checker_detects_a_truncation_after_a_failed_read() {
+    assert_detected(
+        Mutation::TruncateAfterReadError,
+        &[Property::P1, Property::P5],
+    );
+}

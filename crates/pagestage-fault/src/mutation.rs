@@ -16,6 +16,8 @@ pub enum Mutation {
     SkipWriteInvalidation,
     SkipTruncateInvalidation,
     SkipFillCheck,
+    AcceptReplacedProcess,
+    TruncateAfterReadError,
 }
 
 impl std::fmt::Display for Mutation {

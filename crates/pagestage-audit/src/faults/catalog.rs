@@ -63,6 +63,8 @@ pub enum FaultKind {
     TornWrites,
     ClusterPowerLoss,
     StoreIoError,
+    TransientReadErrors,
+    RecoveryReadErrors,
     StoreFull,
     SlowStoreDisk,
     StoreBitFlip,

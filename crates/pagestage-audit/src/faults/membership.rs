@@ -1,20 +1,21 @@
 //! Store nodes that return after they were replaced or removed.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pagestage_client::Route;
 use pagestage_cluster::Node;
-use pagestage_proto::admin::AdminRequest;
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{StoreAddress, StoreNodeId};
 use rand::RngExt;
-use toml::Table;
+use toml::{Table, Value};
 
 use super::catalog::Fault;
 use super::process::Process;
+use super::proxy::Proxy;
 use super::testbed::Testbed;
 
 /// A node is removed only once the others have stopped hearing from it.
@@ -28,13 +29,31 @@ impl Testbed {
         }
     }
 
-    /// Starts a second process with the id of `node`, another address and an empty disk, as when a
-    /// replaced machine boots. The first process is paused meanwhile in half of the cases.
-    pub(super) fn start_duplicate_node(&mut self, node: Node) -> Result<Fault> {
+    /// Gives the store nodes the address of a proxy for the node with the faulty disk.
+    pub(super) fn start_proxy(&mut self) -> Result<()> {
+        let index = self.faulty_disk_node.get_index();
+        let proxy = Proxy::start(self.cluster.get_store_address(index))?;
+        let nodes = self.cluster.list_store_nodes();
+        let mut members = Vec::from_iter(nodes.iter().map(|node| self.get_member(*node)));
+        members[index].address = proxy.address.to_string();
+        let overrides = Table::from_iter([("members".into(), Value::try_from(members)?)]);
+        for node in nodes {
+            self.cluster.override_config(node, &overrides)?;
+        }
+        self.proxy = Some(proxy);
+        Ok(())
+    }
+
+    /// Starts a second process with the id of the node with the faulty disk and an empty disk, and
+    /// moves the node's address to it. At the end of the fault it is killed, and the address returns
+    /// to the first process, which was paused meanwhile if `is_paused`.
+    pub(super) fn replace_node(&mut self, is_paused: bool) -> Result<Fault> {
+        let node = self.faulty_disk_node;
+        let proxy = self.proxy.as_ref().context("has_proxy is not set")?;
         let directory = tempfile::tempdir_in(self.cluster.get_directory())?;
         let config_path = self.cluster.get_config_path(node);
         let mut config: Table = fs::read_to_string(&config_path)?.parse()?;
-        let address = SocketAddr::new(self.cluster.get_store_address(node.get_index()).ip(), 0);
+        let address = TcpListener::bind((proxy.address.ip(), 0))?.local_addr()?;
         config.insert("listen_address".into(), address.to_string().into());
         config.insert(
             "data_directory".into(),
@@ -45,8 +64,8 @@ impl Testbed {
         let config_file = tempfile::NamedTempFile::new_in(config_path.with_file_name(""))?;
         fs::write(&config_file, config.to_string())?;
 
-        let is_paused = self.rng.random();
         let pause = (self.find_process(node).filter(|_| is_paused)).map(Process::pause);
+        let redirection = proxy.redirect_connections(address);
         let mut child = Command::new(&self.executable)
             .args(["store", "--config"])
             .arg(config_file.path())
@@ -55,8 +74,29 @@ impl Testbed {
             .spawn()?;
         Ok(Fault::with_undo(move || {
             let _ = child.kill().and_then(|()| child.wait());
-            drop((pause, config_file, directory));
+            drop((redirection, pause, config_file, directory));
         }))
+    }
+
+    /// Waits until the process that has the address of the node with the faulty disk is ready.
+    pub(super) fn wait_for_replacement(&mut self) -> Result<()> {
+        let nodes = [self.get_member(self.faulty_disk_node).id];
+        let is_ready = self.run_until(self.timeout, |testbed| {
+            let fetch_status = || {
+                let mut client = testbed.create_client().ok()?;
+                // The map has the proxy's address, which an open connection would not use.
+                let map = testbed.create_client().ok()?.get_cluster_map().ok()?;
+                client.update_cluster_map(&map);
+                (client.send_admin_request(Route::Nodes(&nodes), AdminRequest::GetNodeStatus)).ok()
+            };
+            matches!(fetch_status(), Some(AdminResponse::NodeStatus(status)) if status.unready_reason.is_none())
+        })?;
+        ensure!(
+            is_ready,
+            "the replacement is not ready in {:?}",
+            self.timeout
+        );
+        Ok(())
     }
 
     /// Kills and removes `node`. It starts again at once, with its own disk or an empty one, and

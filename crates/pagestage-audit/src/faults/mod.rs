@@ -8,6 +8,7 @@ pub mod mutations;
 mod page_cache;
 pub mod parallel;
 mod process;
+mod proxy;
 pub mod report;
 pub mod schedule;
 mod settings;

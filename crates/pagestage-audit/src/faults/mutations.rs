@@ -7,6 +7,7 @@ use pagestage::RelationKind;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Mutation, Rule};
 use pagestage_proto::{Fork, RelationNumber};
+use rustix::io::Errno;
 
 use super::RunOptions;
 use super::catalog::TARGET_TIMEOUT;
@@ -20,6 +21,8 @@ use crate::load::BUILDER_POINT;
 
 /// How often a schedule repeats its interleaving.
 const REPEAT_COUNT: usize = 3;
+/// Reads of a log's recovery that succeed first. They cover the founding of the cluster.
+const READ_SKIP_COUNT: u64 = 60;
 /// How long a correct store is given the chance to elect a leader that it must not elect.
 const ELECTION_DURATION: Duration = Duration::from_secs(2);
 
@@ -35,6 +38,7 @@ pub fn run_mutation_schedule(
         has_short_retention: false,
         // Nothing is evicted, so a check that read the cache instead of the store would miss a bug.
         page_cache_pages: 4096,
+        has_proxy: mutation == Mutation::AcceptReplacedProcess,
         mutation: is_active.then_some(mutation),
         ..ClusterSettings::default()
     };
@@ -60,6 +64,13 @@ pub fn run_mutation_schedule(
             | Mutation::SkipTruncateInvalidation
             | Mutation::SkipFillCheck => testbed.read_outdated_page(mutation),
             Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
+            Mutation::AcceptReplacedProcess => outvote_with_replaced_process(testbed, is_active),
+            Mutation::TruncateAfterReadError => {
+                testbed.wait_for_commits(12)?;
+                let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
+                let _errors = testbed.fail_recovery_reads(rule.with_skip_count(READ_SKIP_COUNT))?;
+                testbed.wait_for_readiness()
+            }
         },
     )
 }
@@ -184,6 +195,29 @@ fn outvote_with_old_disk(testbed: &mut Testbed, can_elect: bool) -> Result<()> {
         testbed.kill_nodes(&[Node::Compute(0)])?,
         lagging_node,
     ));
+    run_election(testbed, can_elect)
+}
+
+/// Leaves a majority that lacks acknowledged writes: a node that missed them, and a process that was
+/// paused while its replacement acknowledged them.
+fn outvote_with_replaced_process(testbed: &mut Testbed, can_elect: bool) -> Result<()> {
+    let mut other_nodes = testbed.cluster.list_store_nodes();
+    other_nodes.retain(|node| *node != testbed.faulty_disk_node);
+    testbed.wait_for_readiness()?;
+    let replacement = testbed.replace_node(true)?;
+    testbed.wait_for_replacement()?;
+    let lagging_node = testbed.isolate_node(other_nodes[0])?;
+    testbed.wait_for_commits(6)?;
+    let _complete_node = testbed.kill_nodes(&other_nodes[1..])?;
+    drop((
+        testbed.kill_nodes(&[Node::Compute(0)])?,
+        replacement,
+        lagging_node,
+    ));
+    run_election(testbed, can_elect)
+}
+
+fn run_election(testbed: &mut Testbed, can_elect: bool) -> Result<()> {
     if can_elect {
         testbed.wait_for_commits(1)
     } else {

@@ -53,8 +53,9 @@ impl Step {
 /// the operating system still decides the interleaving.
 pub fn run_schedule(seed: u64, fault_count: u32, options: &RunOptions) -> Result<RunReport> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let (settings, testbed_seed) = (ClusterSettings::generate(&mut rng), rng.random());
+    let (mut settings, testbed_seed) = (ClusterSettings::generate(&mut rng), rng.random());
     let steps = Vec::from_iter((0..fault_count).map(|_| Step::generate(&mut rng)));
+    settings.has_proxy = (steps.iter()).any(|step| step.kind == FaultKind::ReplacedNodeReturns);
     run_testbed(
         format!("seed-{seed}"),
         testbed_seed,

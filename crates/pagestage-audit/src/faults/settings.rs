@@ -21,6 +21,8 @@ pub struct ClusterSettings {
     /// Whether store nodes 0 and 1, 2 and 3, and 4 and 5 form zones.
     pub has_zones: bool,
     pub tls: bool,
+    /// Whether the node with the faulty disk is reached through a proxy, so that it can be replaced.
+    pub has_proxy: bool,
     /// Whether checkpoints, log compaction and the reclamation of history happen during the run.
     pub has_short_retention: bool,
     pub segment_pages: u32,
@@ -36,6 +38,7 @@ impl Default for ClusterSettings {
             store_node_count: 3,
             has_zones: false,
             tls: false,
+            has_proxy: false,
             has_short_retention: true,
             segment_pages: 4,
             pool_pages: 16,
@@ -53,6 +56,7 @@ impl ClusterSettings {
             store_node_count,
             has_zones: store_node_count == 6,
             tls: rng.random_ratio(1, 8),
+            has_proxy: false,
             has_short_retention: rng.random_ratio(2, 3),
             segment_pages: 1 << rng.random_range(1..=4),
             pool_pages: 16 << rng.random_range(0..=2),

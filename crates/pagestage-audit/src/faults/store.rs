@@ -39,16 +39,21 @@ const OTHER_IO_POINTS: [&str; 3] = [
     "bulk.extent.read",
     "bulk.reclaim.truncate",
 ];
+const READ_POINTS: [&str; 3] = ["store.log.read", "database.images.read", "bulk.extent.read"];
+const RECOVERY_READ_POINTS: [&str; 2] = ["store.log.read", "bulk.recovery.scan"];
 const REPLY_POINTS: [&str; 3] = [
     "store.append.reply",
     "store.request.reply",
     "bulk.credit.drop_reply",
 ];
 
+/// How long restarted nodes get to reach their failing read.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+
 const FLIPPED_BIT_COUNT: usize = 4;
 
 /// A fault and a description of its target.
-type Injection = Option<(Fault, String)>;
+pub(super) type Injection = Option<(Fault, String)>;
 
 impl Testbed {
     pub(super) fn inject_store_fault(
@@ -138,7 +143,18 @@ impl Testbed {
                 .and_then(Process::exhaust_descriptors),
             OldDisk | EmptyDisk => Some(self.replace_disk(kind == OldDisk)?),
             DestroyZone => self.destroy_zone()?,
-            ReplacedNodeReturns => Some(self.start_duplicate_node(node)?),
+            TransientReadErrors => {
+                let (point, rule) = (self.choose_item(&READ_POINTS), self.generate_read_rule());
+                return self.arm_points(&store_nodes, &[point], rule);
+            }
+            RecoveryReadErrors => {
+                let rule = self.generate_read_rule();
+                return self.fail_recovery_reads(rule);
+            }
+            ReplacedNodeReturns => {
+                let is_paused = self.rng.random_ratio(3, 4);
+                Some(self.replace_node(is_paused)?)
+            }
             RemovedNodeReturns => self.remove_node(node)?,
             _ => unreachable!("{kind} is a fault of a compute node"),
         };
@@ -147,6 +163,39 @@ impl Testbed {
 
     pub(super) fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
         items[self.rng.random_range(0..items.len())]
+    }
+
+    /// Returns a rule that fails a few reads after a few others.
+    fn generate_read_rule(&mut self) -> Rule {
+        Rule {
+            skip_count: self.rng.random_range(0..32),
+            hit_limit: self.rng.random_range(1..=3),
+            ..Rule::once(Action::Error(Errno::IO.raw_os_error()))
+        }
+    }
+
+    /// Kills all store nodes, and applies `rule` to the reads of their recoveries.
+    pub(super) fn fail_recovery_reads(&mut self, rule: Rule) -> Result<Injection> {
+        let nodes = self.cluster.list_store_nodes();
+        let death = self.kill_nodes(&nodes)?;
+        let injection = self.arm_points(&nodes, &RECOVERY_READ_POINTS, rule)?;
+        drop(death);
+        self.run_until(RECOVERY_TIMEOUT, |testbed| {
+            (nodes.iter()).all(|node| testbed.cluster.check_readiness(*node).is_ok())
+        })?;
+        Ok(injection.or_else(|| Some((Fault::default(), "all store nodes".into()))))
+    }
+
+    /// Separates `node` from the other store nodes, in both directions.
+    pub(super) fn isolate_node(&self, node: Node) -> Result<Injection> {
+        let mut points = Vec::new();
+        for peer in self.cluster.list_store_nodes() {
+            let peer = Some(self.get_member(peer).id);
+            let directions = [Direction::Send, Direction::Receive];
+            points.extend(directions.map(|direction| get_partition_point(direction, peer)));
+        }
+        let points = Vec::from_iter(points.iter().map(String::as_str));
+        self.arm_points(&[node], &points, Rule::always(Action::Trigger))
     }
 
     /// Returns the leader and then the followers, or `None` if the database has no leader.

@@ -21,6 +21,7 @@ use rustix::process::Signal;
 use super::RunOptions;
 use super::catalog::Fault;
 use super::process::Process;
+use super::proxy::Proxy;
 use super::report::RunReport;
 use super::settings::{ClusterSettings, DATABASE_COUNT};
 use crate::check::{CheckOptions, Property, check_history};
@@ -61,6 +62,7 @@ pub struct Testbed {
     pub executable: PathBuf,
     /// A store node that a fault may have removed from the members.
     pub removed_node: Option<Node>,
+    pub(super) proxy: Option<Proxy>,
 }
 
 /// Starts a cluster and its load, calls `inject_faults`, requires progress, and checks the history.
@@ -122,8 +124,12 @@ impl Testbed {
             next_supervision_time: Instant::now(),
             executable: options.executable.clone(),
             removed_node: None,
+            proxy: None,
         };
         fs::create_dir(testbed.get_history_directory())?;
+        if testbed.report.settings.has_proxy {
+            testbed.start_proxy()?;
+        }
         // This bootstraps the store. The loss of a zone is covered once its nodes are ready (R11).
         testbed
             .cluster

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
 
@@ -98,6 +99,9 @@ impl ProcessRegistry {
         &self,
         reported_times: &StartTimes,
     ) -> Result<Vec<StoreNodeId>, NodeReplaced> {
+        if is_mutated(Mutation::AcceptReplacedProcess) {
+            return Ok(Vec::new());
+        }
         let mut start_times = self.start_times.write();
         let has_merged = self.has_merged.swap(true, Ordering::Relaxed);
         let mut replaced_nodes = Vec::new();

@@ -8,6 +8,8 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use pagestage_fault::{Mutation, is_mutated};
+
 /// The extension of the append queue's files. Each of their batches is synced before the next is written.
 pub(super) const APPEND_EXTENSION: &str = "raftlog";
 pub(super) const REWRITE_EXTENSION: &str = "rewrite";
@@ -52,7 +54,9 @@ impl RecoveryGuard {
     }
 
     pub(super) fn record_read_failure(&mut self, path: &Path, error: &io::Error) {
-        self.read_failure = Some(format!("cannot read {}: {error}", path.display()));
+        if !is_mutated(Mutation::TruncateAfterReadError) {
+            self.read_failure = Some(format!("cannot read {}: {error}", path.display()));
+        }
     }
 
     /// Fails unless the engine has opened every file and no read has failed. The error is not one of
