@@ -12,4 +12,5 @@ Forwarding was rejected: a follower would have to act with its client's role, an
 **Tests.** `a_follower_takes_over_for_a_writer_that_cannot_reach_the_leader` and `appender_outlives_a_leader_that_refuses_new_connections`.
 
 **Cost.** One more request. An import across the broken link took 8.2 s, and such a stall recurs whenever the leadership returns. Clients that are cut off from different
-nodes take turns. Any authenticated client can cause a transfer, at most once in eight election timeouts per replica.
+nodes take turns. Any authenticated client can cause a transfer, at most once in eight election timeouts per replica. Readers need that too, because only the
+leader serves the latest state and leases. It breaks no promise: the transfer goes only to a voter that has caught up, it changes no membership, and a malicious client is outside the fault model.

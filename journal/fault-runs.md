@@ -61,3 +61,9 @@ writer's heartbeat, and sends one plain extension.
 A test that pauses a voter and expects the group to stall once got an answer. `pause_node` returned when SIGSTOP was
 sent, but the other threads run until one of them has taken the signal. With 80 copies on 12 cores, 5 of 240 runs
 failed. The function now waits until every thread has stopped, and none of 480 failed. The test is unchanged.
+
+## Schedules that passed with known bugs
+
+No schedule failed a read during a recovery, and the second process of `replaced_node_returns` had an address to which no peer sent, so it never voted. The schedules now have
+`transient_read_errors` and `recovery_read_errors`, and a proxy moves the node's address to the replacement and back. The mutations `TruncateAfterReadError` and `AcceptReplacedProcess` undo
+the two fixes, and the checker finds the lost commits of each.

@@ -17,3 +17,7 @@ Silence of former voters was rejected, because a dead voter that returns with an
 **Tests.** `an_old_disk_is_not_released_by_former_voters`, `an_old_disk_and_former_voters_do_not_revive_the_metadata_group` and `quarantine_membership_model.rs`.
 
 **Cost.** A group without a leader that has an empty voter waits for the metadata group's quorum and for its whole placement; the metadata group then waits for all nodes.
+
+**No shorter wait is safe,** not even for one silent member that seems to be a learner. Let nodes 0, 1 and 2 vote. While node 2 is down, node 3 replaces node 1, which is removed and gets an empty disk, and nodes 0
+and 3 commit. Then node 3 stops, node 0 is restored from a backup and node 2 returns. The three running nodes have exactly the disks that they would have if node 3 had never voted and node 1 had merely lost its disk. Whatever the
+peers persist, one of them has lost it and the other never saw it. `the_only_silent_member_can_hold_the_commits_that_all_known_voters_lack` builds that state.

@@ -15,11 +15,15 @@ A second independent test found that clients and the extent audit kept their con
 now replaces a connection whose node has known no leader for 5 s, bulk connections are reused for 10 s at most, and the audit closes them when a process changes. Telling the
 old process to exit on its own connection was rejected, because two supervised machines would then restart each other forever.
 
+A review by a model found that the table was only in memory: once all peers had restarted while the replacement was cut off, the old process was heard again. Each node now keeps it in the file `start-times`.
+
 Ordering by arrival was rejected, because a restarted peer could then fence the replacement. A counter in the metadata group is circular.
 
 **Tests.** `crates/pagestage-store/tests/cluster/replaced_nodes.rs`, and `connection_to_a_replaced_machine_that_knows_no_leader_is_reopened`.
 
-**Cost.** One more peer message per connection and restart. If the old machine reboots, the replacement exits once.
+**Cost.** One more peer message per connection and restart, and one small synced file per node and restart. If the old machine reboots, the replacement exits once.
 
-**Remaining.** The table is in memory, so it is lost if all peers restart while the replacement is down or cut off. The old machine accepts
-extents from a client until that has its new address; those copies are lost with it.
+A copy that the old machine accepts from a client is one holder's, and is lost like any disk of one node, so it breaks no promise.
+
+**Remaining.** The file is written in the background, because a node with a stalled or full disk must still admit its restarted peers. The order is lost if every peer crashes
+before that one write, which starts at the replacement's first message, and the replacement is then cut off while the old machine continues.
