@@ -1,70 +1,28 @@
 //! Keeps a replaced primary from answering statements (P5).
 //!
 //! A hit in shared buffers or a catalog cache bypasses the storage manager, and many of its calls
-//! cannot wait, so each statement checks the node's read lease. Those that monitor or control the
-//! server or the session do not, because they must work in an outage.
+//! cannot wait, so each login, statement and error checks the node's read lease. One check after a
+//! statement's arrival suffices. Only what [`exemptions`] lists proceeds without the lease.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+mod exemptions;
 
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use std::cell::{Cell, OnceCell};
+use std::ffi::{c_char, c_int};
+
+use pagestage::ReadLease;
 use pgrx::pg_sys::{
-    DestReceiver, List, ListCell, NodeTag, ObjectAccessType, Oid, ParamListInfo, PlannedStmt,
-    ProcessUtilityContext, QueryCompletion, QueryDesc, QueryEnvironment, RangeTblEntry,
-    WaitEventIO,
+    DestReceiver, JumbleState, ParamListInfo, ParseState, PlannedStmt, ProcessUtilityContext,
+    Query, QueryCompletion, QueryEnvironment, WaitEventIO,
 };
 use pgrx::prelude::*;
 
 use crate::error::OrRaise;
 use crate::interrupt::WaitEvent;
-use crate::{node, standby};
+use crate::node::{self, Flag};
+use crate::standby;
 
-/// Name prefixes of the views that describe the running server.
-const MONITORING_VIEW_PREFIXES: &[&str] = &[
-    "pagestage_",
-    "pg_buffercache",
-    "pg_locks",
-    "pg_replication_slots",
-    "pg_stat_",
-    "pg_statio_",
-];
-
-/// Name prefixes of the built-in functions that read sequences, large objects, catalogs or the
-/// commit log without a query.
-const READING_FUNCTION_PREFIXES: &[&str] = &[
-    "enum_first",
-    "enum_last",
-    "enum_range",
-    "has_",
-    "lo_",
-    "loread",
-    "lowrite",
-    "nextval",
-    "pg_current_snapshot",
-    "pg_get_constraintdef",
-    "pg_get_function",
-    "pg_get_indexdef",
-    "pg_get_partkeydef",
-    "pg_get_ruledef",
-    "pg_get_serial_sequence",
-    "pg_get_statisticsobjdef",
-    "pg_get_triggerdef",
-    "pg_get_viewdef",
-    "pg_has_role",
-    "pg_last_committed_xact",
-    "pg_partition_",
-    "pg_replication_origin_progress",
-    "pg_sequence_",
-    "pg_xact_",
-    "regclass",
-    "setval",
-    "to_reg",
-    "txid_current_snapshot",
-    "txid_status",
-];
-
-// The bindings' wrappers would strip the constraint name and the context from these functions' errors.
 unsafe extern "C-unwind" {
-    fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
+    // The bindings' wrapper would strip the constraint name and the context from its errors.
     fn standard_ProcessUtility(
         statement: *mut PlannedStmt,
         text: *const c_char,
@@ -77,32 +35,47 @@ unsafe extern "C-unwind" {
     );
 }
 
-static mut PREVIOUS_EXECUTOR_HOOK: pg_sys::ExecutorStart_hook_type = None;
+static mut PREVIOUS_ANALYSIS_HOOK: pg_sys::post_parse_analyze_hook_type = None;
 static mut PREVIOUS_UTILITY_HOOK: pg_sys::ProcessUtility_hook_type = None;
-static mut PREVIOUS_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
+
+thread_local! {
+    static LEASE: OnceCell<Option<ReadLease>> = const { OnceCell::new() };
+    /// The start time of the last statement during which the node had the lease.
+    static CONFIRMED_STATEMENT: Cell<Option<pg_sys::TimestampTz>> = const { Cell::new(None) };
+}
 
 pub fn install_hook() {
     // SAFETY: hooks are installed while the postmaster loads the library.
     unsafe {
-        PREVIOUS_EXECUTOR_HOOK = pg_sys::ExecutorStart_hook;
-        pg_sys::ExecutorStart_hook = Some(start_executor);
+        PREVIOUS_ANALYSIS_HOOK = pg_sys::post_parse_analyze_hook;
+        pg_sys::post_parse_analyze_hook = Some(finish_analysis);
         PREVIOUS_UTILITY_HOOK = pg_sys::ProcessUtility_hook;
         pg_sys::ProcessUtility_hook = Some(process_utility);
-        PREVIOUS_ACCESS_HOOK = pg_sys::object_access_hook;
-        pg_sys::object_access_hook = Some(check_function);
     }
 }
 
 /// Has no `pg_guard`, and holds no value with a destructor: errors `longjmp` past this frame.
-unsafe extern "C-unwind" fn start_executor(query: *mut QueryDesc, flags: c_int) {
+/// Without the lease, the server repeats the analysis of a cached query.
+unsafe extern "C-unwind" fn finish_analysis(
+    state: *mut ParseState,
+    query: *mut Query,
+    jumble_state: *mut JumbleState,
+) {
     // SAFETY: forwards the server's arguments.
     unsafe {
-        check_query((*query).plannedstmt);
-        PREVIOUS_EXECUTOR_HOOK.unwrap_or(standard_ExecutorStart)(query, flags);
+        if (*query).commandType != pg_sys::CmdType::CMD_UTILITY
+            && !has_read_lease()
+            && exemptions::needs_lease(query.cast(), std::ptr::null_mut())
+        {
+            wait_for_read_lease();
+        }
+        if let Some(previous_hook) = PREVIOUS_ANALYSIS_HOOK {
+            previous_hook(state, query, jumble_state);
+        }
     }
 }
 
-/// Has no `pg_guard`, like [`start_executor`].
+/// Has no `pg_guard`, like [`finish_analysis`].
 unsafe extern "C-unwind" fn process_utility(
     statement: *mut PlannedStmt,
     text: *const c_char,
@@ -115,7 +88,9 @@ unsafe extern "C-unwind" fn process_utility(
 ) {
     // SAFETY: forwards the server's arguments.
     unsafe {
-        check_utility(statement);
+        if !has_read_lease() && !exemptions::is_control_statement((*statement).utilityStmt) {
+            wait_for_read_lease();
+        }
         PREVIOUS_UTILITY_HOOK.unwrap_or(standard_ProcessUtility)(
             statement,
             text,
@@ -129,128 +104,76 @@ unsafe extern "C-unwind" fn process_utility(
     }
 }
 
-/// A query needs the lease if it reads a user's table. It also does if it depends on a catalog or on
-/// a user's view or function, unless it reads a monitoring view.
+/// Precedes the answer to the authentication of the role `name`.
 #[pg_guard]
-unsafe extern "C-unwind" fn check_query(plan: *mut PlannedStmt) {
-    let is_user_object = |oid: Oid| oid.to_u32() >= pg_sys::FirstNormalObjectId;
-    // SAFETY: the server's lists have these element types, and a query runs in a transaction.
-    let needs_lease = unsafe {
-        let entries = || {
-            (get_cells((*plan).rtable).iter())
-                .map(|cell| &*cell.ptr_value.cast::<RangeTblEntry>())
-                .filter(|entry| entry.relid != Oid::INVALID)
-        };
-        let is_view = |entry: &RangeTblEntry| entry.relkind as u8 == pg_sys::RELKIND_VIEW;
-        // These lists also have inlined functions, and `regclass` constants.
-        let has_dependency = || {
-            !get_cells((*plan).invalItems).is_empty()
-                || get_cells((*plan).relationOids).iter().any(|cell| {
-                    is_user_object(cell.oid_value)
-                        || pg_sys::get_rel_relkind(cell.oid_value) as u8 != pg_sys::RELKIND_VIEW
-                })
-        };
-        let is_monitoring_view = |entry: &RangeTblEntry| {
-            is_view(entry)
-                && has_prefix(pg_sys::get_rel_name(entry.relid), MONITORING_VIEW_PREFIXES)
-        };
-        entries().any(|entry| !is_view(entry) && is_user_object(entry.relid))
-            || (has_dependency() && !entries().any(is_monitoring_view))
-    };
-    if needs_lease {
-        wait_for_lease();
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn check_utility(statement: *mut PlannedStmt) {
-    // SAFETY: the tag gives the type of the node.
-    let needs_lease = unsafe {
-        let utility = (*statement).utilityStmt;
-        match (*utility).type_ {
-            // These control the server or the session.
-            NodeTag::T_AlterSystemStmt
-            | NodeTag::T_CheckPointStmt
-            | NodeTag::T_ClosePortalStmt
-            | NodeTag::T_DeallocateStmt
-            | NodeTag::T_DiscardStmt
-            | NodeTag::T_ListenStmt
-            | NodeTag::T_LoadStmt
-            | NodeTag::T_PrepareStmt
-            | NodeTag::T_TransactionStmt
-            | NodeTag::T_UnlistenStmt
-            | NodeTag::T_VariableSetStmt
-            | NodeTag::T_VariableShowStmt => false,
-            // The queries of these are checked when they start.
-            NodeTag::T_DeclareCursorStmt
-            | NodeTag::T_DoStmt
-            | NodeTag::T_ExecuteStmt
-            | NodeTag::T_ExplainStmt
-            | NodeTag::T_FetchStmt => false,
-            NodeTag::T_CopyStmt => (*utility.cast::<pg_sys::CopyStmt>()).query.is_null(),
-            _ => true,
-        }
-    };
-    if needs_lease {
-        wait_for_lease();
-    }
-}
-
-/// Runs once per function in an expression, and for each call of the fast-path interface.
-#[pg_guard]
-unsafe extern "C-unwind" fn check_function(
-    access: ObjectAccessType::Type,
-    class: Oid,
-    object: Oid,
-    sub_id: i32,
-    argument: *mut c_void,
-) {
-    // SAFETY: forwards the server's arguments. A function is executed in a transaction.
+pub unsafe extern "C-unwind" fn confirm_login(name: *const c_char, is_accepted: bool) {
+    // SAFETY: authentication runs in a transaction, and `name` is a C string.
     unsafe {
-        if let Some(previous_hook) = PREVIOUS_ACCESS_HOOK {
-            pg_guard_ffi_boundary(|| previous_hook(access, class, object, sub_id, argument));
+        if has_read_lease() || (is_accepted && exemptions::is_operator(name)) {
+            return;
         }
-        if access == ObjectAccessType::OAT_FUNCTION_EXECUTE
-            && has_prefix(pg_sys::get_func_name(object), READING_FUNCTION_PREFIXES)
-        {
-            wait_for_lease();
+        // The server checks this only after authentication, so logins that wait could otherwise
+        // keep an operator from connecting.
+        let reserved_count = pg_sys::SuperuserReservedConnections + pg_sys::ReservedConnections;
+        if reserved_count > 0 && !pg_sys::HaveNFreeProcs(reserved_count, &mut 0) {
+            ereport!(
+                ERROR,
+                PgSqlErrorCode::ERRCODE_TOO_MANY_CONNECTIONS,
+                "pagestage: the store is unavailable, and the remaining connection slots are reserved"
+            );
         }
+        wait_for_read_lease();
     }
 }
 
-fn wait_for_lease() {
-    // SAFETY: reads process-local variables. The leader of a parallel worker has checked the lease.
-    if unsafe { pg_sys::IsUnderPostmaster && pg_sys::ParallelWorkerNumber < 0 }
-        && !standby::is_active()
+/// Precedes the report of a statement's error, which can come from outdated catalogs.
+pub unsafe extern "C-unwind" fn confirm_error(sql_state: c_int) {
+    if CONFIRMED_STATEMENT.get() != get_statement_start_time()
+        && !exemptions::is_local_error(sql_state)
     {
+        // SAFETY: this frame holds no value with a destructor.
+        unsafe { wait_for_read_lease() };
+    }
+}
+
+/// Also returns true for a process that needs no lease.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn has_read_lease() -> bool {
+    // SAFETY: reads process-local variables. The leader of a parallel worker has checked the lease.
+    if unsafe { !pg_sys::IsUnderPostmaster || pg_sys::ParallelWorkerNumber >= 0 }
+        || standby::is_active()
+    {
+        return true;
+    }
+    let node = node::get_node();
+    let attach = || ReadLease::attach(&node.region, node.config).ok();
+    let is_valid = node.has_flag(Flag::ServiceReady)
+        && LEASE.with(|lease| (lease.get_or_init(attach).as_ref()).is_some_and(ReadLease::is_valid))
+        // Lets a test stay in the first seconds of an outage.
+        || pagestage_fault::is_triggered("postgres.read_lease.expired");
+    if is_valid {
+        CONFIRMED_STATEMENT.set(get_statement_start_time());
+    }
+    is_valid
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn wait_for_read_lease() {
+    // SAFETY: it raises no error.
+    if !unsafe { has_read_lease() } {
         let manager = node::get_manager().or_raise();
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
         manager.wait_for_read_lease().or_raise();
+        CONFIRMED_STATEMENT.set(get_statement_start_time());
     }
 }
 
-/// # Safety
-///
-/// `name` must be null or a palloc'd C string, which this function frees.
-unsafe fn has_prefix(name: *mut c_char, prefixes: &[&str]) -> bool {
-    // SAFETY: guaranteed by the caller.
-    !name.is_null()
-        && unsafe {
-            let bytes = CStr::from_ptr(name).to_bytes();
-            let has_prefix = (prefixes.iter()).any(|prefix| bytes.starts_with(prefix.as_bytes()));
-            pg_sys::pfree(name.cast());
-            has_prefix
-        }
+fn get_statement_start_time() -> Option<pg_sys::TimestampTz> {
+    // SAFETY: reads a process-local variable.
+    Some(unsafe { GetCurrentStatementStartTimestamp() })
 }
 
-/// # Safety
-///
-/// `list` must be null, or a list that outlives the result.
-unsafe fn get_cells<'a>(list: *mut List) -> &'a [ListCell] {
-    // SAFETY: a list has `length` cells.
-    unsafe {
-        list.as_ref().map_or(&[], |list| {
-            std::slice::from_raw_parts(list.elements, list.length as usize)
-        })
-    }
+unsafe extern "C" {
+    /// It raises no error, so each statement can do without the bindings' wrapper.
+    fn GetCurrentStatementStartTimestamp() -> pg_sys::TimestampTz;
 }

@@ -50,6 +50,7 @@ mod node;
 mod page_cache;
 mod page_lsn;
 mod read_ahead;
+mod read_lease;
 mod read_window;
 mod service;
 mod staging;
@@ -80,6 +81,7 @@ pub use pagestage_proto::{
 pub use pagestage_scheduler::PacingConfig;
 pub use pagestage_shmem::Region;
 pub use read_ahead::ReadAhead;
+pub use read_lease::ReadLease;
 pub use read_window::ReadWindow;
 pub use service::Service;
 pub use staging::segment::SEGMENT_EXTENSION;

@@ -119,6 +119,18 @@ impl Testbed {
             .arm_point(name, Rule::once(action))?)
     }
 
+    /// Kills all store nodes. Statements ignore the read lease from then on, so a test of the first
+    /// seconds of an outage does not depend on the machine's speed.
+    pub fn begin_outage(&self) -> Result<()> {
+        const POINT: &str = "postgres.read_lease.expired";
+        let faults = self.server.enable_faults()?;
+        if !faults.directory().join(POINT).exists() {
+            // The point stays armed until the run directory is deleted.
+            std::mem::forget(faults.arm_point(POINT, Rule::always(Action::Trigger))?);
+        }
+        Ok(self.cluster.kill_all_nodes()?)
+    }
+
     /// Returns the main fork's block count for each relation number that other nodes see.
     pub fn list_visible_relations(&self) -> Result<BTreeMap<u64, u32>> {
         let (_, relations) = self

@@ -46,7 +46,7 @@ fn barrier_passes_a_blocked_read_and_the_sessions_that_wait_for_it() -> Result<(
     drop(pause);
     let checkpointer = "backend_type = 'checkpointer'";
     wait_for_event(&mut session, checkpointer, "CheckpointerMain")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
 
     let mut insertions = Vec::new();
     for (key, event) in [

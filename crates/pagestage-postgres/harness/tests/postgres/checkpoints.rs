@@ -134,7 +134,7 @@ fn crash_recovers_a_cancelled_split() -> Result<()> {
     let pause = (testbed.server.enable_faults()?).arm_point("manager.read.state_read", rule)?;
     let insert = BackgroundScript::start_in(writer, "INSERT INTO places VALUES (50001)")?;
     pause.wait_for_hit(TIMEOUT)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     drop(pause);
     cancel_script(&mut session, insert)?;
     testbed.cluster.up()?;

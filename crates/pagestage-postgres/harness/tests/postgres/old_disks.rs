@@ -117,7 +117,7 @@ fn check_older_wal_disk(script: &str, is_redone: bool) -> Result<()> {
          SELECT pg_logical_emit_message(true, '', ''); SET synchronous_commit = local",
         format_insert("local", 1, ITEM_COUNT)
     ))?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let current = testbed.server.get_data_directory().join("pg_wal");
     let [older, unmounted] =
         ["older", "unmounted"].map(|name| testbed.directory.get_path().join(name));
@@ -194,7 +194,7 @@ fn local_commits_of_an_outage_survive_a_kill_in_each_step_of_the_start() -> Resu
     ];
     for (index, point) in points.into_iter().enumerate() {
         let mut session = testbed.connect()?;
-        testbed.cluster.kill_all_nodes()?;
+        testbed.begin_outage()?;
         // Neither the relation's creation nor its WAL reaches the store.
         let script =
             format!("BEGIN; CREATE TABLE table{index} AS SELECT 1; PREPARE TRANSACTION 'local'");

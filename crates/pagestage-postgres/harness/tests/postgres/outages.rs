@@ -7,7 +7,7 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
     let (testbed, mut session) =
         start_with_items("pagestage.log_capacity = 1MB\npagestage.page_cache_size = 0")?;
     session.run_script("CREATE TABLE local TABLESPACE pg_default AS TABLE items; CREATE TABLE target (LIKE items); CHECKPOINT")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
 
     session.run_statement("SET statement_timeout = '1s'")?;
     let statements = [
@@ -59,7 +59,7 @@ fn statements_wait_cancellably_and_then_continue() -> Result<()> {
 fn cancel_ends_the_wait_of_a_local_commit_but_not_the_commit() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let creation = BackgroundScript::start(
         &testbed,
         "SET synchronous_commit = local; CREATE TABLE created (id int)",
@@ -84,7 +84,7 @@ fn cancel_ends_the_wait_of_a_local_commit_but_not_the_commit() -> Result<()> {
 fn cancelled_commit_that_created_a_relation_is_not_acknowledged_but_completes() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let creation = BackgroundScript::start(&testbed, "CREATE TABLE created (id int)")?;
     wait_for_event(&mut session, &format!("pid = {}", creation.pid), "SyncRep")?;
     let is_visible = "EXISTS (SELECT FROM pg_class WHERE relname = 'created')";
@@ -109,7 +109,7 @@ fn statement_that_commits_several_times_waits_for_the_store_at_each_commit() -> 
     )?;
     let list_indexes = "SELECT oid, relname, relfilenode FROM pg_class WHERE relname ~ '^(concurrent|plain)' ORDER BY 1";
     let indexes = session.query_text(list_indexes)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let mut scripts = Vec::new();
     for statement in [
         "REINDEX INDEX CONCURRENTLY concurrent",
@@ -135,7 +135,7 @@ fn wait_for_an_extension_lock_can_be_cancelled_under_a_buffer_lock() -> Result<(
         "CREATE TABLE local (id int) TABLESPACE pg_default; CREATE INDEX ON local (id);
          INSERT INTO local SELECT generate_series(1, 1000)",
     )?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     // A page split extends the index while it holds the page's lock. The two split different pages.
     let start_splits = |series: &str| {
         let statement = format!("INSERT INTO local SELECT generate_series({series})");
@@ -165,7 +165,7 @@ fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_script("CREATE TABLE local (id int) TABLESPACE pg_default; BEGIN; INSERT INTO local VALUES (0); PREPARE TRANSACTION 'first'")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let start_waiting = |session: &mut Session, script: &str| -> Result<BackgroundScript> {
         let script = BackgroundScript::start(&testbed, script)?;
         wait_for_event(session, &format!("pid = {}", script.pid), "SyncRep")?;
@@ -206,7 +206,7 @@ fn commit_is_not_acknowledged_before_the_store_has_it() -> Result<()> {
 fn savepoint_rolled_back_during_an_outage_stays_hidden() -> Result<()> {
     let testbed = Testbed::start("pagestage.log_capacity = 64kB")?;
     let mut session = testbed.connect()?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     session.run_script("BEGIN; SAVEPOINT outage; SET statement_timeout = '1s'")?;
     session.expect_error("CREATE TABLE discarded AS SELECT generate_series(1, 100000)")?;
     session.run_statement("ROLLBACK TO outage")?;
@@ -224,7 +224,7 @@ fn savepoint_rolled_back_during_an_outage_stays_hidden() -> Result<()> {
 fn checkpoint_does_not_complete_before_the_store_has_its_writes() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
     session.run_statement("CHECKPOINT")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     session.run_script("SET synchronous_commit = local; DELETE FROM items WHERE id <= 1000; SET statement_timeout = '2s'")?;
     assert_eq!(
         *session.expect_error("CHECKPOINT")?.code(),
@@ -274,7 +274,7 @@ fn truncation_does_not_wait_in_its_critical_section() -> Result<()> {
     let pause = testbed.arm_point("postgres.truncate.started", pagestage_fault::Action::Pause)?;
     let started_vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
     pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     fill_log(&testbed, &mut session)?;
     session.run_statement(&format!("SELECT pg_cancel_backend({})", started_vacuum.pid))?;
     drop(pause);
@@ -394,7 +394,7 @@ fn blocked_checkpoint_holds_no_buffer() -> Result<()> {
         start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
     let mut writer = testbed.connect()?;
     writer.run_script("CHECKPOINT; BEGIN; CREATE TABLE discarded AS TABLE items")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let checkpoint = BackgroundScript::start(&testbed, "CHECKPOINT")?;
     wait_for_event(
         &mut session,
@@ -423,7 +423,7 @@ fn waits_for_a_blocked_session_can_be_cancelled() -> Result<()> {
     // Loads all pages that the insertions need, except the first table page.
     session
         .run_script("SELECT id FROM keys WHERE id IN (1, 50000); INSERT INTO keys VALUES (0)")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let mut start_blocked = |script: &str, event: &str| -> Result<BackgroundScript> {
         let script = BackgroundScript::start(&testbed, script)?;
         wait_for_event(&mut session, &format!("pid = {}", script.pid), event)?;
@@ -455,7 +455,7 @@ fn server_that_waits_for_the_store_can_be_stopped() -> Result<()> {
         .connect()?
         .run_statement("CREATE UNLOGGED TABLE saved AS SELECT 1")?;
     testbed.server.stop()?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     testbed.server.spawn_postmaster()?;
     retry_until_ok(|| testbed.server.find_process("pagestage service"))?;
     testbed.server.stop()?;
@@ -476,7 +476,7 @@ fn abort_waits_for_the_store_once_and_not_for_each_relation() -> Result<()> {
     for index in 0..70 {
         creator.run_statement(&format!("CREATE TABLE discarded_{index} (id int)"))?;
     }
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     fill_log(&testbed, &mut session)?;
     BackgroundScript::start_in(creator, "ROLLBACK")?.join()?;
     testbed.cluster.up()?;
@@ -492,7 +492,7 @@ fn cancelled_create_database_ends_in_an_outage_and_can_be_repeated() -> Result<(
     let pause = testbed.arm_point("postgres.create.created", pagestage_fault::Action::Pause)?;
     let creation = BackgroundScript::start(&testbed, statement)?;
     let pid = pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     session.run_statement(&format!("SELECT pg_cancel_backend({pid})"))?;
     drop(pause);
     assert_eq!(creation.join_error()?, SqlState::QUERY_CANCELED);
@@ -544,7 +544,7 @@ fn backend_with_a_temporary_table_exits_in_an_outage() -> Result<()> {
         "CREATE TABLE local (id int) TABLESPACE pg_default; CREATE INDEX ON local (id) TABLESPACE pg_default;
          CHECKPOINT; INSERT INTO local SELECT generate_series(1, 200000); CHECKPOINT",
     )?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     drop(owners);
     for pid in pids {
         let activity = format!("SELECT FROM pg_stat_activity WHERE pid = {pid}");
@@ -563,7 +563,7 @@ fn terminated_create_database_removes_its_directory_in_an_outage() -> Result<()>
     let pause = testbed.arm_point("postgres.create.created", pagestage_fault::Action::Pause)?;
     let creation = BackgroundScript::start(&testbed, statement)?;
     let pid = pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     fill_log(&testbed, &mut session)?;
     drop(pause);
     wait_for_event(&mut session, &format!("pid = {pid}"), "DataFileExtend")?;
@@ -608,7 +608,7 @@ fn exit_that_drops_a_permanent_column_waits_for_the_store() -> Result<()> {
     )?;
     let pid = owner.query_value::<i32>("SELECT pg_backend_pid()")?;
     let has_column = "EXISTS (SELECT FROM pg_attribute WHERE attname = 'shade')";
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     drop(owner);
     let activity = format!(
         "SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event IS DISTINCT FROM 'SyncRep'"

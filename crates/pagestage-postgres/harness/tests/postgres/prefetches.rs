@@ -135,7 +135,7 @@ fn hint_bits_dirty_no_page_while_the_log_has_a_backlog() -> Result<()> {
     }
     assert!(is_dirtied_by_scan(&mut session, "first")?);
 
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     // Each new page is a record in the node's log.
     session.run_script(&format!(
         "SET synchronous_commit = local; {}",

@@ -51,7 +51,7 @@ fn abandoned_commit_is_invisible_until_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_statement(LOCAL_TABLE)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     for (id, function) in [(1, "pg_cancel_backend"), (2, "pg_terminate_backend")] {
         let statement = format!("INSERT INTO local VALUES ({id}) ON CONFLICT DO NOTHING");
         let commit = start_waiting(&testbed, &mut session, &statement)?;
@@ -79,7 +79,7 @@ fn timeout_ends_the_connection_of_a_waiting_commit() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_statement(LOCAL_TABLE)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let commits = [(1, "statement_timeout"), (2, "transaction_timeout")].map(|(id, setting)| {
         let script = format!("SET {setting} = '3s'; INSERT INTO local VALUES ({id})");
         BackgroundScript::start(&testbed, &script)
@@ -97,7 +97,7 @@ fn commit_on_a_stopped_node_stays_invisible() -> Result<()> {
     let mut testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_statement(LOCAL_TABLE)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let commit = start_waiting(&testbed, &mut session, "INSERT INTO local VALUES (1)")?;
     let commit_pid = commit.pid;
     // A paused postmaster delays the reset.
@@ -139,7 +139,7 @@ fn sequence_value_waits_for_the_record_of_another_transaction() -> Result<()> {
     let testbed = Testbed::start("shared_buffers = 64MB")?;
     let mut session = testbed.connect()?;
     session.run_script("CREATE SEQUENCE plain; CREATE SEQUENCE cached CACHE 5")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     session.run_script("BEGIN; SELECT nextval('plain'); ROLLBACK")?;
     let scripts = [
         "SELECT nextval('plain')",
@@ -155,7 +155,7 @@ fn prepared_transaction_is_not_listed_before_the_store_has_it() -> Result<()> {
     let testbed = Testbed::start("")?;
     let mut session = testbed.connect()?;
     session.run_statement(LOCAL_TABLE)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let scripts = [
         "BEGIN; INSERT INTO local VALUES (1); PREPARE TRANSACTION 'unstored'",
         "TABLE pg_prepared_xacts",
@@ -191,7 +191,7 @@ fn restored_subscriber_receives_the_transactions_of_an_outage() -> Result<()> {
     let is_confirmed = format_confirmed(&mut source)?;
     wait_until(&mut source, &is_confirmed)?;
 
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     source.run_statement("INSERT INTO local VALUES (2)")?;
     let is_confirmed = format!("SELECT {}", format_confirmed(&mut source)?);
     let worker = "backend_type = 'logical replication apply worker'";
@@ -213,7 +213,7 @@ fn decoding_waits_for_the_store() -> Result<()> {
         "{LOCAL_TABLE}; CREATE PUBLICATION changes FOR TABLE local;
          SELECT pg_create_logical_replication_slot('changes', 'pgoutput')"
     ))?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let scripts = [
         "INSERT INTO local VALUES (1)",
         "SELECT pg_logical_slot_get_binary_changes('changes', NULL, NULL,
@@ -266,7 +266,7 @@ fn archiver_and_wal_sender_wait_for_the_store_and_finish_at_a_shutdown() -> Resu
         "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')",
     )?;
 
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     let segment = switch_segment(&mut session)?;
     let copies = [("archiver", &archive), ("walsender", &stream)];
     for (process, directory) in copies {
@@ -302,7 +302,7 @@ fn base_backup_does_not_complete_before_the_store_has_its_wal() -> Result<()> {
     command.arg(create_directory(&testbed, "backup")?.join("files"));
     let backup = thread::spawn(move || run_command(&mut command));
     pause.wait_for_hit(TIMEOUT)?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     drop(pause);
     expect_wait(&mut session, "backend_type = 'walsender'", || {
         backup.is_finished()
@@ -404,7 +404,7 @@ fn inherited_segment_is_archived_after_repeated_failures() -> Result<()> {
 }
 
 /// The server then behaves as if it were cut off from the store, until it writes WAL.
-fn pause_heartbeats(testbed: &Testbed) -> Result<pagestage_fault::ArmedFault> {
+pub fn pause_heartbeats(testbed: &Testbed) -> Result<pagestage_fault::ArmedFault> {
     let pause = testbed.arm_point("manager.heartbeat.before_send", Action::Pause)?;
     pause.wait_for_hit(TIMEOUT)?;
     Ok(pause)
@@ -464,7 +464,7 @@ fn statements_wait_for_the_read_lease_except_those_for_monitoring() -> Result<()
     testbed.connect()?.run_script(
         "SET statement_timeout = '30s'; BEGIN; SHOW port; SELECT 1, now(), pg_is_in_recovery();
          TABLE pagestage_statistics; TABLE pg_stat_activity; TABLE pg_settings;
-         SELECT FROM pg_locks JOIN pg_class ON oid = relation; COMMIT; DISCARD TEMP",
+         SELECT FROM pg_locks JOIN pg_stat_activity USING (pid); COMMIT; DISCARD TEMP",
     )?;
     session.run_statement("RESET statement_timeout")?;
     let query = BackgroundScript::start(&testbed, "TABLE local")?;
