@@ -11,5 +11,6 @@ read or prefetch first restores the mapping, or raises 53200. `try_reserve` for 
 
 **Cost.** 4 MiB of committed address space per process.
 
-**Not covered.** More than 4 MiB of allocations between two reads, the service's threads, and another process that takes the released memory first.
-A failed allocation inside zstd fails the statement with XX000 instead of 53200.
+**Limits.** None of these loses data or gives a wrong answer. The process still aborts if one callback allocates more than the 4 MiB, or if another process takes the
+released memory first. The server then resets and recovers, as after the kernel's out-of-memory killer, or after a failed allocation in one of PostgreSQL's own critical
+sections. A failed allocation in the service is the documented death of the service. One inside zstd is an ordinary error, with XX000 instead of 53200.

@@ -98,11 +98,11 @@ fn has_exit_timed_out() -> bool {
 }
 
 /// Runs `operation`, whose waits on the store ignore cancel and termination requests. Those stay
-/// pending. It must not raise a server error.
+/// pending. It must not raise a server error. Calls can be nested.
 pub fn run_without_cancel<T>(operation: impl FnOnce() -> T) -> T {
-    IS_CANCEL_IGNORED.set(true);
+    let was_ignored = IS_CANCEL_IGNORED.replace(true);
     let result = operation();
-    IS_CANCEL_IGNORED.set(false);
+    IS_CANCEL_IGNORED.set(was_ignored);
     result
 }
 

@@ -563,7 +563,15 @@ unsafe extern "C-unwind" fn truncate_fork(
                 block_count..old_block_count,
             )
             .or_raise();
-            admission::wait_for_wal(&manager).or_raise();
+            let progress = &node::get_node().header.wal;
+            // SAFETY: reads process-local state. Outside redo, the truncation's record is this
+            // process's last one. Later WAL of other sessions may not fit into the node's log.
+            let record_end =
+                unsafe { (!pg_sys::RecoveryInProgress()).then_some(pg_sys::XactLastRecEnd) };
+            let end = progress
+                .get_written_end()
+                .min(record_end.unwrap_or(u64::MAX));
+            progress.wait_for_position(&manager, end).or_raise();
         }
         manager
             .truncate(relation, Fork(fork as u8), block_count)

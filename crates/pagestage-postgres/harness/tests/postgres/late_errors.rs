@@ -86,7 +86,7 @@ fn truncation_of_a_visibility_map_waits_outside_its_critical_section() -> Result
     let (testbed, mut session) =
         start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
     session.run_script("CREATE EXTENSION pg_visibility; CREATE TABLE filler (LIKE items)")?;
-    testbed.cluster.kill_all_nodes()?;
+    testbed.begin_outage()?;
     fill_log(&testbed, &mut session)?;
     let truncation =
         BackgroundScript::start(&testbed, "SELECT pg_truncate_visibility_map('items')")?;
@@ -95,4 +95,25 @@ fn truncation_of_a_visibility_map_waits_outside_its_critical_section() -> Result
     cancel_script(&mut session, truncation)?;
     assert!(session.query_value::<i64>("SELECT pg_relation_size('items', 'vm')")? > 0);
     Ok(())
+}
+
+#[test]
+fn truncation_does_not_wait_for_wal_that_follows_its_record() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items("shared_buffers = 64MB\npagestage.log_capacity = 64kB")?;
+    session.run_statement("DELETE FROM items WHERE id > 1000")?;
+    let pause = testbed.arm_point("postgres.truncate.started", Action::Pause)?;
+    let vacuum = BackgroundScript::start(&testbed, "VACUUM items")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    testbed.begin_outage()?;
+    session.run_script(&format!(
+        "SELECT pg_logical_emit_message(false, '', repeat('x', 32000000), true);
+         SELECT pg_cancel_backend({})",
+        vacuum.pid
+    ))?;
+    drop(pause);
+    assert_eq!(vacuum.join_error()?, SqlState::QUERY_CANCELED);
+    testbed.cluster.up()?;
+    assert_eq!(session.count_rows("items")?, 1000);
+    testbed.check_consistency()
 }
