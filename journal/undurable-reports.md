@@ -7,9 +7,8 @@ Found by independent tests by models. With a stalled log, a repeated `relation d
 
 **Fix.** They flush the log before they report an absence, a refusal or a build's id. The [read lease](read-lease.md) shows that the node is still the writer.
 Making `lookup_relation` wait for durability was rejected: PostgreSQL calls it in critical sections, and in the WAL shipper.
+`pagestage_builds` had the same fault. It now waits up to 2 s for a build's begin record, and shows a null `build_id` until the store has it.
 
-**Test.** `commands_report_nothing_that_the_store_lacks`.
+**Tests.** `commands_report_nothing_that_the_store_lacks` and `build_has_no_id_until_the_store_knows_it`.
 
 **Cost.** One more round trip per import, which now begins to stage only once the store is reachable.
-
-**Not covered.** `pagestage_builds` can show a build's id before the store knows it.

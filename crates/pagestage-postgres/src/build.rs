@@ -178,6 +178,7 @@ fn stage_index(
     build.set_name(index_name)?;
     let entry = BuildEntry {
         generation: build.relation().generation,
+        begin_lsn: manager.get_last_lsn()?,
         builder_pid: std::process::id(),
         index_oid,
     };

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
-use pagestage_proto::{Generation, RelationNumber};
+use pagestage_proto::{Generation, Lsn, RelationNumber};
 use pagestage_shmem::{Shared, shared_struct};
 use pgrx::pg_sys::Oid;
 
@@ -14,6 +14,7 @@ shared_struct! {
         /// Nonzero while the other fields are valid.
         number: AtomicU64,
         generation: AtomicU64,
+        begin_lsn: AtomicU64,
         /// Nonzero while the slot is taken.
         builder_pid: AtomicU32,
         index_oid: AtomicU32,
@@ -23,6 +24,8 @@ shared_struct! {
 #[derive(Clone, Copy)]
 pub struct BuildEntry {
     pub generation: Generation,
+    /// The store knows the build once the node's log is durable up to this LSN.
+    pub begin_lsn: Lsn,
     pub builder_pid: u32,
     pub index_oid: Oid,
 }
@@ -56,6 +59,7 @@ impl BuildTable {
                 max_builds: self.slots.len() as u32,
             })?;
         slot.generation.store(entry.generation.0, Ordering::SeqCst);
+        slot.begin_lsn.store(entry.begin_lsn.0, Ordering::SeqCst);
         slot.index_oid
             .store(entry.index_oid.to_u32(), Ordering::SeqCst);
         slot.number.store(number.0, Ordering::SeqCst);
@@ -75,6 +79,7 @@ impl BuildTable {
         let slot = self.slots.iter().find(|slot| has_number(slot))?;
         let entry = BuildEntry {
             generation: Generation(slot.generation.load(Ordering::SeqCst)),
+            begin_lsn: Lsn(slot.begin_lsn.load(Ordering::SeqCst)),
             builder_pid: slot.builder_pid.load(Ordering::SeqCst),
             index_oid: slot.index_oid.load(Ordering::SeqCst).into(),
         };

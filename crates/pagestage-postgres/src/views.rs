@@ -2,21 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use pagestage::Persistence;
 use pagestage_proto::{BuildOutcome, BuildPhase, Visibility, WaitReason};
 use pgrx::PgRelation;
 use pgrx::prelude::*;
 
-use crate::error::OrRaise;
-use crate::{node, relation, standby, tablespace};
+use crate::build_table::BuildEntry;
+use crate::error::{Error, OrRaise, Result};
+use crate::{interrupt, node, relation, standby, tablespace};
+
+/// How long `pagestage_builds` waits for the store to know a build. It then shows no `build_id`.
+const BUILD_ID_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[pg_extern(sql = false)]
 #[allow(clippy::type_complexity)]
 fn list_builds() -> TableIterator<
     'static,
     (
-        name!(build_id, String),
+        name!(build_id, Option<String>),
         name!(pid, Option<i32>),
         name!(datid, pg_sys::Oid),
         name!(index_relid, Option<pg_sys::Oid>),
@@ -32,10 +37,12 @@ fn list_builds() -> TableIterator<
         true => Vec::new(),
         false => node::get_manager().or_raise().list_builds().or_raise(),
     };
-    TableIterator::new(builds.into_iter().map(|progress| {
+    let deadline = Instant::now() + BUILD_ID_TIMEOUT;
+    TableIterator::new(builds.into_iter().map(move |progress| {
         let entry = node::get_node().builds.find_entry(progress.relation);
+        let is_durable = wait_for_begin_record(entry, deadline).or_raise();
         (
-            progress.build.to_string(),
+            is_durable.then(|| progress.build.to_string()),
             entry.map(|entry| entry.builder_pid as i32),
             relation::get_locator(progress.relation).dbOid,
             entry.map(|entry| entry.index_oid),
@@ -47,6 +54,17 @@ fn list_builds() -> TableIterator<
             progress.elapsed_ms as i64,
         )
     }))
+}
+
+/// Returns whether the store has acknowledged the begin record of a running build by `deadline`.
+fn wait_for_begin_record(entry: Option<BuildEntry>, deadline: Instant) -> Result<bool> {
+    let manager = node::get_manager()?;
+    let lsn = entry.map_or_else(|| manager.get_last_lsn(), |entry| Ok(entry.begin_lsn))?;
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    match interrupt::run_with_timeout(Some(timeout), || manager.flush_log_to(lsn)) {
+        Err(Error::StoreTimeout(_)) => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// Returns the ended builds. The columns after `abort_reason` are null for one without a history.

@@ -26,6 +26,7 @@ mod refusals;
 mod regression;
 mod restores;
 mod rewrites;
+mod stale_answers;
 mod stale_records;
 mod standbys;
 mod transactions;

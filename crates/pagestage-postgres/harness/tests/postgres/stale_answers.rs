@@ -1,0 +1,164 @@
+//! The server gives no answer that a failover has outdated, or can undo.
+
+use pagestage_fault::{Action, ArmedFault};
+use pagestage_postgres_harness::TIMEOUT;
+
+use super::outages::{cancel_script, wait_for_event};
+use super::unstored_wal::pause_heartbeats;
+use super::*;
+
+fn expire_read_lease(testbed: &Testbed) -> Result<ArmedFault> {
+    let pause = pause_heartbeats(testbed)?;
+    thread::sleep(pagestage_proto::READ_LEASE_DURATION);
+    Ok(pause)
+}
+
+#[test]
+fn results_and_errors_that_depend_on_catalogs_wait_for_the_read_lease() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE TABLE prices (price int); CREATE ROLE clerk; CREATE TYPE color AS ENUM ('red');
+         CREATE FUNCTION get_price() RETURNS int RETURN 1;
+         CREATE VIEW pagestage_prices AS SELECT 1",
+    )?;
+    let mut client = postgres::Config::new()
+        .host_path(testbed.server.get_directory())
+        .user("postgres")
+        .connect(postgres::NoTls)?;
+    let prepared_query = client.prepare("TABLE prices")?;
+    let prepared_monitoring = client.prepare("TABLE pg_locks")?;
+    client.query(&prepared_query, &[])?;
+    let pause = expire_read_lease(&testbed)?;
+
+    let mut statements = vec![
+        "TABLE absent",
+        "SELECT absent FROM prices",
+        "SELECT 'absent'::regclass",
+        "SELECT get_absent()",
+        "COMMIT PREPARED 'absent'",
+        "SET ROLE absent",
+        "SET ROLE clerk",
+        "SET SESSION AUTHORIZATION clerk",
+        "SET default_tablespace = pagestage",
+        "SELECT set_config('role', 'clerk', true)",
+        "SELECT 'clerk'::regrole",
+        "SELECT 'red'::color",
+        "SELECT current_schema",
+        "SELECT format_type(16384, NULL)",
+        "SELECT pg_get_userbyid(10)",
+        "SELECT pg_relation_size('prices')",
+        "SELECT get_price() FROM pg_stat_activity",
+        "SELECT FROM pg_locks JOIN pg_class ON oid = relation",
+        "SELECT FROM pg_locks WHERE EXISTS (SELECT FROM pg_roles)",
+        "TABLE pg_stat_user_tables",
+        "TABLE pagestage_prices",
+        "EXPLAIN SELECT 'red'::color",
+        "DO 'BEGIN NULL; END'",
+    ];
+    statements.retain(|statement| {
+        let mut session = testbed.connect().unwrap();
+        session
+            .run_statement("SET statement_timeout = 300")
+            .unwrap();
+        !(session.expect_error(statement))
+            .is_ok_and(|error| *error.code() == SqlState::QUERY_CANCELED)
+    });
+    assert!(statements.is_empty(), "{statements:?} did not wait");
+
+    client.query(&prepared_monitoring, &[])?;
+    client.batch_execute("SET statement_timeout = '1s'")?;
+    let results = [
+        client.query(&prepared_query, &[]).map(drop),
+        client.prepare("TABLE prices").map(drop),
+    ];
+    for result in results {
+        assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    }
+
+    session.run_script(
+        "SET statement_timeout = '30s'; SELECT pg_reload_conf(), version(), pg_current_wal_lsn();
+         SELECT state, count(*), max(now() - query_start)::text, string_agg(pid || ' ' || usename, ',')
+         FROM pg_stat_activity WHERE query_start > now() - interval '1h' AND pid IN (1, 2) OR true
+         GROUP BY state ORDER BY 2; TABLE pagestage_builds; TABLE pg_stat_replication; RESET ALL",
+    )?;
+    let failure = BackgroundScript::start(&testbed, "TABLE absent")?;
+    let condition = format!("pid = {}", failure.pid);
+    wait_for_event(&mut session, &condition, "DataFileRead")?;
+    drop(pause);
+    assert_eq!(failure.join_error()?, SqlState::UNDEFINED_TABLE);
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn logins_wait_for_the_read_lease_except_those_of_operators() -> Result<()> {
+    let testbed = Testbed::start("max_connections = 8\nsuperuser_reserved_connections = 3")?;
+    let mut session = testbed.connect()?;
+    session.run_script("CREATE ROLE clerk LOGIN; CREATE ROLE monitor LOGIN IN ROLE pg_monitor")?;
+    let run_psql = |connection: &str| {
+        let mut command = testbed.server.create_client_command("psql");
+        run_command(command.args(["--command=TABLE pg_locks", "--dbname", connection]))
+    };
+    let pause = expire_read_lease(&testbed)?;
+    run_psql("dbname=postgres user=monitor")?;
+    for login in ["user=clerk", "user=absent", "dbname=absent"] {
+        let connection = format!("dbname=postgres connect_timeout=2 {login}");
+        assert_fails_with(run_psql(&connection), "timeout expired");
+    }
+    // Each login keeps its slot after its client's timeout.
+    retry_until_ok(|| {
+        let error = run_psql("dbname=postgres connect_timeout=2 user=clerk").unwrap_err();
+        ensure!(format!("{error:#}").contains("slots are reserved"), error);
+        Ok(())
+    })?;
+    retry_until_ok(|| testbed.connect())?;
+    drop(pause);
+    retry_until_ok(|| run_psql("dbname=postgres user=clerk"))?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let (mut session, mut client) = (testbed.connect()?, testbed.connect()?);
+    session.run_statement("CREATE TABLE payments (id int) TABLESPACE pg_default")?;
+    // The subtransaction has no ID, and the transaction has written no other record.
+    client.run_script("BEGIN; SAVEPOINT first")?;
+    let id: String = client.query_value("SELECT pg_current_xact_id()::text")?;
+    testbed.begin_outage()?;
+    client.run_statement("SELECT pg_current_xact_id()")?;
+    for function in ["pg_current_xact_id", "txid_current_if_assigned"] {
+        let script = format!("BEGIN; INSERT INTO payments VALUES (1); SELECT {function}()");
+        let script = BackgroundScript::start(&testbed, &script)?;
+        wait_for_event(&mut session, &format!("pid = {}", script.pid), "SyncRep")?;
+        cancel_script(&mut session, script)?;
+    }
+    testbed.server.kill()?;
+    testbed.cluster.up()?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    for _ in 0..5 {
+        session.run_statement("INSERT INTO payments VALUES (2)")?;
+    }
+    let status: String = session.query_value(&format!("SELECT pg_xact_status('{id}')"))?;
+    assert_eq!(status, "aborted");
+    Ok(())
+}
+
+#[test]
+fn build_has_no_id_until_the_store_knows_it() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    testbed.begin_outage()?;
+    let pause = testbed.arm_point("postgres.build.pages_written", Action::Pause)?;
+    let build = BackgroundScript::start(&testbed, "CREATE INDEX ON items (name)")?;
+    pause.wait_for_hit(TIMEOUT)?;
+    let build_id: Option<String> = session.query_value("SELECT build_id FROM pagestage_builds")?;
+    assert_eq!(build_id, None);
+    testbed.cluster.up()?;
+    wait_until(&mut session, "build_id IS NOT NULL FROM pagestage_builds")?;
+    drop(pause);
+    build.join()
+}
