@@ -13,4 +13,4 @@ directories. A start is refused in the first case too, because redo would recrea
 
 **Cost.** A server no longer starts without one of its tablespaces, until the operator creates the directory. While copies fail, the store keeps the WAL.
 
-**Limit.** A database's directory that is itself an empty mount point is not recognized.
+[Later checks](start-on-empty-mount-point.md) cover a database's directory, and narrow the exemption.

@@ -13,4 +13,5 @@ for as long as it took, at most 60 s. The stored configuration also stays while 
 
 **Cost.** A renewed base copy takes effect later by that wait, also in a start that needs one.
 
-**Limit.** Files that are deleted inside a database's directory, while the rest remains, count as dropped.
+**Limit.** Single relation files that are deleted under a running server count as dropped. No promise is broken: the store keeps a server through the loss of its machine or of a disk,
+which takes a whole tablespace or [a database's directory](start-on-empty-mount-point.md). It mirrors the server's state, and is no backup against an edit of the server's files.

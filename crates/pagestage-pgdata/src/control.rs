@@ -7,7 +7,7 @@ use crate::layout::CONTROL_RELATION;
 use crate::{Error, Result};
 
 const FORMAT_VERSION: u64 = 3;
-/// It lacks [`Control::fallback`], for which its padding decodes as `None`.
+/// It lacks the last two fields of [`Control`], for which its padding decodes as `None` and `false`.
 const PREVIOUS_FORMAT_VERSION: u64 = 2;
 
 /// Random identity of one run of a server, from a start or restore to the next. WAL is only
@@ -52,6 +52,8 @@ pub struct Control {
     pub configuration: Option<Archive>,
     /// Exists only while `base_copy` is `None`.
     pub fallback: Option<Fallback>,
+    /// False if `base_copy` is of an earlier release. It can then lack files, or its WAL can lack changes.
+    pub is_base_copy_checked: bool,
 }
 
 /// What a restore uses after changes that the WAL lacks, until a base copy has them. The server

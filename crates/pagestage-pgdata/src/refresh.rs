@@ -6,10 +6,11 @@ use pagestage_client::StoreClient;
 
 use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
 use crate::restore::{
-    complete_directory, empty_tablespaces, get_archives, get_pending_path, remove_entries,
+    complete_directory, empty_tablespaces, get_archives, get_pending_path, list_tablespaces, remove_entries,
     unpack_archive,
 };
-use crate::{Result, Snapshot, TablespaceMapping, state_file};
+use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
+use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
 
 /// The directories that redo changes. Without the WAL, an interrupted refresh is still due, so that
 /// comes first. Logs, keys and settings stay the standby's own.
@@ -35,13 +36,25 @@ const REPLAYED_FILES: [&str; 3] = [
 
 /// Gives the working directory the files of the base copy in `snapshot`. The server has not yet
 /// opened any of them, and reads the control file again afterwards.
-pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> Result<()> {
+///
+/// Fails if the copy has a tablespace whose link lacks the subdirectory `version_name`, because its
+/// disk would later be mounted with the old files.
+pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot, version_name: &str) -> Result<()> {
     let (_, base_copy, configuration) = get_archives(snapshot, false)?;
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
+    let mut locations = Vec::new();
+    for link in list_tablespaces(directory)? {
+        if link.join(version_name).exists() || is_incomplete(&link) {
+            mark_incomplete(&link)?;
+            locations.push(link.canonicalize().with_path("resolve", &link)?);
+        }
+    }
     for name in REPLAYED_DIRECTORIES {
         if name == TABLESPACE_DIRECTORY {
             empty_tablespaces(directory)?;
+            // Power loss must not bring back a version directory whose link is removed below.
+            locations.iter().try_for_each(state_file::sync_directory)?;
             continue;
         }
         // The postmaster cannot start without the control file, and needs the WAL's subdirectories.
@@ -56,6 +69,9 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
     let mut pending_names = Vec::new();
     unpack_archive(directory, &mapping, input, |name| {
         if name.parent() == Some(links_path) {
+            if name.is_symlink() && !is_incomplete(name) {
+                return Err(Error::TablespaceMissing(name.join(version_name)));
+            }
             tablespaces.push(name.to_owned());
         }
         // The postmaster reads these before a start can repeat the refresh, so none may be partial.
@@ -74,5 +90,7 @@ pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot) -> 
         Ok(name.starts_with(WAL_DIRECTORY).then(|| name.to_owned()))
     })?;
     pagestage_fault::hit("postgres.standby.refreshed");
-    complete_directory(directory, &pending_names)
+    complete_directory(directory, &pending_names)?;
+    // These include the locations of dropped tablespaces.
+    (locations.iter()).try_for_each(|location| mark_complete(location))
 }

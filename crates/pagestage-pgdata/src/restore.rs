@@ -18,6 +18,7 @@ use crate::configuration::normalize_path;
 use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting};
 use crate::state_file::{self, RunState};
 use crate::tablespace_mapping::create_private_directory;
+use crate::tablespace_mapping::mark_complete;
 use crate::{
     Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
     StoredControl, TablespaceMapping,
@@ -233,8 +234,6 @@ pub(crate) fn unpack_archive(
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
                 // A standby keeps its own link: after a promotion, the mapping lacks `location`.
                 if let Ok(own_location) = path.read_link() {
-                    // Power loss can have removed the directory of an earlier release.
-                    create_private_directory(&path.with_file_name("").join(&own_location))?;
                     own_locations.insert(own_location, None);
                     continue;
                 }
@@ -296,7 +295,7 @@ pub fn format_setting(name: &str, value: &str) -> String {
 }
 
 /// Returns the directories that the links in `pg_tblspc` select.
-fn list_tablespaces(directory: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn list_tablespaces(directory: &Path) -> Result<Vec<PathBuf>> {
     let links = directory.join(TABLESPACE_DIRECTORY);
     Ok(state_file::list_directory(&links)?
         .iter()
@@ -312,7 +311,10 @@ pub(crate) fn get_pending_path(name: &Path) -> PathBuf {
 /// Makes all files durable, and then gives the pending files their `names`, in order. The last one
 /// marks the directory as complete.
 pub(crate) fn complete_directory(directory: &Path, names: &[impl AsRef<Path>]) -> Result<()> {
-    (list_tablespaces(directory)?.iter()).try_for_each(|tablespace| sync_tree(tablespace))?;
+    for tablespace in list_tablespaces(directory)? {
+        sync_tree(&tablespace)?;
+        mark_complete(&tablespace)?;
+    }
     sync_tree(directory)?;
     names.iter().try_for_each(|name| {
         let path = directory.join(name);
@@ -370,6 +372,7 @@ pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> boo
 /// Removes what the restore has created in `directory` and in its tablespaces.
 fn empty_directory(directory: &Path) -> Result<()> {
     empty_tablespaces(directory)?;
+    (list_tablespaces(directory)?.iter()).try_for_each(|tablespace| mark_complete(tablespace))?;
     remove_entries(directory, |_| true)
 }
 

@@ -14,6 +14,10 @@ use crate::{Error, PathContext, Result, state_file};
 const FILE_NAME: &str = "tablespace-mapping";
 const FORMAT_VERSION: u8 = 1;
 
+/// Exists in a tablespace's location while its version directory is being created or replaced. An
+/// empty mount point has neither.
+const MARKER_NAME: &str = "pagestage-incomplete";
+
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TablespaceMapping(Vec<(PathBuf, PathBuf)>);
 
@@ -57,11 +61,15 @@ impl TablespaceMapping {
         Ok(())
     }
 
-    /// Creates the new directory of `location`, and `link` to it.
+    /// Creates the new directory of `location`, and `link` to it. The caller creates the version
+    /// directory, and then calls [`mark_complete`].
     pub fn create_link(&self, location: &Path, link: &Path) -> Result<()> {
         let location = self.map_location(location);
         create_private_directory(location)?;
-        std::os::unix::fs::symlink(location, link).with_path("create", link)
+        mark_incomplete(location)?;
+        std::os::unix::fs::symlink(location, link).with_path("create", link)?;
+        // Without the link, the version directory would look like that of another server.
+        state_file::sync_directory(link.with_file_name("."))
     }
 
     /// Returns `None` unless `data_directory` is from a restore, and redo may still need the mapping.
@@ -83,6 +91,23 @@ impl TablespaceMapping {
         state_file::remove_file(&state_file::get_path(data_directory, FILE_NAME))?;
         state_file::sync_directory(data_directory.join(state_file::DIRECTORY))
     }
+}
+
+/// Records durably that the disk of `location` is mounted, although it may lack the version directory.
+pub(crate) fn mark_incomplete(location: &Path) -> Result<()> {
+    let path = location.join(MARKER_NAME);
+    std::fs::File::create(&path).with_path("create", &path)?;
+    state_file::sync_directory(location)
+}
+
+/// The version directory in `location` must be durable, or no longer needed.
+pub fn mark_complete(location: &Path) -> Result<()> {
+    state_file::remove_file(&location.join(MARKER_NAME))
+}
+
+/// Returns whether this server has yet to create the version directory in `location`.
+pub fn is_incomplete(location: &Path) -> bool {
+    location.join(MARKER_NAME).exists()
 }
 
 /// Creates `path` and its parents durably, and gives `path` the mode that the server requires.

@@ -4,6 +4,7 @@
 
 pub mod recovery_settings;
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::mem::offset_of;
 use std::path::Path;
@@ -27,6 +28,7 @@ use pgrx::prelude::*;
 use crate::admission;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag, Node};
+use crate::tablespace::databases::check_databases;
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
 pub const RESERVED_RELATION_COUNT: u32 = 16_384;
@@ -153,6 +155,7 @@ impl BaseCopier {
             TablespaceMapping::remove(Path::new(""))?;
         }
         *is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
+        *is_copy_outdated |= !self.lock_control().is_base_copy_checked;
         *is_copy_outdated |= settings_result?;
         configuration_result.and_then(|()| self.drop_unused_relations(false))
     }
@@ -227,7 +230,8 @@ impl BaseCopier {
             if previous.is_some() {
                 thread::sleep(duration.min(MAX_CONFIRMATION_DELAY));
             }
-            Ok(archive::check_data_directory().map(|()| Some(archive))?)
+            archive::check_data_directory()?;
+            check_databases(&BTreeSet::new()).map(|()| Some(archive))
         };
         let archive = match archive.and_then(confirm_archive) {
             Ok(Some(archive)) => archive,
@@ -244,6 +248,7 @@ impl BaseCopier {
                 has_checksums: control_file.data_checksum_version != 0,
             });
             control.fallback = None;
+            control.is_base_copy_checked = true;
         })?;
         pagestage_fault::hit("postgres.base_copy.control_written");
         self.drop_unused_relations(false)?;

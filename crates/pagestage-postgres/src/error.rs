@@ -97,6 +97,11 @@ pub enum Error {
     )]
     CheckpointMissing(u64),
     #[error(
+        "database {0} has no file \"{0}/PG_VERSION\" in \"base\" or a tablespace; mount its disk, or use \
+         `pagestage postgres restore`; to give up the database, create that file and drop the database"
+    )]
+    DatabaseMissing(u32),
+    #[error(
         "the WAL ends at {}, but the local files depend on the WAL up to {}; pg_wal is an older \
          copy, or has lost WAL; mount its current disk, or use `pagestage postgres restore`",
         format_wal_position(*wal_end),
@@ -190,6 +195,7 @@ impl Error {
             | Self::WalTooShort { .. }
             | Self::MissingChecksums
             | Self::CheckpointMissing(_)
+            | Self::DatabaseMissing(_)
             | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)
             | Self::ConfigurationMissing(_)

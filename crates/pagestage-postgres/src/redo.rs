@@ -216,10 +216,12 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
             check_next_locations(&[(tablespace, Some(location.to_owned()))])?;
         }
         mapping.create_link(location, &link)?;
+        pagestage_fault::hit("postgres.redo.tablespace_linked");
     } else if !link.exists() {
-        // Power loss has removed the directory, and redo repeats all its changes.
+        // The start has accepted this only for a tablespace that does not outlast redo.
         create_private_directory(&link.read_link().with_path("read", &link)?)?;
     }
     create_private_directory(&link.join(tablespace::get_version_name()))?;
+    pagestage_pgdata::mark_complete(&link)?;
     Ok(true)
 }

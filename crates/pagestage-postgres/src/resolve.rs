@@ -166,12 +166,17 @@ pub fn drop_relations(
 /// commit. If the transaction then aborts, the new storage is nevertheless the live one.
 fn is_mapped_catalog(number: RelationNumber) -> Result<bool> {
     let locator = relation::get_locator(number);
-    let path = relation::get_database_directory(locator.dbOid).join("pg_filenode.map");
-    let bytes = state_file::read_file(&path)?.unwrap_or_default();
-    // After an 8-byte header come pairs of OID and file number; unused pairs are zero.
-    let file_number = locator.relNumber.to_u32().to_ne_bytes();
-    Ok(bytes
-        .chunks_exact(8)
-        .skip(1)
-        .any(|pair| pair[4..] == file_number))
+    let map = read_relation_map(&relation::get_database_directory(locator.dbOid))?;
+    Ok((map.iter()).any(|(_, file_number)| *file_number == locator.relNumber))
+}
+
+/// Returns the OID and the file number of each catalog in the relation map of `directory`.
+pub fn read_relation_map(directory: &std::path::Path) -> Result<Vec<(pg_sys::Oid, pg_sys::Oid)>> {
+    let bytes = state_file::read_file(&directory.join("pg_filenode.map"))?.unwrap_or_default();
+    // After an 8-byte header come the pairs; unused ones are zero.
+    let pairs = bytes.as_chunks().0.as_chunks().0.iter().skip(1);
+    let decode = |field| pg_sys::Oid::from(u32::from_ne_bytes(field));
+    Ok(Vec::from_iter(pairs.map(|&[oid, file_number]| {
+        (decode(oid), decode(file_number))
+    })))
 }

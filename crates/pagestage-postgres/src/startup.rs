@@ -119,7 +119,7 @@ impl<'a> DataDirectory<'a> {
         let store_wal_end = retry_on_timeout(|| self.check_snapshot(&mut client, snapshot))?;
         if store_wal_end > self.wal.end {
             self.fetch_wal(snapshot, store_wal_end)?;
-            tablespace::check_directories(&self.wal)?;
+            self.check_local_files()?;
         }
         if self.state.is_restored {
             tablespace::check_new_locations(&self.wal)?;
@@ -224,9 +224,15 @@ impl<'a> DataDirectory<'a> {
         }
         // Otherwise the missing WAL may create or drop a tablespace.
         if store_wal_end <= self.wal.end {
-            tablespace::check_directories(&self.wal)?;
+            self.check_local_files()?;
         }
         Ok(store_wal_end)
+    }
+
+    /// Fails if a tablespace or a database has lost its files. `wal` must reach the store's end.
+    pub fn check_local_files(&self) -> Result<()> {
+        tablespace::check_directories(&self.wal)?;
+        tablespace::databases::check_databases(&self.wal.changed_databases)
     }
 
     /// Returns whether no local file depends on WAL that the store lacks.
@@ -348,6 +354,7 @@ impl<'a> DataDirectory<'a> {
             base_copy: None,
             configuration: previous.and_then(|control| control.configuration),
             fallback: previous.and_then(create_fallback),
+            is_base_copy_checked: false,
         };
         (control, store_wal_end.max(wal_start))
     }

@@ -4,6 +4,7 @@
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
 mod catalog;
+pub mod databases;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr, c_void};
@@ -134,6 +135,16 @@ fn is_in_wal(tablespace: Oid, wal: &WalSummary) -> bool {
     (wal.tablespaces.iter()).any(|(other, _)| *other == tablespace)
 }
 
+/// Returns whether `wal` creates `tablespace`, and neither drops it nor reuses its location, which
+/// shows that the creation has not committed.
+fn outlasts_redo(tablespace: Oid, wal: &WalSummary) -> bool {
+    let records = &wal.tablespaces;
+    (records.iter().rposition(|(other, _)| *other == tablespace)).is_some_and(|index| {
+        let location = &records[index].1;
+        location.is_some() && (records[index + 1..].iter()).all(|(_, other)| other != location)
+    })
+}
+
 /// Fails if the redo of `wal` would create a tablespace in a directory that is in use.
 pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
     if wal.tablespaces.is_empty() {
@@ -181,10 +192,13 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
 /// the redo of `wal` repairs that. A link without a row in `pg_tablespace` needs no files.
 pub fn check_directories(wal: &WalSummary) -> Result<()> {
     for (tablespace, _) in list_links()? {
-        if !is_in_wal(tablespace, wal)
-            && let Err(error) =
-                archive::check_tablespace(&get_directory(tablespace), &get_version_name())
-            && catalog::may_exist_before_redo(tablespace)?
+        let link = get_directory(tablespace);
+        if let Err(error) = archive::check_tablespace(&link, &get_version_name())
+            && match is_in_wal(tablespace, wal) {
+                // Redo would rebuild the files in a mount point, where the disk later hides them.
+                true => outlasts_redo(tablespace, wal) && !pagestage_pgdata::is_incomplete(&link),
+                false => catalog::may_exist_before_redo(tablespace)?,
+            }
         {
             return Err(error.into());
         }

@@ -1,6 +1,6 @@
 //! Reads the local WAL before redo, which would already write to the store.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::c_char;
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -36,6 +36,8 @@ pub struct WalSummary {
     pub relations: HashMap<RelationNumber, RelationHistory>,
     /// The tablespaces that redo creates, with their locations, or drops, in order.
     pub tablespaces: Vec<(Oid, Option<PathBuf>)>,
+    /// The databases of which redo creates or removes a directory.
+    pub changed_databases: BTreeSet<u32>,
     /// Whether redo sets the OID of the store's tablespace.
     pub has_store_tablespace: bool,
     /// The highest value to which a record changes this setting; 0 for none.
@@ -81,6 +83,7 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
             } else if is_prepare_record(reader) {
                 (summary.prepare_settings).extend(summary.last_settings.take());
             }
+            (summary.changed_databases).extend(decode_changed_database(reader));
             summary.add_record(
                 Record::decode(reader)?,
                 (*reader).ReadRecPtr,
@@ -126,6 +129,22 @@ unsafe fn is_prepare_record(reader: *mut XLogReaderState) -> bool {
         && u32::from(header.xl_info) & pg_sys::XLOG_XACT_OPMASK == pg_sys::XLOG_XACT_PREPARE
 }
 
+/// # Safety
+///
+/// `reader` must be positioned on a record.
+unsafe fn decode_changed_database(reader: *mut XLogReaderState) -> Option<u32> {
+    // SAFETY: the record has been decoded.
+    let (header, data) = unsafe {
+        (
+            &(*(*reader).record).header,
+            crate::wal::get_main_data(reader),
+        )
+    };
+    // Each record of this resource manager starts with the OID.
+    (data.first_chunk().copied().map(u32::from_ne_bytes))
+        .filter(|_| header.xl_rmid == pg_sys::RmgrIds::RM_DBASE_ID as u8)
+}
+
 impl WalSummary {
     fn add_record(&mut self, record: Record, position: u64, store_tablespace: &mut Oid) {
         self.stored_position = self.stored_position.max(record.get_stored_position());
@@ -144,6 +163,8 @@ impl WalSummary {
             Record::CreateTablespace(tablespace, location) => {
                 self.tablespaces.push((tablespace, Some(location)))
             }
+            // The server's own record follows the removal of the files.
+            Record::DatabaseDrop(database) => self.changed_databases.extend([database.to_u32()]),
             Record::DropTablespace(tablespace) => self.tablespaces.push((tablespace, None)),
             Record::Change { locator, kind } if locator.spcOid == *store_tablespace => {
                 let history = self

@@ -52,6 +52,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
             Ok(pagestage_pgdata::refresh_data_directory(
                 &mut client,
                 &snapshot,
+                &tablespace::get_version_name(),
             )?)
         })?;
         *control_file = base_copy::read_control_file()?.1;
@@ -68,7 +69,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if store_wal_end > directory.wal.end {
         directory.fetch_wal(&snapshot, store_wal_end)?;
     }
-    tablespace::check_directories(&directory.wal)?;
+    directory.check_local_files()?;
     tablespace::check_new_locations(&directory.wal)?;
     if control.run_id == state.next_run_id {
         super::promotion::recover_as_primary(state, store_wal_end)?;

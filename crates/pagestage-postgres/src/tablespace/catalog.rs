@@ -61,11 +61,13 @@ fn list_tablespaces(
     let next_xid = TransactionId::from(next_xid.value as u32);
     let rows = bytes.chunks_exact(PAGE_SIZE).flat_map(list_rows);
     let live_rows = rows.filter(|(header, _)| is_live(header, next_xid));
-    Ok(live_rows.map(|(_, tablespace)| tablespace).collect())
+    let read_oid =
+        |(_, columns): (_, &[u8])| Some(u32::from_ne_bytes(*columns.first_chunk()?).into());
+    Ok(live_rows.filter_map(read_oid).collect())
 }
 
-/// Returns the header and the first column of each row in `page`, which may be torn.
-fn list_rows(page: &[u8]) -> Vec<(HeapTupleHeaderData, Oid)> {
+/// Returns the header of each row in `page`, which may be torn, and the bytes from its first column on.
+pub(super) fn list_rows(page: &[u8]) -> Vec<(HeapTupleHeaderData, &[u8])> {
     // SAFETY: all types that this function reads consist of integers.
     unsafe {
         let item_end = read_value::<u16>(page, offset_of!(PageHeaderData, pd_lower)).unwrap_or(0);
@@ -73,8 +75,8 @@ fn list_rows(page: &[u8]) -> Vec<(HeapTupleHeaderData, Oid)> {
             let item: ItemIdData = read_value(page, item_offset)?;
             let offset = (item.lp_flags() == pg_sys::LP_NORMAL).then_some(item.lp_off() as usize)?;
             let header: HeapTupleHeaderData = read_value(page, offset)?;
-            let tablespace: u32 = read_value(page, offset + usize::from(header.t_hoff))?;
-            Some((header, tablespace.into()))
+            let columns = page.get(offset + usize::from(header.t_hoff)..)?;
+            Some((header, columns))
         };
         (offset_of!(PageHeaderData, pd_linp)..item_end.into())
             .step_by(size_of::<ItemIdData>())
@@ -92,7 +94,8 @@ unsafe fn read_value<T>(page: &[u8], offset: usize) -> Option<T> {
     Some(unsafe { bytes.as_ptr().cast::<T>().read_unaligned() })
 }
 
-/// Returns `None` if the commit log was truncated after a freeze that only redo will repeat.
+/// Returns `None` if only redo will tell: the file can be newer than the checkpoint, and the commit
+/// log can have been truncated after a freeze.
 fn is_committed(xid: TransactionId, next_xid: TransactionId) -> Option<bool> {
     let segment_path = format!("pg_xact/{:04X}", u32::from(xid) / TRANSACTIONS_PER_SEGMENT);
     // SAFETY: the commit log is only asked about a normal transaction ID that it covers.
@@ -101,7 +104,7 @@ fn is_committed(xid: TransactionId, next_xid: TransactionId) -> Option<bool> {
             return Some(xid != pg_sys::InvalidTransactionId);
         }
         if !pg_sys::TransactionIdPrecedes(xid, next_xid) {
-            return Some(false);
+            return None;
         }
         (Path::new(&segment_path).exists())
             .then(|| ffi::TransactionIdGetStatus(xid, &mut 0) == ffi::TRANSACTION_STATUS_COMMITTED)

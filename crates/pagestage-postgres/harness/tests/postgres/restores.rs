@@ -1,6 +1,7 @@
 //! `pagestage postgres restore` recreates a server from the store alone (P6, W3, W5).
 
 pub mod base_copies;
+mod lost_disks;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

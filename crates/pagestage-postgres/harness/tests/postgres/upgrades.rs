@@ -9,13 +9,13 @@ use pagestage_postgres_harness::{RunDirectory, get_build_directory};
 
 use super::*;
 
-/// They are embedded because the tests' user may be unable to read the source tree. The flag tells
-/// whether the store has a base copy, which names the tablespace's path on the fixture's machine.
-const FIXTURES: [(&[u8], bool); 2] = [
-    (include_bytes!("../fixtures/b8b6a62.tar.zst"), false),
-    (include_bytes!("../fixtures/d935cb3.tar.zst"), true),
+/// They are embedded because the tests' user may be unable to read the source tree.
+const FIXTURES: [&[u8]; 2] = [
+    include_bytes!("../fixtures/b8b6a62.tar.zst"),
+    include_bytes!("../fixtures/d935cb3.tar.zst"),
 ];
 const CLUSTER_ID: i64 = 1;
+const CRASHED_ID_FILTER: &str = "id <= 11200 AND (id % 100 <> 0 OR id > 11000)";
 
 /// Each index of `items`, and a predicate that it serves.
 const INDEXES: [(&str, &str); 6] = [
@@ -33,9 +33,9 @@ const INDEXES: [(&str, &str); 6] = [
     ("items_brin", "-id < -5000"),
 ];
 
-/// Starts the store and the server from the directory `state` of `fixture`. Also returns the
+/// Starts the store, and creates a stopped server, from the directory `state` of `fixture`. Also returns the
 /// arguments with which a restore moves the fixture's tablespace to the test's directory.
-fn start_fixture(fixture: &[u8], state: &str) -> Result<(Testbed, Vec<String>)> {
+fn unpack_fixture(fixture: &[u8], state: &str) -> Result<(Testbed, Vec<String>)> {
     let directory = RunDirectory::create()?;
     let root = directory.get_path();
     tar::Archive::new(zstd::Decoder::new(fixture)?).unpack(root)?;
@@ -69,13 +69,12 @@ fn start_fixture(fixture: &[u8], state: &str) -> Result<(Testbed, Vec<String>)> 
         fs::remove_file(&link)?;
         std::os::unix::fs::symlink(&location, link)?;
     }
-    let mut testbed = Testbed {
+    let testbed = Testbed {
         server,
         cluster,
         directory,
     };
     (testbed.server).append_settings(&testbed.format_store_settings())?;
-    testbed.server.start()?;
     Ok((testbed, mappings))
 }
 
@@ -106,22 +105,18 @@ fn check_contents(testbed: &Testbed, id_filter: &str, unlogged_row_count: i64) -
 
 /// `id_filter` selects the IDs that `items` has in `state`.
 fn check_upgrade(state: &str, id_filter: &str, unlogged_row_count: i64) -> Result<()> {
-    for (fixture, has_base_copy) in FIXTURES {
-        let (mut testbed, mappings) = start_fixture(fixture, state)?;
+    for fixture in FIXTURES {
+        let (mut testbed, _) = unpack_fixture(fixture, state)?;
+        testbed.server.start()?;
         (testbed.connect()?).run_statement("COMMIT PREPARED 'pending'")?;
         check_contents(&testbed, id_filter, unlogged_row_count)?;
         (testbed.connect()?)
             .run_script("DELETE FROM items WHERE id = 1; REINDEX INDEX items_gin")?;
-        let id_filter = format!("({id_filter}) AND id > 1");
-        if has_base_copy {
-            testbed.server.kill()?;
-            testbed.server.delete_files()?;
-            run_command((testbed.create_restore_command(&testbed.server)).args(mappings))?;
-            testbed.server.start()?;
-            check_contents(&testbed, &id_filter, 0)?;
-        }
+        // The first start has replaced the release's base copy, which has the tablespace's old path.
         testbed.destroy_and_restore()?;
-        check_contents(&testbed, &id_filter, 0)?;
+        check_contents(&testbed, &format!("({id_filter}) AND id > 1"), 0)?;
+        let location = testbed.server.get_directory().join("tablespace");
+        assert_eq!(fs::read_dir(location)?.count(), 1);
     }
     Ok(())
 }
@@ -133,6 +128,19 @@ fn cleanly_stopped_release_opens_whole_and_can_then_be_restored() -> Result<()> 
 
 #[test]
 fn crashed_release_opens_whole_and_can_then_be_restored() -> Result<()> {
-    let id_filter = "id <= 11200 AND (id % 100 <> 0 OR id > 11000)";
-    check_upgrade("crashed", id_filter, 0)
+    check_upgrade("crashed", CRASHED_ID_FILTER, 0)
+}
+
+#[test]
+fn base_copy_of_a_release_is_restored() -> Result<()> {
+    // The first release has no base copy.
+    for fixture in &FIXTURES[1..] {
+        let (mut testbed, mappings) = unpack_fixture(fixture, "crashed")?;
+        testbed.server.delete_files()?;
+        run_command((testbed.create_restore_command(&testbed.server)).args(mappings))?;
+        testbed.server.start()?;
+        (testbed.connect()?).run_statement("COMMIT PREPARED 'pending'")?;
+        check_contents(&testbed, CRASHED_ID_FILTER, 0)?;
+    }
+    Ok(())
 }

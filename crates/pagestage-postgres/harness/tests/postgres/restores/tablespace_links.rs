@@ -18,7 +18,7 @@ fn create_dropped_tablespace(
     Ok(link)
 }
 
-fn restore_standby(testbed: &Testbed) -> Result<(Server, PathBuf)> {
+pub fn restore_standby(testbed: &Testbed) -> Result<(Server, PathBuf)> {
     let standby = Server::new(testbed.directory.get_path().join("standby"))?;
     let location = standby.get_directory().join("disk");
     let mut command = testbed.create_restore_command(&standby);
@@ -125,15 +125,31 @@ fn standby_ignores_the_link_of_a_dropped_tablespace_until_its_promotion() -> Res
 
 #[test]
 fn standby_stops_before_redo_recreates_a_lost_tablespace() -> Result<()> {
+    check_redo_in_lost_tablespace("CREATE TABLE copy TABLESPACE disk AS SELECT 1")
+}
+
+#[test]
+fn standby_stops_before_a_new_database_recreates_a_lost_tablespace() -> Result<()> {
+    ["WAL_LOG", "FILE_COPY"].iter().try_for_each(|strategy| {
+        check_redo_in_lost_tablespace(&format!(
+            "CREATE DATABASE copy TABLESPACE disk STRATEGY {strategy}"
+        ))
+    })
+}
+
+fn check_redo_in_lost_tablespace(statement: &str) -> Result<()> {
     let (testbed, mut session) = start_with_items("")?;
     let location = testbed.server.get_directory().join("disk");
     create_local_tablespace(&testbed, &mut session, &location)?;
     renew_base_copy(&mut session)?;
     let (mut standby, standby_location) = restore_standby(&testbed)?;
+    // With this setting, the server's own redo creates missing directories at any time.
+    standby.append_settings("allow_in_place_tablespaces = on")?;
     standby.start()?;
     let unmounted = standby_location.with_file_name("unmounted");
     fs::rename(&standby_location, &unmounted)?;
     fs::create_dir(&standby_location)?;
+    session.run_statement(statement)?;
     session.run_statement("CREATE TABLE later TABLESPACE disk AS SELECT 1")?;
     wait_for_log_text(&standby, "of a tablespace is missing")?;
     retry_until_ok(|| {

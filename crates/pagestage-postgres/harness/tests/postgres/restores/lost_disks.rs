@@ -1,0 +1,133 @@
+//! A server does not start on an empty mount point, whose disk would later hide the new files.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use super::base_copies::{create_local_tablespace, wait_for_log_text};
+use super::tablespace_links::restore_standby;
+use super::*;
+
+/// Replaces `directory` by an empty one while `operation` runs, which must leave that empty.
+fn run_while_unmounted(directory: &Path, operation: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (unmounted, metadata) = (directory.with_extension("unmounted"), directory.metadata()?);
+    fs::rename(directory, &unmounted)?;
+    fs::create_dir(directory)?;
+    std::os::unix::fs::chown(directory, Some(metadata.uid()), Some(metadata.gid()))?;
+    operation()?;
+    Ok(fs::rename(unmounted, directory)?)
+}
+
+/// Checks that `server` is refused with `message` while `directory` is empty, and starts afterwards.
+fn check_refusal(server: &mut Server, directory: &Path, message: &str) -> Result<()> {
+    server.clear_log()?;
+    run_while_unmounted(directory, || {
+        assert_fails_with(server.start(), message);
+        Ok(())
+    })?;
+    server.start()
+}
+
+#[test]
+fn standby_does_not_unpack_a_base_copy_into_an_empty_mount_point() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, location) = restore_standby(&testbed)?;
+    standby.start()?;
+    standby.stop()?;
+    session.run_statement("DELETE FROM local WHERE id > 10")?;
+    renew_base_copy(&mut session)?;
+    check_refusal(&mut standby, &location, "is missing or unreadable")?;
+    assert!(standby.read_log().contains("too far behind"));
+    assert_eq!(standby.connect()?.count_rows("local")?, 10);
+    assert_eq!(fs::read_dir(location)?.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn tablespace_that_the_pending_wal_creates_needs_its_disk() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    standby.start()?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    standby.wait_for_replay(&mut session)?;
+    for (server, location) in [
+        (&mut standby, standby_location),
+        (&mut testbed.server, location),
+    ] {
+        server.kill()?;
+        check_refusal(server, &location, "is missing or unreadable")?;
+        assert_eq!(server.connect()?.count_rows("local")?, ITEM_COUNT);
+    }
+    Ok(())
+}
+
+#[test]
+fn standby_starts_after_a_crash_between_a_link_and_its_version_directory() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    let faults = standby.enable_faults()?;
+    standby.start()?;
+    let rule = pagestage_fault::Rule::once(Action::Pause);
+    let pause = faults.arm_point("postgres.redo.tablespace_linked", rule)?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    pause.wait_for_hit(TIMEOUT)?;
+    standby.kill()?;
+    drop(pause);
+    standby.start()?;
+    assert_eq!(standby.connect()?.count_rows("local")?, ITEM_COUNT);
+    assert_eq!(fs::read_dir(standby_location)?.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn tablespace_whose_row_is_newer_than_the_restartpoint_needs_its_disk() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, location) = restore_standby(&testbed)?;
+    standby.start()?;
+    for statement in [
+        "CHECKPOINT",
+        "GRANT CREATE ON TABLESPACE disk TO PUBLIC",
+        "VACUUM pg_tablespace",
+    ] {
+        session.run_statement(statement)?;
+    }
+    standby.wait_for_replay(&mut session)?;
+    standby.stop()?;
+    check_refusal(&mut standby, &location, "is missing or unreadable")?;
+    assert_eq!(standby.connect()?.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn empty_database_directory_refuses_the_start_and_fails_the_base_copy() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_statement("CREATE DATABASE other OID 20000")?;
+    (testbed.server.connect_to("other")?).run_script(
+        "CREATE TABLE local TABLESPACE pg_default AS SELECT generate_series(1, 100) AS id;
+         CHECKPOINT; DELETE FROM local WHERE id > 10",
+    )?;
+    let directory = testbed.server.get_data_directory().join("base/20000");
+    let message = "database 20000 has no file";
+    for stop_server in [Server::kill, Server::stop] {
+        stop_server(&mut testbed.server)?;
+        check_refusal(&mut testbed.server, &directory, message)?;
+    }
+    testbed.server.clear_log()?;
+    run_while_unmounted(&directory, || {
+        make_base_copy_due(&mut testbed.connect()?)?;
+        wait_for_log_text(&testbed.server, message)?;
+        testbed.server.kill()
+    })?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.server.connect_to("other")?.count_rows("local")?, 10);
+    Ok(())
+}
