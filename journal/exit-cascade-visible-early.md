@@ -1,15 +1,16 @@
-# A session's exit made the drop of a permanent column visible before the store had it
+# A session's exit made the drop of a permanent object visible before the store had it
 
-An independent test by a model suspected it in an unreleased change, and a script confirmed it.
+An independent test by a model suspected it in an unreleased change, and scripts confirmed it for a column, and later for a trigger, a default, a constraint and a policy.
 
-**Symptom.** With all store nodes paused, a session with a `pg_temp` type exited, and other sessions no longer saw a permanent table's column of that type. A failover could have undone that.
+**Symptom.** With all store nodes down, a session with a `pg_temp` type or function exited, and other sessions no longer saw the objects of a permanent table that used it.
+A restore brought them back.
 
-**Cause.** The commit of an exiting backend did not wait for the store, but its removal of temporary objects cascades to their dependents.
+**Cause.** The commit of an exiting backend did not wait for the store, but its removal of temporary objects cascades to their dependents. Autovacuum's removal of an orphaned
+temporary table had the same fault.
 
-**Fix.** That commit waits like any other if it drops a relation that is not temporary, or a column of one.
+**Fix.** Such a commit waits like any other, unless each object that it drops is in a temporary schema or belongs to a relation in one.
 
-**Test.** `exit_that_drops_a_permanent_column_waits_for_the_store`.
+**Tests.** `exit_that_drops_a_permanent_column_waits_for_the_store`, `exit_waits_for_the_store_only_if_it_drops_a_permanent_object` and
+`autovacuum_waits_for_the_store_if_an_orphan_has_a_permanent_dependent`.
 
-**Cost.** Such an exit waits through an outage.
-
-**Not covered.** A cascade that reaches only other objects, such as a trigger, a default, a policy or a function, is still visible before the store has it.
+**Cost.** Such an exit or autovacuum worker waits through an outage.

@@ -287,12 +287,10 @@ class Testbed:
     def signal_store_node(self, index, number):
         os.kill(int((self.cluster / f"store-{index}" / "pid").read_text()), number)
 
-    def create_primary(
-        self, settings=None, initdb_options=(), name="primary", is_stock=False, tablespace_in_place=False
-    ):
+    def create_primary(self, settings=None, initdb_options=(), name="primary", tablespace_in_place=False):
         server = Server(self, name)
         run_program("initdb", "-N", "-U", "postgres", "--locale=C", "-E", "UTF8", *initdb_options, server.data)
-        extension_settings = {} if is_stock else EXTENSION_SETTINGS | {"pagestage.cluster": self.cluster}
+        extension_settings = EXTENSION_SETTINGS | {"pagestage.cluster": self.cluster}
         server.append_settings(DEFAULT_SETTINGS | extension_settings | (settings or {}))
         server.start_server()
         location = "" if tablespace_in_place else create_directory(server.directory / "tablespace")
@@ -321,27 +319,6 @@ class Testbed:
         )
         server.append_settings(settings or {})
         return server.start_server() if start else server
-
-    def create_streaming_standby(self, primary, name, settings=None):
-        """Creates a stock standby of a primary with is_stock=True."""
-        server = Server(self, name)
-        run_program(
-            "pg_basebackup",
-            "-h",
-            primary.directory,
-            "-U",
-            "postgres",
-            "-D",
-            server.data,
-            "-R",
-            "-N",
-            "-c",
-            "fast",
-            "-T",
-            f"{primary.directory}/tablespace={server.directory}/tablespace",
-        )
-        server.append_settings(settings or {})
-        return server.start_server()
 
 
 def run_script(run_case):

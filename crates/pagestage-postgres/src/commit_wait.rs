@@ -13,7 +13,7 @@ use crate::error::{Error, OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{admission, service, transaction};
+use crate::{admission, drop_cascade, service, transaction};
 
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,19 +26,6 @@ const WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_SYNC_REP;
 thread_local! {
     /// Whether [`flush_log`] has put off a flush in the current statement.
     static IS_FLUSH_DEFERRED: Cell<bool> = const { Cell::new(false) };
-    /// Whether the backend's exit has dropped a relation that is not temporary, or a column of one.
-    static HAS_EXIT_DROPPED_RELATION: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Precedes the drop of `relation` or of one of its columns. The removal of temporary objects at an
-/// exit cascades to all that depend on them.
-pub fn record_relation_drop(relation: pg_sys::Oid) {
-    if interrupt::is_backend_exiting()
-        // SAFETY: the relation is locked, and still has its catalog row.
-        && unsafe { pg_sys::get_rel_persistence(relation) } as u8 != pg_sys::RELPERSISTENCE_TEMP
-    {
-        HAS_EXIT_DROPPED_RELATION.set(true);
-    }
 }
 
 pub fn register_callback() {
@@ -117,10 +104,8 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
 /// transaction visible, so a cancel request or a timeout ends only the connection.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal(end: u64, is_commit: bool) {
-    // Autovacuum repeats the removal of an exiting backend's temporary tables after a failover.
-    let is_repeatable = interrupt::is_backend_exiting() && !HAS_EXIT_DROPPED_RELATION.get();
     // SAFETY: reads a process-local flag.
-    if !unsafe { pg_sys::IsUnderPostmaster } || is_repeatable {
+    if !unsafe { pg_sys::IsUnderPostmaster } || drop_cascade::is_repeatable_exit() {
         return;
     }
     let dropped = if is_commit {

@@ -20,6 +20,7 @@ unsafe extern "C-unwind" {
     pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
+    pub fn GetAttrDefaultColumnAddress(default: pg_sys::Oid) -> pg_sys::ObjectAddress;
     pub fn RelationMapOidToFilenumberForDatabase(
         directory: *const std::ffi::c_char,
         relation: pg_sys::Oid,

@@ -8,7 +8,7 @@
 //! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
 //! | `build`, `build_table`, `participant` | staging and publication of index builds |
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
-//! | `wal_shipper`, `wal_files`, `commit_wait`, `base_copy` | the copy of the WAL and the local files in the store |
+//! | `wal_shipper`, `wal_files`, `commit_wait`, `drop_cascade`, `base_copy` | the copy of the WAL and the local files in the store |
 //! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
 //! | `backup` | base backups for a server without the extension |
@@ -29,6 +29,7 @@ mod base_copy;
 mod build;
 mod build_table;
 mod commit_wait;
+mod drop_cascade;
 mod error;
 mod ffi;
 mod intent;

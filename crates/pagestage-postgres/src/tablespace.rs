@@ -24,7 +24,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::wal_scan::WalSummary;
 use crate::{
-    admission, base_copy, commit_wait, ffi, intent, interrupt, node, relation, settings, standby,
+    admission, base_copy, drop_cascade, ffi, intent, interrupt, node, relation, settings, standby,
     wal,
 };
 
@@ -65,13 +65,11 @@ unsafe extern "C-unwind" fn handle_object_access(
     }
     if access == ObjectAccessType::OAT_POST_CREATE && class == pg_sys::TableSpaceRelationId {
         register_tablespace(object).or_raise();
-    } else if access == ObjectAccessType::OAT_DROP && class == pg_sys::RelationRelationId {
-        commit_wait::record_relation_drop(object);
-    } else if access == ObjectAccessType::OAT_DROP
-        && class == pg_sys::DatabaseRelationId
-        && !list_relations(object).or_raise().is_empty()
-    {
-        admission::begin_database_drop();
+    } else if access == ObjectAccessType::OAT_DROP {
+        drop_cascade::record_drop(class, object);
+        if class == pg_sys::DatabaseRelationId && !list_relations(object).or_raise().is_empty() {
+            admission::begin_database_drop();
+        }
     }
 }
 

@@ -149,6 +149,69 @@ fn transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore() -> Resu
 }
 
 #[test]
+fn exit_waits_for_the_store_only_if_it_drops_a_permanent_object() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off\nshared_buffers = 64MB")?;
+    let mut session = testbed.connect()?;
+    let dependents = [
+        "ALTER TABLE @ ALTER id SET DEFAULT pg_temp.get_one()",
+        "ALTER TABLE @ ADD CHECK (id >= pg_temp.get_one())",
+        "CREATE POLICY visible ON @ USING (id = pg_temp.get_one())",
+        "CREATE TRIGGER audit BEFORE UPDATE ON @ FOR EACH ROW WHEN (pg_temp.get_one() = 1)
+         EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "CREATE RULE audit AS ON DELETE TO @ DO ALSO SELECT pg_temp.get_one()",
+        "CREATE FUNCTION @_copy() RETURNS int RETURN pg_temp.get_one()",
+    ];
+    let create_owner = |table: &str, script: &str| -> Result<(i32, Session)> {
+        let mut owner = testbed.connect()?;
+        owner.run_script(&format!(
+            "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1;
+             CREATE TABLE {table} (id int PRIMARY KEY, name text); {}",
+            script.replace('@', table)
+        ))?;
+        Ok((owner.query_value("SELECT pg_backend_pid()")?, owner))
+    };
+    let owners = (dependents.iter().enumerate())
+        .map(|(index, script)| create_owner(&format!("public.kept_{index}"), script))
+        .collect::<Result<Vec<_>>>()?;
+    let (temporary_pid, temporary_owner) = create_owner("pg_temp.scratch", &dependents.join(";"))?;
+    testbed.begin_outage()?;
+    for (pid, owner) in owners {
+        drop(owner);
+        wait_for_event(&mut session, &format!("pid = {pid}"), "SyncRep")?;
+    }
+    drop(temporary_owner);
+    let activity = format!("SELECT FROM pg_stat_activity WHERE pid = {temporary_pid}");
+    wait_until(&mut session, &format!("NOT EXISTS ({activity})"))?;
+    let functions = "pg_proc WHERE proname = 'get_one'";
+    assert_eq!(session.count_rows(functions)?, dependents.len() as i64);
+    testbed.cluster.up()?;
+    wait_until(&mut session, &format!("count(*) = 0 FROM {functions}"))?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn autovacuum_waits_for_the_store_if_an_orphan_has_a_permanent_dependent() -> Result<()> {
+    let mut testbed =
+        Testbed::start("autovacuum = off\nautovacuum_naptime = 1\nshared_buffers = 64MB")?;
+    let mut owner = testbed.connect()?;
+    owner.run_script(
+        "CREATE TEMPORARY TABLE scratch (id int); CREATE FUNCTION get_id(scratch) RETURNS int RETURN 1",
+    )?;
+    testbed.server.kill()?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    testbed.begin_outage()?;
+    session.run_script("ALTER SYSTEM SET autovacuum = on; SELECT pg_reload_conf()")?;
+    let is_dropped = "NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'get_id')";
+    let waiter = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    wait_until(&mut session, &format!("{is_dropped} OR EXISTS ({waiter})"))?;
+    assert!(!session.query_value::<bool>(&format!("SELECT {is_dropped}"))?);
+    testbed.cluster.up()?;
+    wait_until(&mut session, is_dropped)
+}
+
+#[test]
 fn build_has_no_id_until_the_store_knows_it() -> Result<()> {
     let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
     testbed.begin_outage()?;
