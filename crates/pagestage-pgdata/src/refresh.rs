@@ -6,8 +6,8 @@ use pagestage_client::StoreClient;
 
 use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
 use crate::restore::{
-    complete_directory, empty_tablespaces, get_archives, get_pending_path, list_tablespaces, remove_entries,
-    unpack_archive,
+    complete_directory, empty_tablespaces, get_archives, get_pending_path, list_tablespaces,
+    remove_entries, unpack_archive,
 };
 use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
 use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
@@ -39,7 +39,11 @@ const REPLAYED_FILES: [&str; 3] = [
 ///
 /// Fails if the copy has a tablespace whose link lacks the subdirectory `version_name`, because its
 /// disk would later be mounted with the old files.
-pub fn refresh_data_directory(client: &mut StoreClient, snapshot: &Snapshot, version_name: &str) -> Result<()> {
+pub fn refresh_data_directory(
+    client: &mut StoreClient,
+    snapshot: &Snapshot,
+    version_name: &str,
+) -> Result<()> {
     let (_, base_copy, configuration) = get_archives(snapshot, false)?;
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
