@@ -1,6 +1,5 @@
 //! Reads from the page store.
 
-use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
@@ -296,16 +295,6 @@ impl Attachment {
     pub(super) fn list_relations_at_lsn(&self, lsn: Lsn) -> Result<Vec<RelationInfo>> {
         let (database, at) = (self.node.config.database, ReadPoint::ProvisionalAt(lsn));
         self.retry_on_timeout(|remote| Ok(remote.client.list_relations(database, at)?.1))
-    }
-
-    /// Returns the generations of the most recently committed builds.
-    pub(super) fn list_build_generations(&self) -> Result<HashSet<Generation>> {
-        let database = self.node.config.database;
-        let statuses = self.retry_on_timeout(|remote| remote.client.list_builds(database))?;
-        Ok((statuses.iter())
-            .filter(|status| matches!(status.outcome, BuildOutcome::Committed { .. }))
-            .map(|status| status.build.generation)
-            .collect())
     }
 
     /// Waits until the build of `generation` has ended. Returns `None` if the store has no such build.

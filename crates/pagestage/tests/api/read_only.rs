@@ -270,6 +270,13 @@ fn build_whose_commit_was_not_replayed_gets_no_page_of_its_predecessor() {
         }
         standby.replay_write(10, 0, 2).unwrap();
         let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+        // The store's list of builds has only the newest 1,000 that have ended.
+        for _ in 0..if is_created { 1000 } else { 0 } {
+            let number = RelationNumber(NUMBER.0 + 1);
+            let build = writer.manager.begin_build(number, BuildOptions::default());
+            build.unwrap().abort().unwrap();
+        }
+        writer.manager.flush_log().unwrap();
         if is_promoted {
             let _service = standby.start_service();
             assert_eq!(standby.replayer.promote(0), Ok(vec![NUMBER]));

@@ -29,7 +29,11 @@ impl Replayer {
         let position = position.max(self.node.memory.header.base_position.load(SeqCst));
         self.forget_stored_changes(position);
         let (manager, memory) = (&self.node.manager, &self.node.memory);
-        let builds = self.list_possible_replacements()?;
+        let builds = self.list_possible_replacements(|number| {
+            Ok(manager
+                .lookup_relation(number)?
+                .map(|stored| stored.relation))
+        })?;
         for (number, replayed) in &self.drops {
             if !self.relations.contains_key(number)
                 && let Some(stored) = manager.lookup_relation(*number)?

@@ -333,7 +333,9 @@ impl Replayer {
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         self.forget_stored_changes(position);
         self.queried_generations.clear();
-        let builds = self.list_possible_replacements()?;
+        let builds = self.list_possible_replacements(|number| {
+            Ok(infos.get(&number).map(|info| info.relation))
+        })?;
         let mut removed_numbers = Vec::new();
         for (&number, replayed) in &mut self.relations {
             let shared = &self.node.memory.bases[replayed.index.0 as usize];
@@ -366,14 +368,28 @@ impl Replayer {
         Ok(removed_numbers)
     }
 
-    /// Returns the `builds` of [`StoredGeneration::is_replaced_by`], if any relation needs them.
-    pub(super) fn list_possible_replacements(&self) -> Result<HashSet<Generation>> {
-        let mut generations = (self.relations.values().map(|replayed| replayed.generation))
-            .chain(self.drops.values().map(|replayed| replayed.generation));
-        match generations.any(|generation| matches!(generation, StoredGeneration::After(_))) {
-            true => self.node.manager.inner.list_build_generations(),
-            false => Ok(HashSet::new()),
+    /// Returns the `builds` of [`StoredGeneration::is_replaced_by`]. `find_stored` returns the store's
+    /// relation with a number.
+    pub(super) fn list_possible_replacements(
+        &self,
+        find_stored: impl Fn(RelationNumber) -> Result<Option<RelationId>>,
+    ) -> Result<HashSet<Generation>> {
+        let generations = (self.relations.iter())
+            .map(|(number, replayed)| (*number, replayed.generation))
+            .chain((self.drops.iter()).map(|(number, replayed)| (*number, replayed.generation)));
+        let attachment = &self.node.manager.inner;
+        let mut builds = HashSet::new();
+        for (number, generation) in generations {
+            if let StoredGeneration::After(predecessor) = generation
+                && let Some(stored) = find_stored(number)?
+                && stored.generation > predecessor
+                && let Some(BuildOutcome::Committed { .. }) =
+                    attachment.wait_for_build_outcome(stored.generation)?
+            {
+                builds.insert(stored.generation);
+            }
         }
+        Ok(builds)
     }
 
     /// Forgets the truncations and drops that the store has.
