@@ -75,6 +75,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 
+    /// Returns the manifest that [`Self::list_led_builds`] would list for `build`.
+    fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>>;
+
     /// Returns a value that changes with a member's restart or zone, and with the node's leaderships.
     fn get_topology_version(&self) -> u64;
 

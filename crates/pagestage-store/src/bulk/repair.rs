@@ -79,8 +79,8 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
             let round = Round::probe_members(node, &mut unreachable_since);
             (node.has_extent_space).store(round.has_extent_space(), Ordering::Relaxed);
             for (build, manifest) in &builds {
-                // A long round outlasts some builds, and each failed copy of one would cost credits.
-                if is_reclaimable(node, *build) {
+                // A long round outlasts some builds and leaderships.
+                if node.cluster.get_led_manifest(*build).is_none() {
                     continue;
                 }
                 let database = build.database;
@@ -94,11 +94,11 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
                 let audit = (previous_audits.remove(build))
                     .filter(|audit| !audit.needs_repeat && audit.health == round.health)
                     .filter(|audit| audit.zones == round.zones && audit.manifest == *manifest)
-                    .unwrap_or_else(|| {
+                    .or_else(|| {
                         let balancer = balancers.entry(database).or_insert_with(create_balancer);
-                        round.audit_build(*build, manifest.clone(), balancer)
+                        round.audit_build(*build, balancer)
                     });
-                audits.insert(*build, audit);
+                audits.extend(audit.map(|audit| (*build, audit)));
             }
         }
         balancers.retain(|_, balancer| balancer.has_moves());
@@ -166,16 +166,14 @@ impl<'a> Round<'a> {
             >= EXTENT_COPY_COUNT.min(self.members.len())
     }
 
-    /// Compares the manifest with what the members have, and repairs the difference.
-    fn audit_build(
-        &self,
-        build: BuildId,
-        manifest: Arc<Manifest>,
-        balancer: &mut Balancer,
-    ) -> Audit {
+    /// Compares the manifest with what the members have, and repairs the difference. Returns `None`
+    /// if the build has been reclaimed, or has another leader.
+    fn audit_build(&self, build: BuildId, balancer: &mut Balancer) -> Option<Audit> {
         let reachable_members = (self.members.iter()).filter(|member| self.is_reachable(member.id));
         let inventory =
             Inventory::fetch_from(&self.node.peers, &Vec::from_iter(reachable_members), build);
+        // An earlier manifest can list extents that a rewrite has superseded, and the holders deleted.
+        let manifest = self.node.cluster.get_led_manifest(build)?;
 
         // A node that answered the probe but not the inventory request has not lost its copies.
         let mut health = StoreHealth::clone(&self.health);
@@ -232,7 +230,7 @@ impl<'a> Round<'a> {
             zone: zone.to_owned(),
             extent_count,
         };
-        Audit {
+        Some(Audit {
             needs_repeat: !plans.is_empty()
                 || has_releases
                 || has_deferred_moves
@@ -245,7 +243,7 @@ impl<'a> Round<'a> {
             health: self.health.clone(),
             under_replicated_count,
             manifest,
-        }
+        })
     }
 
     /// Tells each node which of its copies have moved. A lost request is repeated in the next round.

@@ -316,10 +316,7 @@ impl Database {
     pub fn list_retained_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let state = &self.storage.get_version().state;
         let get_manifest = |&generation| {
-            let manifest = match state.get_build_extents(generation) {
-                BuildExtents::Retained(manifest) => manifest,
-                _ => state.open_builds.get(&generation)?.manifest.clone()?,
-            };
+            let manifest = state.get_retained_manifest(generation)?;
             let database = state.database;
             Some((
                 BuildId {
@@ -333,6 +330,11 @@ impl Database {
             .chain(state.open_builds.keys())
             .chain(state.rewrites.iter_committed_generations());
         generations.filter_map(get_manifest).collect()
+    }
+
+    /// Returns the manifest that [`Self::list_retained_builds`] would list for `build`.
+    pub fn get_retained_manifest(&self, build: BuildId) -> Option<Arc<Manifest>> {
+        (self.storage.get_version().state).get_retained_manifest(build.generation)
     }
 
     /// Yields the rewrites of cold pages that are due (R10). It scans all logged images.

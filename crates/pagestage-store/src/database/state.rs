@@ -251,6 +251,13 @@ impl State {
         })
     }
 
+    pub fn get_retained_manifest(&self, generation: Generation) -> Option<Arc<Manifest>> {
+        match self.get_build_extents(generation) {
+            BuildExtents::Retained(manifest) => Some(manifest),
+            _ => self.open_builds.get(&generation)?.manifest.clone(),
+        }
+    }
+
     pub fn get_build_extents(&self, generation: Generation) -> BuildExtents {
         if generation.is_rewrite() {
             return self.get_rewrite_extents(generation);

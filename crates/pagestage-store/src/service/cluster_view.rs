@@ -46,6 +46,12 @@ impl ClusterView for Groups {
             .collect()
     }
 
+    fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>> {
+        let replica = self.get_database(build.database)?;
+        replica.group.check_leadership().ok()?;
+        replica.database.get_retained_manifest(build)
+    }
+
     fn get_topology_version(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         self.liveness.collect_incarnations().hash(&mut hasher);

@@ -75,7 +75,7 @@ impl PageSource for GeneratedPages {
 pub struct ScriptedLog {
     pub map: ClusterMap,
     pub builds: HashMap<BuildId, BuildExtents>,
-    /// Builds that a round of repair lists, and that are reclaimed before it audits them.
+    /// Manifests that a round of repair lists, and that are outdated before it audits them.
     pub expiring_builds: Vec<(BuildId, Arc<Manifest>)>,
 }
 
@@ -98,10 +98,18 @@ impl ClusterView for NodeView {
     }
 
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
+        let outdated_builds = self.log.lock().expiring_builds.clone();
         match self.get_build_extents(BUILD) {
+            _ if self.has_replica && !outdated_builds.is_empty() => outdated_builds,
             BuildExtents::Retained(manifest) => vec![(BUILD, manifest)],
-            _ if self.has_replica => self.log.lock().expiring_builds.clone(),
             _ => Vec::new(),
+        }
+    }
+
+    fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>> {
+        match self.get_build_extents(build) {
+            BuildExtents::Retained(manifest) => Some(manifest),
+            _ => None,
         }
     }
 

@@ -207,6 +207,25 @@ fn repair_skips_a_build_that_was_reclaimed_during_its_round() {
     assert_eq!(cluster.get_store(0).count_under_replicated_extents(), 0);
 }
 
+#[test]
+fn extents_that_are_superseded_during_a_round_are_not_under_replicated() {
+    let cluster = TestCluster::start(3);
+    cluster.commit_build(&cluster.upload_pages(64));
+    let BuildExtents::Retained(listed_manifest) = cluster.log.lock().builds[&BUILD].clone() else {
+        panic!("the build was not committed");
+    };
+    let mut current_manifest = Manifest::clone(&listed_manifest);
+    current_manifest.extents.truncate(1);
+    let stored_bytes = u64::from(current_manifest.extents[0].stored_bytes);
+    (cluster.log.lock().builds).insert(BUILD, BuildExtents::Retained(current_manifest.into()));
+    wait_until(|| list_stored_bytes(&cluster, 3) == [stored_bytes; 3]);
+
+    (cluster.log.lock().expiring_builds).push((BUILD, listed_manifest));
+    cluster.log.lock().map.version += 1;
+    wait_until(|| cluster.get_store(0).is_audit_current());
+    assert_eq!(cluster.get_store(0).count_under_replicated_extents(), 0);
+}
+
 /// Returns whether each extent has one intact copy in each zone of `zones`, and no node has more.
 fn has_one_copy_per_zone(cluster: &TestCluster, zones: &str) -> bool {
     let extents = cluster.get_committed_extents();
