@@ -4,7 +4,7 @@
 
 **Cause.** Only a ready node deleted `*.corrupt-*`, and the node could not become ready beside the copy.
 
-**Fix.** A node deletes the copies at once if it is full, or would be with replicas as large as its peers report, and every one of its groups
+**Fix.** A node deletes the copies at once if it is full, or would be with replicas as large as its peers report, and [the copy's group](old-corrupt-copy-without-leader.md)
 has a reachable leader. Without a leader the copy may be all that is left of a record, so it stays. Deleting after a failed installation
 was rejected: a replica can also be rebuilt from the log, and each attempt fills the disk of the node's other databases.
 

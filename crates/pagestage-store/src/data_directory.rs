@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use pagestage_proto::DatabaseId;
+use pagestage_proto::admin::GroupId;
 use pagestage_scheduler::Scheduler;
 
 use crate::database::SharedSpace;
@@ -105,11 +106,23 @@ impl DataDirectory {
             .and(self.log_volume.refresh_space())
     }
 
-    /// Deletes what [`open_or_replace`] renamed more than `min_age` ago.
-    pub(crate) fn remove_corrupt_copies(&self, min_age: Duration) -> io::Result<()> {
+    /// Deletes what [`open_or_replace`] renamed more than `min_age` ago, if `is_replaced` accepts the
+    /// group whose data it has. That is `None` for the Raft log, which can have any group's.
+    pub(crate) fn remove_corrupt_copies(
+        &self,
+        min_age: Duration,
+        is_replaced: impl Fn(Option<GroupId>) -> bool,
+    ) -> io::Result<()> {
         let parse_rename_time = |path: &Path| {
             let milliseconds = path.extension()?.to_str()?.strip_prefix("corrupt-")?;
             milliseconds.parse().ok().map(Duration::from_millis)
+        };
+        let parse_owner = |path: &Path| {
+            if path.with_extension("") == self.get_metadata_path() {
+                return Some(GroupId::Metadata);
+            }
+            let number = path.file_stem()?.to_str()?.parse().ok()?;
+            Some(GroupId::Database(DatabaseId(number)))
         };
         let databases_path = self.data_volume.path.join(DATABASES_DIRECTORY_NAME);
         for parent in [
@@ -119,7 +132,9 @@ impl DataDirectory {
         ] {
             for entry in fs::read_dir(parent)? {
                 let path = entry?.path();
-                match parse_rename_time(&path).map(|time| time + min_age < get_unix_time()) {
+                let is_due =
+                    |time| time + min_age < get_unix_time() && is_replaced(parse_owner(&path));
+                match parse_rename_time(&path).map(is_due) {
                     Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
                     Some(true) => fs::remove_file(path)?,
                     _ => {}

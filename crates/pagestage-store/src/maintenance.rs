@@ -291,14 +291,15 @@ fn run_database_maintenance(service: &Service) {
             .set(corrupt_counts.sum::<u64>() as i64);
         let status = service.get_status();
         context.metrics.update_gauges(&status);
-        // Without a leader, a corrupt copy may be all that is left of some record.
-        let min_age = if lacks_space_for_replicas(groups) && has_all_leaders(groups) {
+        let min_age = if lacks_space_for_replicas(groups) {
             Some(Duration::ZERO)
         } else {
             (status.unready_reason.is_none()).then_some(CORRUPT_COPY_LIFETIME)
         };
+        // Without a leader, a corrupt copy may be all that is left of some record.
+        let is_replaced = |owner| has_leaders(groups, owner);
         if let Some(min_age) = min_age
-            && let Err(error) = context.directory.remove_corrupt_copies(min_age)
+            && let Err(error) = (context.directory).remove_corrupt_copies(min_age, is_replaced)
         {
             tracing::warn!(%error, "cannot delete a copy of corrupt data");
         }
@@ -318,13 +319,15 @@ fn lacks_space_for_replicas(groups: &Groups) -> bool {
     groups.context.is_low_on_space() || spare_bytes.is_some_and(|bytes| *bytes < missing_bytes)
 }
 
-/// Returns whether each group has a reachable leader, which has every committed record. During a
-/// move, the placement does not tell which groups depend on this node.
-fn has_all_leaders(groups: &Groups) -> bool {
+/// Returns whether `owner`, or with `None` each group, has a reachable leader, which has every
+/// committed record. During a move, the placement does not tell which groups depend on this node.
+fn has_leaders(groups: &Groups, owner: Option<GroupId>) -> bool {
     let leaders = groups.liveness.collect_leader_reports();
     groups.metadata_group.is_serving()
         && leaders.contains_key(&GroupId::Metadata)
-        && (groups.metadata.get_state().placements.keys()).all(|group| leaders.contains_key(group))
+        && (groups.metadata.get_state().placements.keys())
+            .filter(|group| owner.is_none_or(|owner| owner == **group))
+            .all(|group| leaders.contains_key(group))
 }
 
 fn maintain_database(service: &Service, replica: &DatabaseReplica) {

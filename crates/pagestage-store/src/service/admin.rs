@@ -141,6 +141,19 @@ impl Service {
             && !groups.metadata_group.get_status().voters.contains(&node_id)
             && groups.list_databases().is_empty()
             && self.bulk.get_stored_bytes() == 0
+            && self.has_left_all_groups()
+    }
+
+    /// Returns whether each group's leader reports voters without this node. A node that has lost its
+    /// log has no replica of the groups that it is still leaving, and does not know which they are.
+    fn has_left_all_groups(&self) -> bool {
+        let groups = &self.groups;
+        let leaders = groups.liveness.collect_leader_reports();
+        groups.metadata_group.is_serving()
+            && (groups.metadata.get_state().placements.keys()).all(|group| {
+                (leaders.get(group))
+                    .is_some_and(|leader| !leader.voters.contains(&groups.config.node_id))
+            })
     }
 
     /// Adds the state of the disks to [`crate::groups::Groups::check_readiness`].

@@ -12,3 +12,4 @@ mod recovery;
 mod replaced_nodes;
 mod requests;
 mod rewrites;
+mod unfinished_moves;
