@@ -7,8 +7,9 @@ import time
 
 from restore_harness import IS_CONTROL, create_directory, run_main, start_testbed, wait_until
 
-# One segment of pg_xact covers 1,048,576 transactions.
-CONSUME_XIDS = """DO $$ BEGIN FOR i IN 1..1060000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$"""
+# One segment of pg_xact covers 1,048,576 transactions. With `local`, no call waits for the store.
+CONSUME_XIDS = """DO $$ BEGIN SET synchronous_commit = local; COMMIT;
+    FOR i IN 1..1060000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; RESET synchronous_commit; END $$"""
 
 
 def freeze_databases(primary):

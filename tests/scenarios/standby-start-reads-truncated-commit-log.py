@@ -5,8 +5,9 @@ Usage: standby-start-reads-truncated-commit-log.py [--control]. The control has 
 
 from restore_harness import IS_CONTROL, create_directory, run_main, start_testbed, wait_until
 
-# One segment of pg_xact covers 1,048,576 transactions.
-CONSUME_XIDS = """DO $$ BEGIN FOR i IN 1..1060000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$"""
+# One segment of pg_xact covers 1,048,576 transactions. With `local`, no call waits for the store.
+CONSUME_XIDS = """DO $$ BEGIN SET synchronous_commit = local; COMMIT;
+    FOR i IN 1..1060000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; RESET synchronous_commit; END $$"""
 
 
 def wait_for_replay(primary, standby):
