@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pagestage_client::{ClientError, Route};
 use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
-use pagestage_proto::{StoreNodeId, WriterId};
+use pagestage_proto::{DatabaseId, Epoch, Request, StoreNodeId, WriterId};
 use pagestage_store::testing::{TestCluster, wait_until};
 use pagestage_store::{StoreConfig, StoreNode};
 
@@ -220,4 +220,36 @@ fn a_database_that_is_requested_during_a_clean_restart_beside_a_dead_node_gets_a
     thread::sleep(STALL_DURATION / 6);
     cluster.start_node(1);
     attachment.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_database_that_a_restarted_node_places_beside_a_dead_node_gets_a_leader() {
+    // Reports are a second apart.
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        config.replication.election_timeout = STALL_DURATION
+    });
+    wait_for_replica(&cluster, 0, GroupId::Metadata, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    cluster.stop_node(2);
+    for database in (0..3).map(DatabaseId) {
+        cluster.take_node(1).shutdown();
+        cluster.start_node(1);
+        let request = Request::Attach {
+            database,
+            writer: WriterId(1),
+            token: 1,
+            force: false,
+            expected_epoch: Epoch(0),
+        };
+        let mut client = create_client(&cluster);
+        client.set_timeout(Some(STALL_DURATION / 10));
+        wait_until(|| {
+            // Node 1 places the database, and refuses the attach unless it also becomes the leader.
+            let result = client.send_request(Route::Nodes(&[StoreNodeId(1)]), &request);
+            let databases = cluster.get_node(1).get_status().databases;
+            databases.contains(&database).then_some(()).ok_or(result.err())
+        });
+        Writer::attach(&cluster, database).append_pages(1);
+    }
 }
