@@ -252,7 +252,8 @@ impl Groups {
         let mut incarnations = self.liveness.collect_incarnations();
         // After this node's own restart, a voter's first report can follow its heartbeats.
         let responsive_voters = self.metadata_group.list_responsive_voters();
-        if let Some(node) = (responsive_voters.iter()).find(|node| !incarnations.contains_key(node)) {
+        if let Some(node) = (responsive_voters.iter()).find(|node| !incarnations.contains_key(node))
+        {
             return Err(build_unavailable_error(format!(
                 "store node {node} has not sent its first report yet"
             )));

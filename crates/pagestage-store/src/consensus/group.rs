@@ -422,6 +422,11 @@ impl Group {
             .unwrap_or(false)
     }
 
+    /// Returns the silent witness that keeps an override from applying, and for how long.
+    pub(crate) fn get_witness_wait(&self) -> Option<(StoreNodeId, Duration)> {
+        self.replica.lock().get_witness_wait()
+    }
+
     pub(crate) fn get_status(&self) -> ReplicaStatus {
         self.replica.lock().get_status()
     }

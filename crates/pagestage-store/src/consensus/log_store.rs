@@ -30,6 +30,7 @@ use crate::{NodeError, StoreConfig};
 
 const STATE_KEY: &[u8] = b"state";
 const REMOVAL_POSITION_KEY: &[u8] = b"removal";
+const WITNESS_KEY: &[u8] = b"witness";
 
 /// A batch closes at this size, so that a backlog is acknowledged in steps.
 const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -126,7 +127,7 @@ fn open_engine(
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let guard = RecoveryGuard::new(&path, config.has_peers());
+    let guard = RecoveryGuard::new(&path);
     *file_system.recovery_guard.lock() = Some(guard.map_err(NodeError::for_file("list", &path))?);
     pagestage_fault::hit("store.recovery.open");
     let result = call_engine(lifecycle, || {
@@ -219,10 +220,13 @@ impl LogStore {
         let region = to_region_id(group);
         let encoded = self.engine.get(region, STATE_KEY);
         let mut replica = encoded.map(|encoded| decode(&encoded)).transpose()?;
-        if let Some(StoredReplica::Live(state)) = &mut replica
-            && let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY)
-        {
-            state.removal_position = decode(&encoded)?;
+        if let Some(StoredReplica::Live(state)) = &mut replica {
+            if let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY) {
+                state.removal_position = decode(&encoded)?;
+            }
+            if let Some(encoded) = self.engine.get(region, WITNESS_KEY) {
+                state.witness = decode(&encoded)?;
+            }
         }
         Ok(replica)
     }
@@ -350,11 +354,12 @@ impl LogWriter {
             .add_entries::<EntryCodec>(region, &write.entries)?;
         self.batch
             .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
-        if let StoredReplica::Live(state) = &write.state
-            && state.removal_position != LogPosition::default()
-        {
-            let position = encode(&state.removal_position);
-            (self.batch).put(region, REMOVAL_POSITION_KEY.to_vec(), position)?;
+        if let StoredReplica::Live(state) = &write.state {
+            if state.removal_position != LogPosition::default() {
+                let position = encode(&state.removal_position);
+                (self.batch).put(region, REMOVAL_POSITION_KEY.to_vec(), position)?;
+            }
+            (self.batch).put(region, WITNESS_KEY.to_vec(), encode(&state.witness))?;
         }
         Ok(write.on_durable)
     }

@@ -292,6 +292,7 @@ impl Replica {
         let has_all_answers = (self.find_newest_configuration().voters.iter())
             .all(|voter| *voter == self.context.node_id || self.get_summary(*voter).is_some());
         let is_overridden = !missing_peers.is_empty()
+            && self.get_witness_wait().is_none()
             && !self.needs_bootstrap()
             && (has_log || (has_all_answers && !self.is_empty_log(self.find_reported_position())));
         if is_overridden {
@@ -337,6 +338,10 @@ impl Replica {
                     raft.vote = raft.id;
                 }
                 self.quarantine = Quarantine::CatchingUp(position);
+                // The witness has seen this incarnation, or its record is void.
+                if self.node.mut_store().state.witness.take().is_some() {
+                    self.submit_write(None, Vec::new());
+                }
             }
             // Each position is sufficient by itself. The earlier one may be the end of an
             // uncommitted suffix that no replica has any more.
@@ -455,7 +460,7 @@ impl Replica {
         )
     }
 
-    fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {
+    pub(super) fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {
         let (summary, arrival_tick) = self.peers.get(&peer)?.summary.as_ref()?;
         (self.tick_count - arrival_tick <= SUMMARY_LIFETIME_TICKS).then_some(summary)
     }

@@ -32,11 +32,10 @@ pub(super) fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
 pub(super) struct RecoveryGuard {
     unopened_paths: BTreeSet<PathBuf>,
     read_failure: Option<String>,
-    has_peers: bool,
 }
 
 impl RecoveryGuard {
-    pub(super) fn new(directory: &Path, has_peers: bool) -> io::Result<Self> {
+    pub(super) fn new(directory: &Path) -> io::Result<Self> {
         let mut unopened_paths = BTreeSet::from_iter(list_paths(directory)?);
         unopened_paths.retain(|path| {
             (parse_sequence(path, APPEND_EXTENSION).or(parse_sequence(path, REWRITE_EXTENSION)))
@@ -45,7 +44,6 @@ impl RecoveryGuard {
         Ok(Self {
             unopened_paths,
             read_failure: None,
-            has_peers,
         })
     }
 
@@ -68,10 +66,10 @@ impl RecoveryGuard {
         message.map_or(Ok(()), |message| Err(io::Error::other(message)))
     }
 
-    /// Fails if the batch at `offset` cannot be a torn tail, and no peer could replace its successors.
+    /// Fails if the batch at `offset` cannot be a torn tail. A shortened log would look intact to an
+    /// override of the quarantine, so it is corrupt even if peers could replace the later batches.
     pub(super) fn check_truncation(&self, path: &Path, offset: usize) -> io::Result<()> {
-        let Some(sequence) = parse_sequence(path, APPEND_EXTENSION).filter(|_| !self.has_peers)
-        else {
+        let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) else {
             return Ok(());
         };
         let contents = fs::read(path)?;

@@ -61,6 +61,7 @@ pub(super) struct Replica {
     pub(super) peers: HashMap<StoreNodeId, PeerState>,
     pub(super) target: Target,
     pub(super) throttle: Arc<WriteThrottle>,
+    pub(super) start_time: Instant,
     pub(super) tick_count: u64,
     /// Numbers this incarnation's proposals and read index requests.
     pub(super) last_sequence: u64,
@@ -121,6 +122,7 @@ impl Replica {
             evidence: GroupEvidence::default(),
             peers: HashMap::new(),
             target: Target::default(),
+            start_time: Instant::now(),
             tick_count: 0,
             last_sequence: 0,
             proposals: HashMap::new(),

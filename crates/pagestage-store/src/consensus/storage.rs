@@ -9,6 +9,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::witness::Witness;
 use super::{to_node_id, to_raft_id};
 
 /// Memory charged to an entry in addition to its data.
@@ -75,6 +76,9 @@ pub(crate) struct DurableState {
     /// under its own key, which the logs of earlier releases lack.
     #[serde(skip)]
     pub(super) removal_position: LogPosition,
+    /// Set from a clean shutdown until the end of the next isolation. It also has its own key.
+    #[serde(skip)]
+    pub(super) witness: Option<Witness>,
 }
 
 impl DurableState {

@@ -8,6 +8,11 @@
 //! each way out of isolation needs the witness: it answers a probe, it leads, or it confirms another
 //! leader. So the witness gives the record to one incarnation only, and discards it when it hears
 //! from another leader or candidate. A second witness would not learn that the first was used.
+//!
+//! An operator's override is the one way out that does not need the witness. A record therefore
+//! expires, the replica writes its witness to its log, and an override waits for one of the two.
+
+use std::time::{Duration, Instant};
 
 use pagestage_proto::StoreNodeId;
 use raft::eraftpb::{EntryType, MessageType};
@@ -21,6 +26,19 @@ use super::replica::Replica;
 /// With more voters, a majority can exclude both a replica and its witness.
 const MAX_WITNESSED_VOTERS: usize = 4;
 
+/// A record is valid for this many times the witness's `node_timeout`.
+const RECORD_LIFETIME_TIMEOUTS: u32 = 5;
+
+/// Clocks advance at the same rate within one part in this many.
+const CLOCK_RATE_DIVISOR: u32 = 10;
+
+/// A voter that may hold this replica's final state, for at most `lifetime` after its offer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Witness {
+    node: StoreNodeId,
+    lifetime: Duration,
+}
+
 /// The steps of a clean shutdown, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum WitnessMessage {
@@ -28,7 +46,7 @@ pub(super) enum WitnessMessage {
     Request,
     /// The `nonce` ties the final state to this offer, so that a delayed one cannot restore a record
     /// that the witness has discarded.
-    Offer { nonce: u64 },
+    Offer { nonce: u64, lifetime: Duration },
     /// Sent to the first voter that made an offer.
     Store { nonce: u64, final_state: LogSummary },
     /// The answer to `Store`, also if the witness has discarded its offer.
@@ -41,6 +59,7 @@ pub(super) enum WitnessMessage {
 #[derive(Debug)]
 pub(super) struct WitnessRecord {
     nonce: u64,
+    offer_time: Instant,
     voters: Vec<StoreNodeId>,
     /// The incarnation that is shutting down.
     predecessor: u64,
@@ -99,7 +118,7 @@ impl Replica {
     pub(super) fn handle_witness_message(&mut self, sender: StoreNodeId, message: WitnessMessage) {
         match message {
             WitnessMessage::Request => self.offer_witness(sender),
-            WitnessMessage::Offer { nonce } => {
+            WitnessMessage::Offer { nonce, lifetime } => {
                 if self.shutdown == Shutdown::SeekingWitness && self.has_stable_voters(sender) {
                     self.shutdown = Shutdown::Storing {
                         witness: sender,
@@ -108,6 +127,10 @@ impl Replica {
                     self.quarantine = Quarantine::Stopped;
                     let raft = &mut self.node.raft;
                     raft.become_follower(raft.term, INVALID_ID);
+                    // The final state is sent only after this write.
+                    let node = sender;
+                    self.node.mut_store().state.witness = Some(Witness { node, lifetime });
+                    self.submit_write(None, Vec::new());
                 }
             }
             WitnessMessage::Store { nonce, final_state } => {
@@ -148,13 +171,30 @@ impl Replica {
             .take_if(|record| record.predecessor != predecessor || record.voters != voters);
         let record = peer.witness_record.get_or_insert(WitnessRecord {
             nonce,
+            offer_time: Instant::now(),
             voters,
             predecessor,
             successor: None,
             final_state: None,
         });
-        let nonce = record.nonce;
-        self.send_body(peer_id, Body::Witness(WitnessMessage::Offer { nonce }));
+        let (nonce, lifetime) = (record.nonce, self.get_record_lifetime());
+        self.send_body(
+            peer_id,
+            Body::Witness(WitnessMessage::Offer { nonce, lifetime }),
+        );
+    }
+
+    fn get_record_lifetime(&self) -> Duration {
+        (self.context.config.node_timeout).saturating_mul(RECORD_LIFETIME_TIMEOUTS)
+    }
+
+    /// Returns the witness of the last shutdown and the time until its record has expired, if it has
+    /// not seen this incarnation. It would give that record to the next one.
+    pub(super) fn get_witness_wait(&self) -> Option<(StoreNodeId, Duration)> {
+        let Witness { node, lifetime } = self.node.store().state.witness?;
+        let duration = (lifetime.saturating_add(lifetime / CLOCK_RATE_DIVISOR))
+            .checked_sub(self.start_time.elapsed())?;
+        self.get_summary(node).is_none().then_some((node, duration))
     }
 
     /// Discards the records that `message` may have outdated. Must precede its handling.
@@ -182,6 +222,7 @@ impl Replica {
         if let Some(record) = &peer.witness_record
             && let Some(final_state) = &record.final_state
             && record.successor == Some(peer.incarnation)
+            && record.offer_time.elapsed() < self.get_record_lifetime()
             && record.voters == self.get_configuration().voters
         {
             self.send_body(

@@ -1,5 +1,7 @@
 //! Restarts with current, old, empty and damaged disks (R7).
 
+mod overrides;
+
 use std::fs;
 use std::time::Duration;
 

@@ -248,7 +248,10 @@ fn a_database_that_a_restarted_node_places_beside_a_dead_node_gets_a_leader() {
             // Node 1 places the database, and refuses the attach unless it also becomes the leader.
             let result = client.send_request(Route::Nodes(&[StoreNodeId(1)]), &request);
             let databases = cluster.get_node(1).get_status().databases;
-            databases.contains(&database).then_some(()).ok_or(result.err())
+            databases
+                .contains(&database)
+                .then_some(())
+                .ok_or(result.err())
         });
         Writer::attach(&cluster, database).append_pages(1);
     }
