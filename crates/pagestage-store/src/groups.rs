@@ -1,6 +1,6 @@
 //! The replicas that this node hosts, and their creation and removal as placements change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -46,6 +46,8 @@ pub(crate) struct Groups {
     databases: ArcSwap<DatabaseMap>,
     /// The metadata includes every change that was committed before this process started.
     has_current_metadata: AtomicBool,
+    /// Databases without a record in the log, for which a peer without a leader has recently probed.
+    pub(crate) probed_databases: Mutex<BTreeSet<DatabaseId>>,
     /// Replicas whose files are not deleted yet.
     removed_replicas: Mutex<BTreeMap<DatabaseId, Arc<Database>>>,
 }
@@ -119,6 +121,7 @@ impl Groups {
             metadata_group: Group::open(&context, GroupId::Metadata, metadata.clone(), origin)?,
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
             removed_replicas: Mutex::default(),
+            probed_databases: Mutex::default(),
             has_current_metadata: AtomicBool::new(false),
             replica_bytes: Mutex::default(),
             liveness: Liveness::new(&config.replication),
@@ -330,12 +333,18 @@ impl Groups {
 
         // A quarantined copy may come from an old disk, and name placements that ended long ago.
         let is_current = self.metadata_group.is_serving();
+        let probed_databases = std::mem::take(&mut *self.probed_databases.lock());
         for (database, placement) in state.iterate_databases() {
             match (
                 self.get_database(database),
                 placement.replicas.contains(&self.config.node_id),
             ) {
                 (None, true) if is_current => self.create_replica(database, placement),
+                // The placement is only the target of a move, and the group may still need this vote.
+                // Otherwise the replica learns that it is excluded, and is removed.
+                (None, false) if is_current && probed_databases.contains(&database) => {
+                    self.create_replica(database, placement)
+                }
                 (Some(replica), false) if is_current && replica.group.is_excluded() => {
                     self.remove_replica(&replica)
                 }

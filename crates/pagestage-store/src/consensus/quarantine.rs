@@ -369,9 +369,11 @@ impl Replica {
     /// Lists the peers that have not answered, or whose empty disks are no sufficient answer.
     fn list_awaited_peers(&self) -> Vec<StoreNodeId> {
         let mut peers = self.list_required_peers();
-        // A former voter loses its record of the group's move with its disk.
+        // A former voter, which this node may be, loses its record of the group's move with its disk.
         let has_empty_peer = peers.iter().any(|peer| self.is_empty_node(*peer));
-        if has_empty_peer {
+        let is_empty_voter = self.is_empty_node(self.context.node_id)
+            && (self.find_newest_configuration().voters).contains(&self.context.node_id);
+        if has_empty_peer || is_empty_voter {
             peers.extend(&self.target.informed_nodes);
             peers.sort();
             peers.dedup();

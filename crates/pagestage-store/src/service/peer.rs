@@ -4,6 +4,7 @@ use std::io;
 use std::time::Instant;
 
 use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::GroupId;
 use pagestage_transport::{Connection, Role};
 
 use super::{IDLE_TIMEOUT, MAX_REPAIR_IMAGES, SEND_TIMEOUT, Service};
@@ -132,7 +133,9 @@ impl Service {
             return Ok(());
         }
         let context = &self.groups.context;
-        let summary = match context.log.read_state(message.group)? {
+        let stored_replica = context.log.read_state(message.group)?;
+        let has_record = stored_replica.is_some();
+        let summary = match stored_replica {
             // The replica is being created and will answer the next probe.
             Some(StoredReplica::Live(_)) => return Ok(()),
             Some(StoredReplica::Removed(summary)) => summary,
@@ -140,6 +143,9 @@ impl Service {
         };
         if let Some(answer) = message.answer_without_replica(summary) {
             context.network.send_message(sender, answer);
+            if let (GroupId::Database(database), false) = (message.group, has_record) {
+                self.groups.probed_databases.lock().insert(database);
+            }
         }
         Ok(())
     }

@@ -296,6 +296,10 @@ fn an_old_disk_is_not_released_by_former_voters() {
     cluster.stop_node(4);
     restart_with_disks(&mut cluster, &[0, 1], &backups);
     assert_quarantined(&cluster, &[0, 1], GROUP);
+    // Their probes make node 2 create a replica, which must not vote for them either.
+    wait_for_replica(&cluster, 2, GROUP, |replica| {
+        replica.missing_peers == [StoreNodeId(3), StoreNodeId(4)]
+    });
     cluster.start_node(3);
     cluster.start_node(4);
     writer.verify_replicas([0, 3, 4]);
