@@ -60,10 +60,16 @@ impl Service {
                 let refused_group = (other_groups.iter())
                     .find(|group| !group.get_status().missing_peers.is_empty());
                 if let (Some(group), []) = (refused_group, &overridden_groups[..]) {
-                    let detail = format!(
-                        "store node {} has no log of {}; an override needs all other voters to run, and one of them to have the log",
-                        self.groups.config.node_id, group.id
-                    );
+                    let (node_id, group_id) = (self.groups.config.node_id, group.id);
+                    let detail = match group.get_witness_wait() {
+                        Some((witness, duration)) => format!(
+                            "store node {witness} may still hold the final state of store node {node_id} in {group_id}; start it, or repeat the override in {} s",
+                            duration.as_secs() + 1
+                        ),
+                        None => format!(
+                            "store node {node_id} has no log of {group_id}; an override needs all other voters to run, and one of them to have the log"
+                        ),
+                    };
                     return Err(StoreError::InvalidRequest { detail });
                 }
                 let ids = overridden_groups.iter().map(|group| group.id);
