@@ -32,7 +32,13 @@ pub enum Error {
     #[error("directory {0:?} is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error(
-        "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another"
+        "another restore is writing to the data directory, or was interrupted; once it has ended, \
+         empty {0:?} and repeat the command"
+    )]
+    IncompleteRestore(Vec<PathBuf>),
+    #[error(
+        "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another, \
+         or empty it if its files are those of an interrupted restore"
     )]
     TablespaceInUse(PathBuf),
     #[error("--tablespace-mapping gives two tablespaces the directory {0:?}")]

@@ -6,8 +6,8 @@ use pagestage_client::StoreClient;
 
 use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
 use crate::restore::{
-    complete_directory, empty_tablespaces, get_archives, get_pending_path, list_tablespaces,
-    remove_entries, unpack_archive,
+    complete_directory, get_archives, get_pending_path, list_tablespaces, remove_entries,
+    unpack_archive,
 };
 use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
 use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
@@ -56,7 +56,9 @@ pub fn refresh_data_directory(
     }
     for name in REPLAYED_DIRECTORIES {
         if name == TABLESPACE_DIRECTORY {
-            empty_tablespaces(directory)?;
+            // A location can also have the directories of other major versions.
+            (locations.iter())
+                .try_for_each(|location| remove_entries(location, |name| name == version_name))?;
             // Power loss must not bring back a version directory whose link is removed below.
             locations.iter().try_for_each(state_file::sync_directory)?;
             continue;

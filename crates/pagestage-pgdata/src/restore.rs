@@ -19,6 +19,7 @@ use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting}
 use crate::state_file::{self, RunState};
 use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
+use crate::wal_reader::TablespaceChange;
 use crate::{
     Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
     StoredControl, TablespaceMapping,
@@ -56,7 +57,8 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
     let directory = &options.data_directory;
     check_empty(directory)?;
     let mut client = StoreClient::new(&options.store)?;
-    let snapshot = Snapshot::read_latest(&mut client, options.database)?;
+    let mut snapshot = Snapshot::read_latest(&mut client, options.database)?;
+    snapshot.hide_unrestorable_wal();
     get_archives(&snapshot, !options.is_standby)?;
     let _lease = LeaseKeeper::acquire(
         &client,
@@ -79,6 +81,13 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
 }
 
 fn check_empty(directory: &Path) -> Result<()> {
+    // Another server may have taken over a location since, so only the operator can empty them.
+    if get_pending_path(&directory.join(VERSION_FILE)).exists() {
+        let links = list_tablespaces(directory)?;
+        let locations = links.iter().flat_map(|link| link.read_link());
+        let directories = std::iter::once(directory.to_owned()).chain(locations);
+        return Err(Error::IncompleteRestore(directories.collect()));
+    }
     match state_file::list_directory(directory)?.is_empty() {
         true => Ok(()),
         false => Err(Error::DirectoryNotEmpty(directory.into())),
@@ -117,11 +126,13 @@ fn restore_files(
     let writer =
         (!options.is_standby).then(|| (pagestage::generate_writer_id(), RunId::generate()));
     // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
-    let mut archives = write_files(options, client, snapshot, writer)?;
+    let (mut archives, locations) = write_files(options, client, snapshot, writer)?;
 
     let mut attachment;
     let mut snapshot = snapshot;
     if let Some((writer_id, run_id)) = writer {
+        let changes = snapshot.list_tablespace_changes(client, archives.0.redo_position)?;
+        prepare_new_locations(options, locations, changes)?;
         pagestage_fault::hit("postgres.restore.files_written");
         let written_relations = get_archive_relations(snapshot, archives);
         let request = client.prepare_attach(options.database, writer_id, true)?;
@@ -134,7 +145,7 @@ fn restore_files(
         if get_archive_relations(snapshot, (base_copy, configuration)) != written_relations {
             // The server has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
             empty_directory(directory)?;
-            archives = write_files(options, client, snapshot, writer)?;
+            (archives, _) = write_files(options, client, snapshot, writer)?;
         }
     }
     let (base_copy, configuration) = archives;
@@ -146,18 +157,65 @@ fn restore_files(
     complete_directory(directory, &[VERSION_FILE]).map(|()| report)
 }
 
-/// Writes all files from `snapshot`, and returns its base copy and configuration. `writer` is `None`
-/// for a standby.
+/// Creates the directories of the tablespaces that only the WAL has, and fails if one is in use.
+fn prepare_new_locations(
+    options: &RestoreOptions,
+    mut locations: OwnLocations,
+    changes: Vec<TablespaceChange>,
+) -> Result<()> {
+    let mapping = &options.tablespace_mapping;
+    let links = options.data_directory.join(TABLESPACE_DIRECTORY);
+    let mut created = BTreeMap::new();
+    for (oid, location) in changes {
+        match (links.join(oid.to_string()).read_link().ok(), location) {
+            (None, Some(location)) => {
+                locations.claim_directory(mapping, &location)?;
+                let new_location = mapping.map_location(&location);
+                create_private_directory(new_location)?;
+                created.insert(oid, new_location.to_owned());
+            }
+            (Some(_), Some(_)) => {}
+            (target, None) => {
+                let target = target.or(created.remove(&oid));
+                locations.0.extend(target.map(|target| (target, None)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The directories of this server's tablespaces, each with its original location, or with `None` if
+/// any tablespace may use it.
+#[derive(Default)]
+pub(crate) struct OwnLocations(BTreeMap<PathBuf, Option<PathBuf>>);
+
+impl OwnLocations {
+    /// Fails if the new directory of `location` is that of another server or another location.
+    fn claim_directory(&mut self, mapping: &TablespaceMapping, location: &Path) -> Result<()> {
+        let new_location = mapping.map_location(location);
+        match self.0.insert(new_location.into(), Some(location.into())) {
+            None => mapping.check_unused(location),
+            Some(Some(other)) if other != location => {
+                Err(Error::SharedTablespaceDirectory(new_location.into()))
+            }
+            // The link of a dropped tablespace can have the location of a later one.
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+/// Writes all files from `snapshot`, and returns its base copy and configuration, and the directories
+/// of the tablespaces. `writer` is `None` for a standby.
 fn write_files(
     options: &RestoreOptions,
     client: &mut StoreClient,
     snapshot: &Snapshot,
     writer: Option<(WriterId, RunId)>,
-) -> Result<(BaseCopy, Archive)> {
+) -> Result<((BaseCopy, Archive), OwnLocations)> {
     let directory = &options.data_directory;
     let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
     let input = snapshot.open_archive(client, base_copy.archive);
-    unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+    let locations = unpack_archive(directory, &options.tablespace_mapping, input, |name| {
         let is_version_file = name == Path::new(VERSION_FILE);
         Ok(Some(if is_version_file {
             get_pending_path(name)
@@ -197,7 +255,7 @@ fn write_files(
         state.is_standby = true;
     }
     state.write(directory)?;
-    Ok((base_copy, configuration))
+    Ok(((base_copy, configuration), locations))
 }
 
 /// `select_name` returns the name under which an entry is created, if at all.
@@ -206,12 +264,11 @@ pub(crate) fn unpack_archive(
     mapping: &TablespaceMapping,
     input: impl Read,
     mut select_name: impl FnMut(&Path) -> Result<Option<PathBuf>>,
-) -> Result<()> {
+) -> Result<OwnLocations> {
     let mut archive =
         tar::Archive::new(zstd::Decoder::new(input).with_path("unpack into", directory)?);
     archive.set_preserve_mtime(false);
-    // The original location of each, or `None` for that of a link that existed.
-    let mut own_locations = BTreeMap::new();
+    let mut own_locations = OwnLocations::default();
     for entry in archive.entries().with_path("unpack into", directory)? {
         let mut entry = entry.with_path("unpack into", directory)?;
         let name = entry
@@ -234,7 +291,7 @@ pub(crate) fn unpack_archive(
             Some(location) if name.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) => {
                 // A standby keeps its own link: after a promotion, the mapping lacks `location`.
                 if let Ok(own_location) = path.read_link() {
-                    own_locations.insert(own_location, None);
+                    own_locations.0.insert(own_location, None);
                     continue;
                 }
                 // The base copy of an earlier release can have a relative link.
@@ -248,15 +305,7 @@ pub(crate) fn unpack_archive(
                             .join(location),
                     ),
                 };
-                // The link of a dropped tablespace can have the location of a later one.
-                let new_location = mapping.map_location(&location);
-                match own_locations.insert(new_location.to_owned(), Some(location.clone())) {
-                    None => mapping.check_unused(&location)?,
-                    Some(Some(other)) if other != location => {
-                        return Err(Error::SharedTablespaceDirectory(new_location.to_owned()));
-                    }
-                    Some(_) => {}
-                }
+                own_locations.claim_directory(mapping, &location)?;
                 mapping.create_link(&location, &path)?;
             }
             _ => {
@@ -267,7 +316,7 @@ pub(crate) fn unpack_archive(
             }
         }
     }
-    Ok(())
+    Ok(own_locations)
 }
 
 /// Removes the assignments of `removed_names` and `settings` from a file, and appends `settings`.
@@ -347,13 +396,6 @@ fn sync_tree(path: &Path) -> Result<()> {
     }
 }
 
-/// Removes this server's subdirectory of each tablespace.
-pub(crate) fn empty_tablespaces(directory: &Path) -> Result<()> {
-    // A link exists only if its target had no such entry.
-    (list_tablespaces(directory)?.iter())
-        .try_for_each(|tablespace| remove_entries(tablespace, |name| name.starts_with("PG_")))
-}
-
 pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<()> {
     list_accessible(directory)?
         .iter()
@@ -371,8 +413,11 @@ pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> boo
 
 /// Removes what the restore has created in `directory` and in its tablespaces.
 fn empty_directory(directory: &Path) -> Result<()> {
-    empty_tablespaces(directory)?;
-    (list_tablespaces(directory)?.iter()).try_for_each(|tablespace| mark_complete(tablespace))?;
+    for tablespace in list_tablespaces(directory)? {
+        // The restore has created the link only if its target had no such entry.
+        remove_entries(&tablespace, |name| name.starts_with("PG_"))?;
+        mark_complete(&tablespace)?;
+    }
     remove_entries(directory, |_| true)
 }
 

@@ -1,6 +1,9 @@
 //! Finds the end of the WAL in the store, and follows it as it grows (W4).
 
+use std::ffi::OsStr;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use pagestage_client::StoreClient;
 use pagestage_proto::{DatabaseId, Lsn, PAGE_SIZE, Page, ReadPoint, RelationNumber};
@@ -15,23 +18,94 @@ const XLP_LONG_HEADER: u16 = 2;
 const REMAINING_LENGTH_OFFSET: usize = 16;
 const RECORD_ALIGNMENT: usize = 8;
 
+/// From `access/xlogrecord.h`, `access/rmgrlist.h` and `commands/tablespace.h`.
+const RECORD_INFO_OFFSET: usize = 16;
+const RECORD_HEADER_BYTES: usize = 24;
+const XLR_RMGR_INFO_MASK: u8 = 0xF0;
+const XLR_BLOCK_ID_DATA_SHORT: u8 = 255;
+const XLR_BLOCK_ID_DATA_LONG: u8 = 254;
+const RM_TBLSPC_ID: u8 = 5;
+const XLOG_TBLSPC_CREATE: u8 = 0x00;
+const XLOG_TBLSPC_DROP: u8 = 0x10;
+
+/// A location has at most 1,024 bytes.
+const MAX_TABLESPACE_RECORD_BYTES: usize = 2048;
+
+/// The OID of a tablespace, and its location for a creation or `None` for a drop.
+pub(crate) type TablespaceChange = (u32, Option<PathBuf>);
+
+/// Returns the offsets of the remainder of an earlier record, which may be empty, and of each record
+/// that starts in `page`. The last range can exceed the page. A page of zeros has none.
+fn iterate_records(page: &Page) -> impl Iterator<Item = Range<usize>> {
+    let read_length =
+        |offset: usize| u32::from_ne_bytes(page.as_chunks().0[offset / size_of::<u32>()]) as usize;
+    let header_bytes = match [[page[0], page[1]], [page[2], page[3]]].map(u16::from_ne_bytes) {
+        [0, _] => None,
+        [_, flags] if flags & XLP_LONG_HEADER != 0 => Some(LONG_HEADER_BYTES),
+        _ => Some(SHORT_HEADER_BYTES),
+    };
+    let remainder = header_bytes.map(|start| start..start + read_length(REMAINING_LENGTH_OFFSET));
+    std::iter::successors(remainder, move |previous| {
+        let start = previous.end.next_multiple_of(RECORD_ALIGNMENT);
+        (start < PAGE_SIZE && read_length(start) > 0).then(|| start..start + read_length(start))
+    })
+}
+
 /// Returns the length of the WAL in `page`. The server ends a write only after a record or a page,
 /// and the rest of the stored page is zeros.
 fn measure_page(page: &Page) -> usize {
-    let read_length = |offset: usize| {
-        let bytes = page.as_chunks().0[offset / size_of::<u32>()];
-        (u32::from_ne_bytes(bytes) as usize).next_multiple_of(RECORD_ALIGNMENT)
+    let end = iterate_records(page).last().map_or(0, |record| record.end);
+    end.next_multiple_of(RECORD_ALIGNMENT).min(PAGE_SIZE)
+}
+
+/// Ignores a tablespace inside `pg_tblspc`, whose location is empty.
+fn decode_tablespace_change(record: &[u8]) -> Option<TablespaceChange> {
+    let &[info, RM_TBLSPC_ID] = record.get(RECORD_INFO_OFFSET..)?.first_chunk()? else {
+        return None;
     };
-    let header_bytes = match [[page[0], page[1]], [page[2], page[3]]].map(u16::from_ne_bytes) {
-        [0, _] => return 0,
-        [_, flags] if flags & XLP_LONG_HEADER != 0 => LONG_HEADER_BYTES,
-        _ => SHORT_HEADER_BYTES,
+    let ([XLR_BLOCK_ID_DATA_SHORT, _, data @ ..] | [XLR_BLOCK_ID_DATA_LONG, _, _, _, _, data @ ..]) =
+        record.get(RECORD_HEADER_BYTES..)?
+    else {
+        return None;
     };
-    let mut offset = header_bytes + read_length(REMAINING_LENGTH_OFFSET);
-    while offset < PAGE_SIZE && read_length(offset) > 0 {
-        offset += read_length(offset);
+    let (oid, location) = data.split_first_chunk()?;
+    let location = match (info & XLR_RMGR_INFO_MASK, location) {
+        (XLOG_TBLSPC_CREATE, [path @ .., 0]) if !path.is_empty() => {
+            Some(OsStr::from_bytes(path).into())
+        }
+        (XLOG_TBLSPC_DROP, _) => None,
+        _ => return None,
+    };
+    Some((u32::from_ne_bytes(*oid), location))
+}
+
+#[derive(Default)]
+struct TablespaceScan {
+    /// The first part of a record that continues in the next page.
+    record: Vec<u8>,
+    changes: Vec<TablespaceChange>,
+}
+
+impl TablespaceScan {
+    /// Ignores the records that start before `start_offset` in `page`.
+    fn add_page(&mut self, page: &Page, start_offset: usize) {
+        for (index, range) in iterate_records(page).enumerate() {
+            // After a crash, a page without a remainder can follow the first part of a record.
+            let is_selected = match index {
+                0 => !range.is_empty() && !self.record.is_empty(),
+                _ => range.start >= start_offset && range.len() <= MAX_TABLESPACE_RECORD_BYTES,
+            };
+            if is_selected {
+                self.record
+                    .extend(&page[range.start..range.end.min(PAGE_SIZE)]);
+                if range.end > PAGE_SIZE {
+                    return;
+                }
+                self.changes.extend(decode_tablespace_change(&self.record));
+            }
+            self.record.clear();
+        }
     }
-    offset.min(PAGE_SIZE)
 }
 
 impl Snapshot {
@@ -45,6 +119,23 @@ impl Snapshot {
         let blocks = self.get_wal_blocks(number);
         let end = self.read_to_wal_end(client, get_complete_end(&blocks), blocks, |_, _| Ok(()))?;
         Ok(end.min(self.wal_limit))
+    }
+
+    /// Returns the creations and drops of tablespaces from `redo_position` on, in order.
+    pub(crate) fn list_tablespace_changes(
+        &self,
+        client: &mut StoreClient,
+        redo_position: u64,
+    ) -> Result<Vec<TablespaceChange>> {
+        let positions = redo_position..self.find_wal_end(client)?;
+        let mut scan = TablespaceScan::default();
+        self.read_wal(client, positions, |start, bytes| {
+            for (position, page) in (start..).step_by(PAGE_SIZE).zip(bytes.as_chunks().0) {
+                scan.add_page(page, redo_position.saturating_sub(position) as usize);
+            }
+            Ok(())
+        })?;
+        Ok(scan.changes)
     }
 
     /// Returns the positions of the blocks of a WAL relation.
@@ -147,5 +238,35 @@ mod tests {
             measure_page(&create_page(0, &[(24, 8160), (8184, 50)])),
             PAGE_SIZE
         );
+    }
+
+    #[test]
+    fn tablespace_record_can_span_two_pages_unless_a_crash_has_cut_it() {
+        let location = "/disk".repeat(60);
+        let mut record = vec![0; RECORD_HEADER_BYTES];
+        record[RECORD_INFO_OFFSET + 1] = RM_TBLSPC_ID;
+        record.extend([XLR_BLOCK_ID_DATA_LONG, 0, 0, 0, 0]);
+        record.extend([&7u32.to_ne_bytes(), location.as_bytes(), &[0]].concat());
+        let record_length = record.len() as u32;
+        record[..4].copy_from_slice(&record_length.to_ne_bytes());
+        for split in [8, 16, 24, 200] {
+            let start = PAGE_SIZE - split;
+            let mut first = create_page(1, &[(16, (start - SHORT_HEADER_BYTES) as u32)]);
+            first[start..].copy_from_slice(&record[..split]);
+            let mut second = create_page(1, &[(16, record_length - split as u32)]);
+            second[SHORT_HEADER_BYTES..][..record.len() - split].copy_from_slice(&record[split..]);
+            let list_changes = |second: &Page, start_offset| {
+                let mut scan = TablespaceScan::default();
+                scan.add_page(&first, start_offset);
+                scan.add_page(second, 0);
+                scan.changes
+            };
+            assert_eq!(
+                list_changes(&second, start),
+                [(7, Some(location.clone().into()))]
+            );
+            assert_eq!(list_changes(&second, start + 1), []);
+            assert_eq!(list_changes(&create_page(8, &[(24, 42)]), start), []);
+        }
     }
 }

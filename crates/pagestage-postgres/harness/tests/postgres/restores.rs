@@ -2,6 +2,7 @@
 
 pub mod base_copies;
 mod lost_disks;
+mod occupied_directories;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;
@@ -159,6 +160,11 @@ fn restore_fences_the_running_server_and_maps_tablespaces() -> Result<()> {
                 new.display()
             ));
         }
+        if mapped_count == 1 {
+            assert_fails_with(run_command(&mut command), "--tablespace-mapping");
+            session.run_statement("UPDATE local SET id = id")?;
+            continue;
+        }
         run_command(&mut command)?;
         assert!(session.run_statement("DELETE FROM local").is_err());
         // The fenced server resets, and its start is refused.
@@ -169,10 +175,6 @@ fn restore_fences_the_running_server_and_maps_tablespaces() -> Result<()> {
                 .find("from different points in time")
                 .context("not refused")
         })?;
-        if mapped_count == 1 {
-            assert_fails_with(server.start(), "--tablespace-mapping");
-            continue;
-        }
         server.start()?;
         (testbed.server, locations) = (server, new_locations);
         session = testbed.connect()?;
