@@ -29,6 +29,7 @@ mod rewrites;
 mod stale_answers;
 mod stale_records;
 mod standbys;
+mod subscriptions;
 mod transactions;
 mod unlogged;
 mod unstored_wal;

@@ -10,10 +10,10 @@ use pagestage_postgres_harness::{TIMEOUT, send_signal};
 use super::outages::wait_for_event;
 use super::*;
 
-const LOCAL_TABLE: &str = "CREATE TABLE local (id int PRIMARY KEY) TABLESPACE pg_default";
+pub const LOCAL_TABLE: &str = "CREATE TABLE local (id int PRIMARY KEY) TABLESPACE pg_default";
 
 /// Starts `script`, and fails unless it waits for the store.
-fn start_waiting(
+pub fn start_waiting(
     testbed: &Testbed,
     session: &mut Session,
     script: &str,
@@ -26,7 +26,7 @@ fn start_waiting(
 }
 
 /// Waits until a process waits for the store. Fails if `has_passed` becomes true instead.
-fn expect_wait(
+pub fn expect_wait(
     session: &mut Session,
     process_condition: &str,
     mut has_passed: impl FnMut() -> bool,
