@@ -1,5 +1,7 @@
 //! Hot standbys share the primary's pages (W4).
 
+mod crashed_locks;
+mod inspection;
 mod old_snapshots;
 mod resets;
 
