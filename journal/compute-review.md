@@ -9,7 +9,7 @@ and F1-F6, asking at each step what a kill, a pause, an outage or a limit does t
 ## Findings
 
 Findings 1 to 7 each failed in a test before the fix. The tests of 8 to 10 were written with their
-fixes and were not run against the old code.
+fixes; those of 9 and 10 were [later seen to fail](reviewed-store-checks.md) without them.
 
 | # | Scenario | Effect | Fix |
 |---|---|---|---|

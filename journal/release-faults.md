@@ -38,7 +38,7 @@ What this does not show:
 - `nodes_serve_although_standard_error_fails` passes on the release, so it only guards against a regression.
 - Three tests fail there for want of a fault point or a module, which says nothing:
   `table_is_not_created_in_a_concurrently_dropped_tablespace`, `index_that_became_valid_just_before_a_crash_is_exposed`
-  and `truncation_of_a_visibility_map_waits_outside_its_critical_section`.
+  and `truncation_of_a_visibility_map_waits_outside_its_critical_section`. Each [fails when its fix is undone](reviewed-store-checks.md).
 - The release recorded no WAL position when its catalog was full. That code is gone, and its successor's test,
   `full_catalog_stops_neither_the_wal_nor_drops`, needs a restore, which the release lacks.
 

@@ -52,7 +52,7 @@ publication would hold up replay for every running query. The planner instead le
 
 ## Review
 
-A review of the code found six faults. Tests reproduce all but the last.
+A review of the code found six faults. Tests reproduce them; the last is the scenario `power-loss-after-promotion`.
 
 | Fault | Fix |
 |---|---|

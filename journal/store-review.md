@@ -15,7 +15,7 @@ Each test failed before its fix, except where the table says otherwise.
 | 1 | Loses a committed build | Replace each disk once `cluster status` is healthy. It was healthy as soon as the logs had caught up, with no extent on the new disk. The under-replication gauge also read 0 until a repair round ended. | Status counts under-replicated extents, and accepts only a count made after the last restart and election. | `replacing_each_disk_as_soon_as_status_is_healthy_loses_no_extent` |
 | 2 | Stale read, two leaders | A cluster grows from one node, which later starts from an older disk. It led alone and answered "latest" without the acknowledged records. | A sole voter waits for the other nodes in its `members`. A node that lists none refuses `add-node`. | `the_first_node_of_a_grown_cluster_does_not_lead_alone_from_an_old_disk` |
 | 3 | Permanent stall with four or more nodes | After a restart of all voters, a learner holds an uncommitted entry that no voter has. The voters required it, so none left quarantine. No peer was missing, so the override did not apply. | Only voters' positions are required. | `an_entry_that_only_a_learner_holds_does_not_stall_the_voters` |
-| 4 | Can commit a build without copies | Disks are replaced between prepare and commit, which a paused process can separate for any time. Repair covered only committed builds. | Prepared manifests are repaired too. | `extents_of_a_prepared_build_are_repaired_before_its_commit` (state machine only; written after the fix) |
+| 4 | Can commit a build without copies | Disks are replaced between prepare and commit, which a paused process can separate for any time. Repair covered only committed builds. | Prepared manifests are repaired too. | `extents_of_a_prepared_build_are_repaired_before_its_commit` and [a later test](reviewed-store-checks.md) on real processes |
 | 5 | A replica never catches up | The leader kept 2 GiB of log during a snapshot. By calculation, 150 GB take 19 minutes, so writes of 2 MB/s would force one snapshot after another. | It keeps up to the snapshot's size. | `check_log_is_kept_during_a_long_snapshot` |
 | 6 | Unbounded log | The compaction thread waited for a checkpoint of a database that was installing a snapshot, and compacted no other group. It also forced checkpoints regardless of their size. | It requests the checkpoint; requests are limited to 2 MiB/s per database. | The same |
 | 7 | A full store cannot drop (R5) | Two followers are nearly full and the leader is not. It accepted pages, which would use up both reserves. | Pages are refused when every quorum includes a nearly full node. | `a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs` |
@@ -24,7 +24,7 @@ Each test failed before its fix, except where the table says otherwise.
 | 10 | Stall | A full store refused resent pages that it had already logged, and the records behind them. | Resent records do not count. | `a_full_store_acknowledges_resent_pages_that_it_has_logged` |
 | 11 | Loses one replica's copy | One failed read made compaction replace up to 16 good images with zeros and delete the originals. | Each image is read again by itself. | `one_failed_read_during_compaction_destroys_no_image` |
 | 12 | Disk leak | `*.corrupt-*` copies were never deleted. | A ready node deletes them after 24 hours. | `a_ready_node_deletes_corrupt_copies_after_a_day` |
-| 13 | Disk leak | A failed checkpoint during a paced deletion left the remaining files until a restart. A scan that waited for a snapshot postponed the next by 20 times that wait. | The deletion continues; the delay is at most five minutes. | None; found by reading |
+| 13 | Disk leak | A failed checkpoint during a paced deletion left the remaining files until a restart. A scan that waited for a snapshot postponed the next by 20 times that wait. | The deletion continues; the delay is at most five minutes. | Found by reading; [a later test](reviewed-store-checks.md) |
 
 The page index is now 2.6 to 6 times smaller: see [database-catalog.md](database-catalog.md). The
 quarantine has a model: see [restart-quarantine.md](restart-quarantine.md).

@@ -504,7 +504,6 @@ fn quarantine_loses_no_entry_and_leaves_a_voter_electable() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn quarantine_holds_within_larger_bounds() {
     check_protocol(VOTER_COUNT, 2, 2);
     check_protocol(VOTER_COUNT, 3, 1);

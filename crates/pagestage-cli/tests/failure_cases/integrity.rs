@@ -1,8 +1,10 @@
 //! Missing, stale, duplicate and late pages never become visible (R1, R3, S5).
 
 use pagestage::{BuildReport, Error, PublishMode};
-use pagestage_client::LogAppender;
+use pagestage_client::{LogAppender, Route};
+use pagestage_cluster::Node;
 use pagestage_fault::{Action, Rule};
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::*;
 use serde_json::Value;
 
@@ -197,4 +199,33 @@ fn late_attempt_and_duplicates_leave_exact_contents(mode: PublishMode) {
     for point in [batch_point, "manager.finish.before_commit"] {
         check_late_attempt(&TestCluster::start(mode), point);
     }
+}
+
+#[test]
+fn prepared_build_survives_the_replacement_of_every_disk() {
+    let cluster = TestCluster::start(PublishMode::Streamed);
+    let mut builder = cluster.spawn_process();
+    let relation = builder.stage_build(1, PAGE_COUNT, 2);
+    let pause = cluster.arm_point("manager.finish.prepared", Rule::once(Action::Pause));
+    builder.send_command(Command::Finish(relation));
+    pause.wait_for_hit(TIMEOUT).unwrap();
+
+    let is_replicated = |index| {
+        let route = Route::Nodes(&[StoreNodeId(index)]);
+        let response =
+            (cluster.get_client()).send_admin_request(route, AdminRequest::GetNodeStatus);
+        matches!(response, Ok(AdminResponse::NodeStatus(status))
+            if status.unready_reason.is_none()
+                && status.under_replicated_extents == Some(0)
+                && status.extent_bytes > 0)
+    };
+    for node in (0..3).map(Node::Store) {
+        cluster.nodes.kill_node(node).unwrap();
+        std::fs::remove_dir_all(cluster.nodes.get_node_directory(node)).unwrap();
+        cluster.nodes.up().unwrap();
+        wait_until("the extents are repaired", || (0..3).all(is_replicated));
+    }
+    drop(pause);
+    builder.receive_reply::<BuildReport>().unwrap();
+    cluster.assert_stored(relation, &[2; PAGE_COUNT as usize]);
 }

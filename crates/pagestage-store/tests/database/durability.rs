@@ -541,3 +541,25 @@ fn lagging_replica_frees_only_the_relations_that_its_leader_has_released() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(current_follower.read_latest(newer, 0..5), Ok(vec![5; 5]));
 }
+
+#[test]
+fn failed_checkpoint_does_not_end_the_deletion_of_compacted_files() {
+    let mut replica = Replica::new();
+    let relations = [1, 2, 3].map(|number| replica.create_relation(number, &[3; 8]));
+    let paths = replica.list_image_files();
+    assert!(paths.len() > 1);
+    // The deletion waits for this reader of the files, and serves checkpoint requests meanwhile.
+    let _snapshot = replica.database.export_snapshot();
+    let lsn = replica.append_records(relations.map(|relation| Record::DropRelation { relation }));
+    let faults = &replica.environment.faults;
+    let pause =
+        (faults.arm_point("database.compaction.unlink", Rule::once(Action::Pause))).unwrap();
+    replica.advance_horizon(lsn);
+    pause.wait_for_hit(TIMEOUT).unwrap();
+
+    let fault = inject_error(&replica, "database.checkpoint.write", Errno::NOSPC);
+    replica.create_relation(4, &[]);
+    replica.database.request_checkpoint();
+    drop(pause);
+    wait_until(|| fault.count_hits() > 0 && !paths.iter().any(|path| path.exists()));
+}
