@@ -52,7 +52,7 @@ fn added_node_takes_over_from_a_drained_one() {
 
 #[test]
 fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
-    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
+    let cluster = TestCluster::start();
     let pages = generate_pages(1, 1024);
     cluster.import_pages(7, &pages);
     cluster.run_json("cluster up --store-nodes 6");
@@ -70,7 +70,7 @@ fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
 
 #[test]
 fn compute_node_restarts_after_all_store_nodes_of_its_configuration_are_retired() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with(|options| options.fault_injection = true);
     let config_path = cluster.get_config_path(Node::Compute(0));
     let original_config = std::fs::read(&config_path).unwrap();
     cluster.run_json("cluster up --store-nodes 6");
