@@ -34,6 +34,14 @@ fn start_blocked_move(min_free_space: ByteSize) -> TestCluster {
         replica.role == ReplicaRole::Learner
     });
     cluster.stop_node(0);
+    // The probe of a voter without a leader would make node 0 create its replica again.
+    for node in [1, 2] {
+        wait_for_replica(&cluster, node, GROUP, |replica| {
+            replica
+                .leader
+                .is_some_and(|leader| leader != StoreNodeId(0))
+        });
+    }
     let config = cluster.get_config_mut(0);
     fs::remove_dir_all(config.data_directory.join("log")).unwrap();
     config.replication.min_free_space = min_free_space;
