@@ -344,7 +344,7 @@ fn node_starts_before_the_first_change_of_its_database() {
 
 #[test]
 fn build_that_the_base_has_truncated_or_replaced_is_readable() {
-    for is_replaced in [false, true] {
+    for (is_replaced, is_looked_up) in [(false, false), (false, true), (true, false)] {
         let writer = TestNode::start(|_| {});
         let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
         match is_replaced {
@@ -353,6 +353,9 @@ fn build_that_the_base_has_truncated_or_replaced_is_readable() {
         }
         writer.manager.flush_log().unwrap();
         let mut standby = Standby::start(&writer, 16);
+        if is_looked_up {
+            standby.find_relation(report.relation).unwrap();
+        }
         (standby.replayer)
             .adopt_build(
                 report.relation,
@@ -480,6 +483,8 @@ fn promotion_replaces_a_predecessor_that_was_created_after_the_base() {
         standby.replayer.drop_relation(NUMBER);
         let local = standby.replay_creation(created, Visibility::Provisional);
         assert_eq!(standby.find_relation(created), local);
+        // A late record of the predecessor.
+        assert_eq!(standby.find_relation(dropped), None);
         standby.replay_write(11, 0, 7).unwrap();
     };
     replay_log(&mut standby);

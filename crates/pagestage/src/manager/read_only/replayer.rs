@@ -87,6 +87,7 @@ pub struct Replayer {
     queried_generations: HashMap<Generation, bool>,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
+    start_lsn: Lsn,
 }
 
 impl Replayer {
@@ -108,6 +109,7 @@ impl Replayer {
             queried_generations: HashMap::new(),
             free_indexes: Vec::new(),
             last_generation: 0,
+            start_lsn: lsn,
         };
         for info in infos
             .iter()
@@ -141,7 +143,9 @@ impl Replayer {
         };
         let is_current = match replayed.generation {
             StoredGeneration::Exact(generation) => generation == relation.generation,
-            StoredGeneration::After(_) => !is_new_build,
+            StoredGeneration::After(predecessor) => {
+                relation.generation > predecessor && !is_new_build
+            }
         };
         replayed.has_replayed_change |= is_current;
         let descriptor = self.node.lookup_relation(relation.number);
@@ -236,12 +240,19 @@ impl Replayer {
             && replayed.has_replayed_change
             && replayed.generation == StoredGeneration::Exact(relation.generation)
         {
-            return Ok(self
-                .node
-                .memory
-                .catalog
-                .get_entry(replayed.index)
-                .get_relation());
+            let entry = self.node.memory.catalog.get_entry(replayed.index);
+            // Only the first base can have a truncation that the host has yet to replay.
+            if self.node.get_statistics().base_lsn == self.start_lsn {
+                for (fork, size) in Fork::ALL.into_iter().zip(fork_sizes) {
+                    let mut truncations = replayed.truncations.iter();
+                    if let Some(size) = size
+                        && !truncations.any(|truncation| truncation.fork == fork)
+                    {
+                        entry.raise_size(fork, size);
+                    }
+                }
+            }
+            return Ok(entry.get_relation());
         }
         let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
         // A base after the commit can have a truncation or a drop that the host has yet to replay.
