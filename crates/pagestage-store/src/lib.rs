@@ -56,6 +56,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.log.write",
     "store.log.fsync",
     "store.log.after_fsync",
+    "store.log.after_compaction",
     "store.apply.before",
     "store.apply.after",
     "store.append.reply",

@@ -29,6 +29,7 @@ const LATENCY_SAMPLE_COUNT: usize = 10;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
 /// `raft-engine` copies the entries that outlive ten purges, so purges are spaced more widely.
 const COMPACTIONS_PER_PURGE: u64 = 4;
+const SPACE_INTERVAL: Duration = Duration::from_millis(250);
 const DATABASE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Time that an operator has to inspect corrupt data that the peers have replaced.
@@ -41,11 +42,14 @@ pub(crate) fn start_threads(
     wakeups: Receiver<()>,
 ) -> io::Result<()> {
     let lifecycle = &service.groups.context.lifecycle;
-    let [ticker, placer, compactor, rewriter, maintainer] =
+    let [ticker, placer, compactor, measurer, rewriter, maintainer] =
         std::array::from_fn(|_| service.clone());
     lifecycle.spawn_thread("raft-tick", move || run_ticker(&ticker, &wakeup_sender))?;
     lifecycle.spawn_thread("placement", move || run_placement(&placer.groups, &wakeups))?;
     lifecycle.spawn_thread("raft-compact", move || run_compaction(&compactor.groups))?;
+    lifecycle.spawn_thread("disk-space", move || {
+        run_space_measurement(&measurer.groups)
+    })?;
     lifecycle.spawn_thread("rewriter", move || run_rewriter(&rewriter))?;
     lifecycle.spawn_thread("databases", move || run_database_maintenance(&maintainer))
 }
@@ -233,10 +237,21 @@ fn run_compaction(groups: &Groups) {
         {
             tracing::warn!(%error, "cannot purge the Raft log");
         }
+        pagestage_fault::hit("store.log.after_compaction");
+        if !context.lifecycle.sleep(COMPACTION_INTERVAL) {
+            return;
+        }
+    }
+}
+
+/// Has its own thread, because a purge of the log waits while the disk is full.
+fn run_space_measurement(groups: &Groups) {
+    let context = &groups.context;
+    loop {
         if let Err(error) = context.directory.refresh_space() {
             tracing::debug!(%error, "cannot measure or reserve disk space");
         }
-        if !context.lifecycle.sleep(COMPACTION_INTERVAL) {
+        if !context.lifecycle.sleep(SPACE_INTERVAL) {
             return;
         }
     }

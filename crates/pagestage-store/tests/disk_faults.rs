@@ -102,6 +102,24 @@ fn check_full_disks_serve_reads_and_recover(faults: &FaultController) {
     writer.verify_replicas(0..3);
 }
 
+/// A purge waits on a full disk, and the node must still notice that disk's state.
+fn check_space_is_measured_while_the_log_compaction_waits(faults: &FaultController) {
+    let mut cluster = TestCluster::start(1);
+    let reserve_path = cluster.get_config_mut(0).data_directory.join("reserve");
+    let rule = Rule::always(Action::Pause);
+    let pause = faults
+        .arm_point("store.log.after_compaction", rule)
+        .unwrap();
+    pause.wait_for_hit(TIMEOUT).unwrap();
+    // Each measurement allocates a missing reserve.
+    fs::write(&reserve_path, []).unwrap();
+    wait_until(|| {
+        (fs::metadata(&reserve_path).unwrap().len() > 0)
+            .then_some(())
+            .ok_or("the reserve is not allocated")
+    });
+}
+
 /// Without the entries after its snapshot, the follower would need another snapshot after each one.
 fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     let mut cluster = TestCluster::start_with_config(3, use_small_log);
@@ -205,6 +223,7 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_acknowledged_pages_survive_power_loss(&faults);
     check_failed_fsync_stops_the_node(&faults);
     check_full_disks_serve_reads_and_recover(&faults);
+    check_space_is_measured_while_the_log_compaction_waits(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
     check_saturated_leader_proposes_the_horizon(&faults);
