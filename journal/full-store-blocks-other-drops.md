@@ -6,12 +6,13 @@
 |---|---|---|
 | `DROP INDEX CONCURRENTLY` | Its first commits drop nothing, and it waits for other transactions' ends | Those commits request admission, and so does a commit whose end a process waits for |
 | `DROP SCHEMA` behind a waiting commit | Only a wait for a relation's lock counted | A wait for any object's exclusive lock counts |
-| `DROP DATABASE` | Two checkpoints precede its drops, and its commit follows them | The service requests admission while the statement runs |
+| `DROP DATABASE` | Two checkpoints precede its drops, and its commit follows them | None (below) |
 
-**Test.** `full_store_accepts_drops_that_first_commit_checkpoint_or_wait_for_an_object`.
+**Test.** `full_store_accepts_drops_that_first_commit_or_wait_for_an_object`.
 
-**Cost.** Other sessions' records are admitted with these, from the same budget. `DROP DATABASE` scans the buffer headers once more.
+**Cost.** Other sessions' records are admitted with these, from the same budget.
 
-**Remaining.** `DROP DATABASE` requests nothing if more buffers are dirty than the node's log holds (`full-store-blocks-database-drop`, a known issue).
-Its checkpoint could spend the budget that other drops need, and still not complete. Dropping the relations before the checkpoints was rejected.
+**Open.** `DROP DATABASE` still waits (`full-store-blocks-database-drop`). Admitting the node's log while it runs was tried and undone. An independent
+test by a model showed that each admission unblocked a waiting bulk load, which spent the budget. The statement did not complete, and a later `DROP TABLE`
+then waited too. Dropping the relations before the checkpoints was rejected.
 With their buffers discarded first, a running checkpoint would skip pages that redo needs. With them kept, other sessions' evictions would fail.

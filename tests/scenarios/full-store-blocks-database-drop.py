@@ -1,7 +1,7 @@
 """Usage: full-store-blocks-database-drop.py [--control]
 
-The store is below the default min_free_space, and more buffers are dirty than the node's log holds. DROP DATABASE must still
-complete. --control writes those buffers before the store is full. Requires root.
+The store is below the default min_free_space. DROP DATABASE must still complete.
+--control leaves the store its space. Requires root.
 """
 
 import subprocess
@@ -25,12 +25,11 @@ def run_test(root, is_control):
         "CHECKPOINT",
         "INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 50000)",
     )
-    if is_control:
-        server.run_sql("CHECKPOINT")
-    subprocess.run(["mount", "-o", "remount,size=500m", directory], check=True)
+    if not is_control:
+        subprocess.run(["mount", "-o", "remount,size=500m", directory], check=True)
     time.sleep(2)
     writer = BackgroundCall(server.try_sql, "INSERT INTO events VALUES ('')")
-    require(not writer.wait_for_completion(2), f"the store has accepted a commit: {writer.result}")
+    require(is_control or not writer.wait_for_completion(2), f"the store has accepted a commit: {writer.result}")
     drop = BackgroundCall(server.try_sql, "DROP DATABASE other")
     is_complete = drop.wait_for_completion(TIMEOUT_S)
     require(drop.result is None, f"DROP DATABASE: {drop.result}")

@@ -5,10 +5,8 @@
 //! records then fit even if the store has become unavailable.
 
 use std::cell::Cell;
-use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage::{Persistence, StorageManager};
-use pagestage_proto::PAGE_SIZE;
 use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
 use pgrx::prelude::*;
 
@@ -35,8 +33,6 @@ unsafe extern "C" {
 thread_local! {
     /// Whether the server has already obtained admission for this process's next page write.
     static IS_WRITE_ADMITTED: Cell<bool> = const { Cell::new(false) };
-    /// Whether this process is counted in [`node::Header::database_drop_count`].
-    static IS_DROPPING_DATABASE: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn install_hook() {
@@ -114,28 +110,6 @@ pub fn prepare_drop(manager: &StorageManager) -> Result<()> {
         }
         Ok(progress.wait_for_position(manager, end)?)
     })
-}
-
-/// Has the service ask a full store to admit the node's log until [`end_database_drop`]: the drops
-/// of `DROP DATABASE` follow its checkpoints, and its commit follows the drops (R5).
-///
-/// With more dirty buffers than the log holds, the checkpoint could use up the store's budget, which
-/// other drops need, and still not complete.
-pub fn begin_database_drop() {
-    let node = node::get_node();
-    let capacity_page_count = node.config.log.foreground_capacity.0 as usize / PAGE_SIZE;
-    if relation::iterate_dirty_buffers().count() <= capacity_page_count
-        && !IS_DROPPING_DATABASE.replace(true)
-    {
-        node.header.database_drop_count.fetch_add(1, SeqCst);
-    }
-}
-
-/// Follows each commit and abort.
-pub fn end_database_drop() {
-    if IS_DROPPING_DATABASE.take() {
-        (node::get_node().header.database_drop_count).fetch_sub(1, SeqCst);
-    }
 }
 
 /// Precedes a logged page write. The page must not change afterwards, because a hint bit depends

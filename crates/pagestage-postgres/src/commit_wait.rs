@@ -13,7 +13,7 @@ use crate::error::{Error, OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{admission, drop_cascade, service, transaction};
+use crate::{drop_cascade, service, transaction};
 
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,15 +61,9 @@ pub fn flush_log(manager: &StorageManager) -> Result<()> {
     Ok(())
 }
 
-/// Runs the deferred flush, and ends the admission of a `DROP DATABASE`.
+/// Runs the deferred flush.
 #[pg_guard]
 unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument: *mut c_void) {
-    if matches!(
-        event,
-        XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_ABORT
-    ) {
-        admission::end_database_drop();
-    }
     match event {
         XactEvent::XACT_EVENT_COMMIT if !is_intermediate_commit() && IS_FLUSH_DEFERRED.take() => {
             transaction::finish_exposure(

@@ -53,8 +53,6 @@ shared_struct! {
         pub timeline: AtomicU32,
         /// Processes that have begun a base backup.
         pub backup_count: AtomicU32,
-        /// Running `DROP DATABASE` statements for which a full store is asked to admit the log.
-        pub database_drop_count: AtomicU32,
         pub run_id: AtomicU64,
         /// A base copy with an earlier redo position is invalid.
         pub min_redo_position: AtomicU64,

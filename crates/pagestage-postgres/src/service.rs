@@ -206,9 +206,6 @@ fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<
     node.set_flag(Flag::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
         reload_config_if_requested();
-        if node.header.database_drop_count.load(SeqCst) > 0 {
-            service.request_admission_if_full();
-        }
         // The node's configuration has the values of the postmaster's start, also after a reset.
         let (pacing, rate_cap) = settings::get_rates();
         let mut finished = threads.extract_if(.., |thread| thread.is_finished());

@@ -67,9 +67,6 @@ unsafe extern "C-unwind" fn handle_object_access(
         register_tablespace(object).or_raise();
     } else if access == ObjectAccessType::OAT_DROP {
         drop_cascade::record_drop(class, object);
-        if class == pg_sys::DatabaseRelationId && !list_relations(object).or_raise().is_empty() {
-            admission::begin_database_drop();
-        }
     }
 }
 

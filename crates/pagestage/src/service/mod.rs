@@ -165,13 +165,6 @@ impl Service {
             .inspect_err(|_| heartbeat::release_read_lease(&self.core))
     }
 
-    /// Like [`crate::StorageManager::request_log_admission`], if the store is full.
-    pub fn request_admission_if_full(&self) {
-        if self.core.node.log.is_store_full() {
-            self.core.node.log.request_admission();
-        }
-    }
-
     /// Replaces `pacing` and `publish.rate_cap` of the running node. A changed cap also applies to
     /// the running builds.
     pub fn set_rates(&self, pacing: PacingConfig, rate_cap: Option<ByteSize>) -> Result<()> {

@@ -317,9 +317,8 @@ fn full_store_accepts_a_commit_whose_lock_blocks_a_drop() -> Result<()> {
 }
 
 #[test]
-fn full_store_accepts_drops_that_first_commit_checkpoint_or_wait_for_an_object() -> Result<()> {
+fn full_store_accepts_drops_that_first_commit_or_wait_for_an_object() -> Result<()> {
     let (testbed, mut session) = start_with_items("shared_buffers = 64MB\nautovacuum = off")?;
-    session.run_statement("CREATE DATABASE other TABLESPACE pagestage")?;
     session.run_script(
         "CREATE TABLE events (id int); CREATE INDEX events_id ON events (id);
          CREATE SCHEMA maps; CREATE TABLE maps.places (id int); CHECKPOINT",
@@ -335,7 +334,6 @@ fn full_store_accepts_drops_that_first_commit_checkpoint_or_wait_for_an_object()
             "CREATE VIEW maps.constant AS SELECT 1",
             "DROP SCHEMA maps CASCADE",
         ),
-        ("INSERT INTO events VALUES (2)", "DROP DATABASE other"),
         // The admission has ended with that statement.
         ("INSERT INTO events VALUES (3)", "DROP TABLE events"),
     ] {
