@@ -10,7 +10,7 @@
 cancels the queries of other tables; and holding the lock until the commit, which blocks the standby's queries while the primary waits for the partition's lock.
 On the primary, `FINALIZE` also waits for older snapshots that have not used the parent. Patch 0122 logs a conflict with those that precede the first phase.
 
-**Test.** `concurrent_detach_waits_for_the_same_transactions_as_on_the_primary`.
+**Test.** `concurrent_detach_waits_for_the_same_transactions_as_on_the_primary`. It fails without the lock that `FINALIZE` logs, because one of its transactions has a lock but no snapshot.
 
 **Cost.** Replay waits for the transactions that have used the parent, up to `max_standby_streaming_delay`, and new queries of the parent wait behind it.
 After `FINALIZE` it also waits for those snapshots of the database.

@@ -8,6 +8,6 @@
 
 **Fix.** Patch 0126 converts the snapshot to a standby's form when a transaction imports or uses it. Rejected: a second condition in each check.
 
-**Test.** `cached_plan_misses_no_row_with_the_snapshot_of_a_slot`.
+**Tests.** `cached_plan_misses_no_row_with_the_snapshot_of_a_slot` and `index_only_scan_returns_no_deleted_row_with_the_snapshot_of_a_slot`.
 
 **Cost.** Such a transaction plans its cached statements again, and its index-only scans read the table.

@@ -17,4 +17,4 @@ conflict or lock per cause, which cancels correct queries; and never trusting th
 **Cost.** On a standby, a spinlock per snapshot and a shared buffer lock per row of an index-only scan; their time was not measured. After replay has changed a page of the map, which
 covers 255 MB of the table, older snapshots read the table there. So does an imported snapshot everywhere.
 
-On a primary, a GiST index-only scan has the same race with `VACUUM` as in stock PostgreSQL, whose behaviour is the promise there.
+[A primary](primary-index-only-scan.md) had the same race with GiST and SP-GiST.

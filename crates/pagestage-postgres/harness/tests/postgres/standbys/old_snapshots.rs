@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
 use super::*;
 
@@ -234,6 +234,9 @@ fn concurrent_detach_waits_for_the_same_transactions_as_on_the_primary() -> Resu
             primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
             standby.wait_for_replay(&mut primary)?;
         }
+        // This transaction has no snapshot, so only its lock can delay replay.
+        let mut parent_locker = standby.connect()?;
+        parent_locker.run_script("BEGIN; LOCK ONLY events IN ACCESS SHARE MODE")?;
         unrelated.run_script(BEGIN_SNAPSHOT)?;
         primary.run_statement(&format!("{DETACH} {mode}"))?;
         wait_until(
@@ -244,6 +247,16 @@ fn concurrent_detach_waits_for_the_same_transactions_as_on_the_primary() -> Resu
         )?;
         assert_eq!(reader.count_rows("events")?, 200, "{mode}");
         reader.run_statement("COMMIT")?;
+        let parent_waits = "pg_locks WHERE NOT granted AND relation = 'events'::regclass";
+        wait_until(
+            &mut observer,
+            &format!(
+                "EXISTS (SELECT FROM {parent_waits})
+                 OR EXISTS (SELECT FROM pg_class WHERE relname = 'events_old' AND NOT relispartition)"
+            ),
+        )?;
+        assert_eq!(observer.count_rows(parent_waits)?, 1, "{mode}");
+        parent_locker.run_statement("COMMIT")?;
         standby.wait_for_replay(&mut primary)?;
         assert_eq!(reader.count_rows("events")?, 100, "{mode}");
         unrelated.run_statement("COMMIT")?;
@@ -514,6 +527,40 @@ fn index_only_scan_returns_no_row_that_a_replayed_vacuum_has_removed() -> Result
 }
 
 #[test]
+fn index_only_scan_of_a_primary_returns_no_row_that_vacuum_has_removed() -> Result<()> {
+    const QUERY: &str = "SELECT location FROM points WHERE location <@ box '(0,0),(999,999)'";
+    let (testbed, mut primary) = start_with_items("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script(INDEX_ONLY_PLANS)?;
+    for method in ["gist", "spgist"] {
+        for persistence in ["LOGGED", "UNLOGGED"] {
+            primary.run_script(&format!(
+                "DROP TABLE IF EXISTS points; {CREATE_POINTS}; ALTER TABLE points SET {persistence};
+                 CREATE INDEX ON points USING {method} (location); VACUUM points; {DELETE_POINTS}"
+            ))?;
+            session.run_script(&format!(
+                "BEGIN; DECLARE scan CURSOR FOR {QUERY}; MOVE scan"
+            ))?;
+            primary.run_statement("VACUUM (TRUNCATE off) points")?;
+            let row_count = session.query_rows("FETCH ALL scan")?.len();
+            assert_eq!(row_count, 59, "{method}, {persistence}");
+            session.run_statement("COMMIT")?;
+
+            // A later scan uses the visibility map.
+            let plan = session
+                .query_text(&format!("EXPLAIN ANALYZE {QUERY}"))?
+                .concat();
+            assert_eq!(
+                plan.contains("Heap Fetches: 0"),
+                persistence == "LOGGED",
+                "{plan}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn index_only_scan_of_a_retired_index_returns_no_deleted_row() -> Result<()> {
     let (testbed, mut primary, standby) = start_without_conflicts(&format!(
         "{CREATE_POINTS}; CREATE INDEX points_id ON points (id); VACUUM points; {DELETE_POINTS}"
@@ -563,19 +610,17 @@ fn logical_slot_keeps_its_changes_through_a_promotion() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn cached_plan_misses_no_row_with_the_snapshot_of_a_slot() -> Result<()> {
-    let (_testbed, mut primary, standby) = start_without_conflicts(CREATE_POINTS)?;
-    let mut observer = standby.wait_for_replay(&mut primary)?;
-    // The replication connection keeps the snapshot until its input ends.
+/// Returns a replication client, which keeps a new slot's snapshot until its input ends, and the
+/// snapshot's name.
+fn export_slot_snapshot(primary: &mut Session, standby: &Server) -> Result<(Child, String)> {
+    let mut observer = standby.wait_for_replay(primary)?;
     let mut exporter = (standby.create_client_command("psql"))
         .args(["-XAt", "dbname=postgres replication=database"])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .spawn()?;
-    let mut input = exporter.stdin.take().context("no input")?;
     writeln!(
-        input,
+        exporter.stdin.as_mut().context("no input")?,
         "CREATE_REPLICATION_SLOT changes LOGICAL pgoutput (SNAPSHOT 'export');"
     )?;
     retry_until_ok(|| {
@@ -587,7 +632,33 @@ fn cached_plan_misses_no_row_with_the_snapshot_of_a_slot() -> Result<()> {
     let mut line = String::new();
     BufReader::new(exporter.stdout.as_mut().context("no output")?).read_line(&mut line)?;
     let snapshot = line.split('|').nth(2).context(line.clone())?;
+    Ok((exporter, snapshot.to_owned()))
+}
 
+#[test]
+fn index_only_scan_returns_no_deleted_row_with_the_snapshot_of_a_slot() -> Result<()> {
+    let (testbed, mut primary, standby) = start_without_conflicts(&format!(
+        "{CREATE_POINTS}; CREATE INDEX ON points USING gist (location); VACUUM points; {DELETE_POINTS}"
+    ))?;
+    let (mut exporter, snapshot) = export_slot_snapshot(&mut primary, &standby)?;
+    let _writer = begin_writer(&testbed)?;
+    let mut session = standby.connect()?;
+    session.run_script(&format!(
+        "{INDEX_ONLY_PLANS}; BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}';
+         DECLARE scan CURSOR FOR SELECT location FROM points WHERE location <@ box '(0,0),(999,999)';
+         MOVE scan"
+    ))?;
+    primary
+        .run_script("VACUUM (TRUNCATE off) points; SELECT pg_logical_emit_message(true, '', '')")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.query_rows("FETCH ALL scan")?.len(), 59);
+    Ok(exporter.wait().map(drop)?)
+}
+
+#[test]
+fn cached_plan_misses_no_row_with_the_snapshot_of_a_slot() -> Result<()> {
+    let (_testbed, mut primary, standby) = start_without_conflicts(CREATE_POINTS)?;
+    let (mut exporter, snapshot) = export_slot_snapshot(&mut primary, &standby)?;
     primary.run_script(&format!("{DELETE_POINTS}; CREATE INDEX ON points (id)"))?;
     let mut session = standby.wait_for_replay(&mut primary)?;
     session.run_script(&format!(
@@ -595,7 +666,6 @@ fn cached_plan_misses_no_row_with_the_snapshot_of_a_slot() -> Result<()> {
          EXECUTE query; BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
     ))?;
     assert_eq!(session.query_value::<i64>("EXECUTE query")?, 100);
-    drop(input);
     Ok(exporter.wait().map(drop)?)
 }
 
