@@ -15,5 +15,5 @@ there lets the old primary start again. Rejected: raising the setting, which nee
 **Tests.** `promotion_that_needs_more_prepared_transactions_leaves_the_primary_running`, `promotion_that_cannot_create_a_tablespace_leaves_the_primary_running`,
 `promotion_that_needs_a_larger_lock_table_leaves_the_primary_running` and `promotion_that_cannot_redo_the_wal_since_its_check_lets_the_primary_restart`.
 
-**Cost.** A promotion reads the remaining WAL twice. A lower `max_prepared_transactions` refuses it even if no transaction was prepared, and a smaller lock table
-even if the locks would fit. A refusal after the fence resets the old primary, which waits for the promotion's leases.
+**Cost.** A promotion reads the remaining WAL twice. A lower `max_prepared_transactions` refuses it even if no transaction was prepared.
+The lock tables have [their own check](promotion-ignored-lock-tables.md). A refusal after the fence resets the old primary, which waits for the promotion's leases.

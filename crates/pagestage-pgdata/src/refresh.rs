@@ -1,5 +1,6 @@
 //! Replaces the local files of a standby whose WAL the store has reclaimed.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use pagestage_client::StoreClient;
@@ -12,11 +13,13 @@ use crate::restore::{
 use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
 use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
 
+const DATABASE_DIRECTORY: &str = "base";
+
 /// The directories that redo changes. Without the WAL, an interrupted refresh is still due, so that
 /// comes first. Logs, keys and settings stay the standby's own.
 const REPLAYED_DIRECTORIES: [&str; 12] = [
     "pg_wal",
-    "base",
+    DATABASE_DIRECTORY,
     "global",
     "pagestage/intents",
     "pg_commit_ts",
@@ -39,6 +42,8 @@ const REPLAYED_FILES: [&str; 3] = [
 ///
 /// Fails if the copy has a tablespace whose link lacks the subdirectory `version_name`, because its
 /// disk would later be mounted with the old files.
+///
+/// Marks the extension's directory as incomplete, for the caller to clear.
 pub fn refresh_data_directory(
     client: &mut StoreClient,
     snapshot: &Snapshot,
@@ -47,6 +52,7 @@ pub fn refresh_data_directory(
     let (_, base_copy, configuration) = get_archives(snapshot, false)?;
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
+    mark_incomplete(Path::new(state_file::DIRECTORY))?;
     let mut locations = Vec::new();
     for link in list_tablespaces(directory)? {
         if link.join(version_name).exists() || is_incomplete(&link) {
@@ -61,6 +67,10 @@ pub fn refresh_data_directory(
                 .try_for_each(|location| remove_entries(location, |name| name == version_name))?;
             // Power loss must not bring back a version directory whose link is removed below.
             locations.iter().try_for_each(state_file::sync_directory)?;
+            continue;
+        }
+        if name == DATABASE_DIRECTORY {
+            remove_databases()?;
             continue;
         }
         // The postmaster cannot start without the control file, and needs the WAL's subdirectories.
@@ -99,4 +109,23 @@ pub fn refresh_data_directory(
     complete_directory(directory, &pending_names)?;
     // These include the locations of dropped tablespaces.
     (locations.iter()).try_for_each(|location| mark_complete(location))
+}
+
+/// Only empties a database's directory that is a mount point.
+fn remove_databases() -> Result<()> {
+    for name in state_file::list_directory(DATABASE_DIRECTORY)? {
+        let path = Path::new(DATABASE_DIRECTORY).join(name);
+        if path.is_symlink() || !path.is_dir() {
+            state_file::remove_file(&path)?;
+            continue;
+        }
+        remove_entries(&path, |_| true)?;
+        match std::fs::remove_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                state_file::sync_directory(&path)?
+            }
+            result => result.with_path("remove", &path)?,
+        }
+    }
+    state_file::sync_directory(DATABASE_DIRECTORY)
 }

@@ -53,6 +53,14 @@ pub enum Error {
         value: i32,
         required: i32,
     },
+    #[error(
+        "{name} = {value} is lower than {required}, which the prepared transactions' locks need"
+    )]
+    LockTableTooSmall {
+        name: &'static str,
+        value: i32,
+        required: usize,
+    },
     #[error("the store, which crash recovery also needs, is not accessible in single-user mode")]
     SingleUserMode,
     #[error("the service process could not start; its error is earlier in the server log")]
@@ -189,6 +197,7 @@ impl Error {
             | Self::NotPromoted
             | Self::IncompleteReplay
             | Self::SettingTooLow { .. }
+            | Self::LockTableTooSmall { .. }
             | Self::ServiceFailed
             | Self::ServicePanicked
             | Self::ForeignDatabase(_)

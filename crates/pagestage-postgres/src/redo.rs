@@ -22,7 +22,7 @@ use crate::error::{OrRaise, PathContext, Result};
 use crate::intent::{self, Intent};
 use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
-use crate::wal_scan::{RelationHistory, WalSummary};
+use crate::wal_scan::{PendingTransactions, RelationHistory, WalSummary};
 use crate::{node, relation, resolve, tablespace};
 
 thread_local! {
@@ -32,6 +32,7 @@ thread_local! {
     static STORED_POSITION: Cell<u64> = const { Cell::new(0) };
     /// The tablespaces that redo has created and not dropped, with their original locations.
     static CREATED_TABLESPACES: RefCell<Vec<(Oid, Option<PathBuf>)>> = RefCell::default();
+    static PENDING_TRANSACTIONS: RefCell<PendingTransactions> = RefCell::default();
 }
 
 /// Precedes redo, in the startup process.
@@ -39,6 +40,7 @@ pub fn prepare_redo(wal: WalSummary) -> Result<()> {
     tablespace::prepare_drops(&wal);
     HISTORIES.set(wal.relations);
     STORED_POSITION.set(wal.stored_position);
+    PENDING_TRANSACTIONS.set(PendingTransactions::read_state_files()?);
     (intent::list_intents()?.into_iter()).for_each(|intent| remember_intent(intent, 0));
     Ok(())
 }
@@ -48,18 +50,27 @@ pub fn get_stored_position() -> u64 {
     STORED_POSITION.get()
 }
 
+/// Returns the state at the current redo position.
+pub fn get_pending_transactions() -> PendingTransactions {
+    PENDING_TRANSACTIONS.with_borrow(Clone::clone)
+}
+
 pub fn has_created_tablespace(tablespace: Oid) -> bool {
     CREATED_TABLESPACES.with_borrow(|created| created.iter().any(|(oid, _)| *oid == tablespace))
 }
 
 /// Like [`tablespace::check_new_locations`], for the `records` that follow the current redo position.
-pub fn check_next_locations(records: &[(Oid, Option<PathBuf>)]) -> Result<()> {
+/// `pending` is the state after them.
+pub fn check_next_locations(
+    records: &[(Oid, Option<PathBuf>)],
+    pending: &PendingTransactions,
+) -> Result<()> {
     if records.is_empty() {
         return Ok(());
     }
-    // The original location of an earlier creation shows whether it was uncommitted.
     tablespace::check_new_locations(&WalSummary {
         tablespaces: CREATED_TABLESPACES.with_borrow(|created| [created, records].concat()),
+        pending: pending.clone(),
         ..WalSummary::default()
     })
 }
@@ -80,7 +91,10 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
         // SAFETY: as above.
         unsafe { stale_slots::invalidate_conflicting_slots(reader) };
     }
-    match record.or_raise() {
+    let record = record.or_raise();
+    // SAFETY: as above.
+    PENDING_TRANSACTIONS.with_borrow_mut(|pending| unsafe { pending.add_record(reader, &record) });
+    match record {
         Record::DropTablespace(tablespace) => {
             CREATED_TABLESPACES
                 .with_borrow_mut(|created| created.retain(|(oid, _)| *oid != tablespace));
@@ -213,7 +227,10 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
     if !link.is_symlink() {
         // The start has checked the other records.
         if replay::is_live() {
-            check_next_locations(&[(tablespace, Some(location.to_owned()))])?;
+            check_next_locations(
+                &[(tablespace, Some(location.to_owned()))],
+                &get_pending_transactions(),
+            )?;
         }
         mapping.create_link(location, &link)?;
         pagestage_fault::hit("postgres.redo.tablespace_linked");

@@ -105,6 +105,13 @@ fn record_intents(kind: IntentKind, numbers: &[RelationNumber]) -> Result<()> {
 #[pg_guard]
 unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut c_void) {
     match event {
+        XactEvent::XACT_EVENT_PRE_COMMIT => {
+            // SAFETY: reads a process-local variable.
+            let xid = unsafe { pg_sys::GetTopTransactionIdIfAny() };
+            if xid != pg_sys::InvalidTransactionId {
+                pagestage_fault::hit("postgres.commit.started");
+            }
+        }
         XactEvent::XACT_EVENT_COMMIT => {
             TRUNCATED.take();
             let numbers = PROVISIONAL.take().into_iter().map(|(number, _)| number);

@@ -1,5 +1,7 @@
 //! Reads the local WAL before redo, which would already write to the store.
 
+mod pending;
+
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::c_char;
 use std::io::ErrorKind;
@@ -12,7 +14,9 @@ use pgrx::prelude::*;
 use crate::error::{OrRaise, PathContext, Result};
 use crate::wal::Record;
 use crate::wal_files::{self, WalFiles};
-use crate::{node, relation};
+use crate::{node, redo, relation};
+
+pub use pending::PendingTransactions;
 
 /// Start positions of the last records about a relation number in the store; 0 for none.
 #[derive(Default, Clone, Copy)]
@@ -42,16 +46,15 @@ pub struct WalSummary {
     pub has_store_tablespace: bool,
     /// The highest value to which a record changes this setting; 0 for none.
     pub max_prepared_transactions: i32,
-    /// The last change of settings, unless a transaction has been prepared since.
-    pub last_settings: Option<pg_sys::xl_parameter_change>,
-    /// The changed settings with which a transaction was prepared.
-    pub prepare_settings: Vec<pg_sys::xl_parameter_change>,
+    /// The state after the last record. It includes the transactions that redo has already met.
+    pub pending: PendingTransactions,
 }
 
 /// Reads the WAL from `redo_position` to its end.
 pub fn scan_wal(files: WalFiles, redo_position: u64) -> Result<WalSummary> {
     let summary = WalSummary {
         last_record_end: redo_position,
+        pending: redo::get_pending_transactions(),
         ..WalSummary::default()
     };
     continue_scan(files, summary)
@@ -79,16 +82,11 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
             if let Some(change) = decode_parameter_change(reader) {
                 summary.max_prepared_transactions =
                     (summary.max_prepared_transactions).max(change.max_prepared_xacts);
-                summary.last_settings = Some(change);
-            } else if is_prepare_record(reader) {
-                (summary.prepare_settings).extend(summary.last_settings.take());
             }
             (summary.changed_databases).extend(decode_changed_database(reader));
-            summary.add_record(
-                Record::decode(reader)?,
-                (*reader).ReadRecPtr,
-                &mut store_tablespace,
-            );
+            let record = Record::decode(reader)?;
+            summary.pending.add_record(reader, &record);
+            summary.add_record(record, (*reader).ReadRecPtr, &mut store_tablespace);
         }
         // A write can end at a page boundary inside a record.
         summary.end = summary.last_record_end.max((*reader).missingContrecPtr);
@@ -117,16 +115,6 @@ unsafe fn decode_parameter_change(
                     .read()
             })
     }
-}
-
-/// # Safety
-///
-/// `reader` must be positioned on a record.
-unsafe fn is_prepare_record(reader: *mut XLogReaderState) -> bool {
-    // SAFETY: the record has been decoded.
-    let header = unsafe { &(*(*reader).record).header };
-    header.xl_rmid == pg_sys::RmgrIds::RM_XACT_ID as u8
-        && u32::from(header.xl_info) & pg_sys::XLOG_XACT_OPMASK == pg_sys::XLOG_XACT_PREPARE
 }
 
 /// # Safety

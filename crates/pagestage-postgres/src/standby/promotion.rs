@@ -54,12 +54,10 @@ pub unsafe extern "C-unwind" fn begin_promotion() -> bool {
 fn check_replay_settings() -> Result<()> {
     // SAFETY: the settings are fixed at server start.
     let (target, is_hot_standby) = unsafe { (pg_sys::recoveryTarget, pg_sys::EnableHotStandby) };
-    let control_file = base_copy::read_control_file()?.1;
     if target != pg_sys::RecoveryTargetType::RECOVERY_TARGET_UNSET {
         Err(Error::IncompleteReplay)
-    // Any recovery needs a lock table for the locks of the primary's prepared transactions.
-    } else if is_hot_standby || control_file.max_prepared_xacts > 0 {
-        super::check_required_settings(&control_file)
+    } else if is_hot_standby {
+        super::check_required_settings(&base_copy::read_control_file()?.1)
     } else {
         Ok(())
     }
@@ -107,19 +105,10 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
             required,
         });
     }
-    for settings in &wal.prepare_settings {
-        // These settings determine the size of the lock table.
-        super::check_required_settings(&pg_sys::ControlFileData {
-            MaxConnections: settings.MaxConnections,
-            max_worker_processes: settings.max_worker_processes,
-            max_wal_senders: settings.max_wal_senders,
-            max_locks_per_xact: settings.max_locks_per_xact,
-            ..Default::default()
-        })?;
-    }
+    wal.pending.check_lock_tables()?;
 
     tablespace::check_directories(&wal)?;
-    redo::check_next_locations(&wal.tablespaces)?;
+    redo::check_next_locations(&wal.tablespaces, &wal.pending)?;
     // Only its creation shows whether this machine permits a directory.
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
     for (tablespace, location) in &wal.tablespaces {

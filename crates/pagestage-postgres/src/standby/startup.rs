@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
-use pagestage_pgdata::state_file::RunState;
+use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Control, Snapshot, StoredControl, layout};
 use pgrx::pg_sys::ControlFileData;
 use pgrx::prelude::*;
@@ -39,6 +39,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         return Err(Error::RunMismatch(snapshot.database));
     }
 
+    let state_directory = Path::new(state_file::DIRECTORY);
     let has_checksums = control_file.data_checksum_version != 0;
     let mut wal = DataDirectory::open(control_file)?.wal;
     if wal.end < control.wal_start
@@ -48,6 +49,11 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
             reset_after_base_copy(&mut client, control.system_id)?;
         }
         log!("pagestage: the standby is too far behind, and continues from the store's base copy");
+        // A database's disk would later be mounted with the old files. An interrupted refresh has
+        // passed this check, and removed them.
+        if !pagestage_pgdata::is_incomplete(state_directory) {
+            tablespace::databases::check_databases(&wal.changed_databases)?;
+        }
         retry_on_timeout(|| {
             Ok(pagestage_pgdata::refresh_data_directory(
                 &mut client,
@@ -59,6 +65,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
     }
+    pagestage_pgdata::mark_complete(state_directory)?;
     let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
     let mut directory = DataDirectory {
         control_file,

@@ -341,3 +341,98 @@ fn promotion_checks_a_tablespace_that_is_newer_than_the_last_restartpoint() -> R
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
+
+#[test]
+fn promotion_counts_the_locks_of_replayed_prepared_transactions() -> Result<()> {
+    // WAL records have neither of the raised settings.
+    for (raised_setting, name, statements) in [
+        (
+            "autovacuum_max_workers = 400",
+            "max_locks_per_transaction",
+            "BEGIN; SELECT count(pg_advisory_xact_lock(key)) FROM generate_series(1, 25000) AS key",
+        ),
+        (
+            "max_pred_locks_per_transaction = 4096",
+            "max_pred_locks_per_transaction",
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off;
+             SELECT count(payload) FROM pages WHERE id > 0",
+        ),
+    ] {
+        let (mut testbed, mut primary) = start_with_items(
+            "max_pred_locks_per_transaction = 10\nmax_pred_locks_per_relation = 100000",
+        )?;
+        primary.run_script(
+            "CREATE TABLE pages WITH (fillfactor = 10) AS
+             SELECT id, repeat('x', 900) AS payload FROM generate_series(1, 2000) AS id;
+             CREATE INDEX ON pages (id)",
+        )?;
+        let mut standby = testbed.start_standby("standby", "")?;
+        testbed.server.stop()?;
+        testbed.server.append_settings(raised_setting)?;
+        testbed.server.start()?;
+        let mut primary = testbed.connect()?;
+        primary.run_script(&format!(
+            "{statements}; CREATE TABLE prepared AS SELECT 1; PREPARE TRANSACTION 'pending'"
+        ))?;
+        standby.wait_for_replay(&mut primary)?;
+        expect_refused_promotion(&standby)?;
+        assert!(
+            standby
+                .read_log()
+                .contains(&format!("pagestage: {name} = "))
+        );
+
+        // After this restart, only a state file has the locks.
+        primary.run_statement("CHECKPOINT")?;
+        (standby.wait_for_replay(&mut primary)?).run_statement("CHECKPOINT")?;
+        standby.stop()?;
+        standby.clear_log()?;
+        standby.start()?;
+        expect_refused_promotion(&standby)?;
+
+        // The end of the transaction counts before its replay.
+        pause_replay(&standby, &mut primary)?;
+        let outcome = if name.contains("pred") {
+            "COMMIT"
+        } else {
+            "ROLLBACK"
+        };
+        primary.run_statement(&format!("{outcome} PREPARED 'pending'"))?;
+        assert_eq!(testbed.server.count_resets(), 0);
+        assert_eq!(
+            wait_for_promotion(&standby)?.count_rows("pg_prepared_xacts")?,
+            0
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn standby_does_not_unpack_a_database_into_an_empty_mount_point() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    renew_base_copy(&mut primary)?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    renew_base_copy(&mut primary)?;
+    let directory = standby.get_data_directory().join("base/5");
+    let unmounted = standby.get_directory().join("unmounted");
+    fs::rename(&directory, &unmounted)?;
+    fs::create_dir(&directory)?;
+    assert_fails_with(standby.start(), "PG_VERSION");
+    assert!(standby.read_log().contains("too far behind"));
+    // This fails if the start has created a file there.
+    fs::rename(&unmounted, &directory)?;
+
+    // An interrupted refresh lacks databases too, but is repeated.
+    let pause = (standby.enable_faults()?)
+        .arm_point("postgres.standby.refreshed", Rule::once(Action::Pause))?;
+    standby.spawn_postmaster()?;
+    pause.wait_for_hit(TIMEOUT)?;
+    standby.kill()?;
+    drop(pause);
+    fs::remove_dir_all(&directory)?;
+    standby.start()?;
+    assert_eq!(standby.connect()?.count_rows("items")?, 10);
+    Ok(())
+}
