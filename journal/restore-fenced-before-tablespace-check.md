@@ -13,7 +13,12 @@ A repetition names the directories to empty. It does not empty them, because ano
 **Tests.** `unusable_location_in_the_wal_leaves_the_server_running`, `repetition_of_an_interrupted_restore_names_the_directories_to_empty` and
 `tablespace_record_can_span_two_pages_unless_a_crash_has_cut_it`. `restore_fences_the_running_server_and_maps_tablespaces` expected the refused start, and now expects the refused restore.
 
-**Limit.** A tablespace that the primary creates while the restore runs is checked only by the start. The fence has then happened without an error before it, the
-store has every commit, and a second restore with a mapping succeeds.
+**Tablespaces that are created during the restore.** The restore attaches as the writer, reads the WAL that has arrived since its scan, and checks again before it writes the control page.
+After an error there, the primary resets and continues once the restore's writer lease has expired
+(`tablespace_that_is_created_during_a_restore_is_checked_before_the_fence`).
+
+**Open.** If the primary has also replaced its base copy and reclaimed that WAL, the check follows the fence. The store has every commit, and a second restore with a mapping succeeds.
+The scenario `new-base-copy-fails-restore-after-fence` shows it. Unpacking the new copy before the control page's write was rejected: if that outlasts the
+writer lease, the primary attaches again, and a busy primary could defeat every restore.
 
 **Cost.** A restore without `--standby` reads the WAL once more. Not measured.

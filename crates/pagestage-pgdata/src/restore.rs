@@ -19,7 +19,7 @@ use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting}
 use crate::state_file::{self, RunState};
 use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
-use crate::wal_reader::TablespaceChange;
+use crate::wal_reader::TablespaceHistory;
 use crate::{
     Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
     StoredControl, TablespaceMapping,
@@ -131,13 +131,20 @@ fn restore_files(
     let mut attachment;
     let mut snapshot = snapshot;
     if let Some((writer_id, run_id)) = writer {
-        let changes = snapshot.list_tablespace_changes(client, archives.0.redo_position)?;
-        prepare_new_locations(options, locations, changes)?;
+        let mut history = TablespaceHistory::new(archives.0.redo_position);
+        snapshot.read_tablespace_changes(client, &mut history)?;
+        prepare_new_locations(options, locations.clone(), &history)?;
         pagestage_fault::hit("postgres.restore.files_written");
         let written_relations = get_archive_relations(snapshot, archives);
         let request = client.prepare_attach(options.database, writer_id, true)?;
         attachment = Attachment::attach(client, &request)?;
         let (control, base_copy, configuration) = get_archives(&attachment.snapshot, true)?;
+        // The server was still writing. Until the control page changes, it can attach again.
+        if control.wal_start <= history.get_start_position() {
+            attachment.snapshot.hide_unrestorable_wal();
+            (attachment.snapshot).read_tablespace_changes(client, &mut history)?;
+            prepare_new_locations(options, locations, &history)?;
+        }
         attachment
             .submit_restore(client, &Control { run_id, ..control })?
             .wait_until_durable(options.store.timeout)?;
@@ -161,12 +168,12 @@ fn restore_files(
 fn prepare_new_locations(
     options: &RestoreOptions,
     mut locations: OwnLocations,
-    changes: Vec<TablespaceChange>,
+    history: &TablespaceHistory,
 ) -> Result<()> {
     let mapping = &options.tablespace_mapping;
     let links = options.data_directory.join(TABLESPACE_DIRECTORY);
     let mut created = BTreeMap::new();
-    for (oid, location) in changes {
+    for (oid, location) in history.iterate_changes() {
         match (links.join(oid.to_string()).read_link().ok(), location) {
             (None, Some(location)) => {
                 locations.claim_directory(mapping, &location)?;
@@ -186,7 +193,7 @@ fn prepare_new_locations(
 
 /// The directories of this server's tablespaces, each with its original location, or with `None` if
 /// any tablespace may use it.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(crate) struct OwnLocations(BTreeMap<PathBuf, Option<PathBuf>>);
 
 impl OwnLocations {

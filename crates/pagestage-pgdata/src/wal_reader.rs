@@ -1,5 +1,6 @@
 //! Finds the end of the WAL in the store, and follows it as it grows (W4).
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -108,6 +109,34 @@ impl TablespaceScan {
     }
 }
 
+/// The creations and drops of tablespaces from `redo_position` on.
+pub(crate) struct TablespaceHistory {
+    redo_position: u64,
+    /// The page in which the WAL ended at the last read.
+    last_page_position: u64,
+    /// By the position of the page in which their records end.
+    changes: BTreeMap<u64, Vec<TablespaceChange>>,
+}
+
+impl TablespaceHistory {
+    pub fn new(redo_position: u64) -> Self {
+        Self {
+            redo_position,
+            last_page_position: 0,
+            changes: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the start of the next read. A record can begin in the page before the last.
+    pub fn get_start_position(&self) -> u64 {
+        (self.last_page_position.saturating_sub(PAGE_SIZE as u64)).max(self.redo_position)
+    }
+
+    pub fn iterate_changes(&self) -> impl Iterator<Item = TablespaceChange> {
+        self.changes.values().flatten().cloned()
+    }
+}
+
 impl Snapshot {
     /// Returns the position up to which the store has the WAL, and after which it has only zeros.
     pub fn find_wal_end(&self, client: &mut StoreClient) -> Result<u64> {
@@ -121,21 +150,26 @@ impl Snapshot {
         Ok(end.min(self.wal_limit))
     }
 
-    /// Returns the creations and drops of tablespaces from `redo_position` on, in order.
-    pub(crate) fn list_tablespace_changes(
+    /// Adds the records that have arrived since the last call with `history`.
+    pub(crate) fn read_tablespace_changes(
         &self,
         client: &mut StoreClient,
-        redo_position: u64,
-    ) -> Result<Vec<TablespaceChange>> {
-        let positions = redo_position..self.find_wal_end(client)?;
+        history: &mut TablespaceHistory,
+    ) -> Result<()> {
+        let (start_position, wal_end) = (history.get_start_position(), self.find_wal_end(client)?);
         let mut scan = TablespaceScan::default();
-        self.read_wal(client, positions, |start, bytes| {
+        self.read_wal(client, start_position..wal_end, |start, bytes| {
             for (position, page) in (start..).step_by(PAGE_SIZE).zip(bytes.as_chunks().0) {
-                scan.add_page(page, redo_position.saturating_sub(position) as usize);
+                scan.add_page(page, start_position.saturating_sub(position) as usize);
+                let changes = std::mem::take(&mut scan.changes);
+                if position >= history.last_page_position && !changes.is_empty() {
+                    history.changes.insert(position, changes);
+                }
             }
             Ok(())
         })?;
-        Ok(scan.changes)
+        history.last_page_position = layout::align_down(wal_end, PAGE_SIZE as u64);
+        Ok(())
     }
 
     /// Returns the positions of the blocks of a WAL relation.

@@ -82,3 +82,31 @@ fn repetition_of_an_interrupted_restore_names_the_directories_to_empty() -> Resu
     assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
     Ok(())
 }
+
+#[test]
+fn tablespace_that_is_created_during_a_restore_is_checked_before_the_fence() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    renew_base_copy(&mut session)?;
+    let [store, disk] =
+        ["tablespace", "disk"].map(|name| testbed.server.get_directory().join(name));
+    let server = Server::new(testbed.directory.get_path().join("restored"))?;
+    let faults = server.enable_faults()?;
+    let pause = faults.arm_point("postgres.restore.files_written", Rule::once(Action::Pause))?;
+    let new_store = server.get_directory().join("tablespace");
+    let mut command = testbed.create_restore_command(&server);
+    let (old, new) = (store.display(), new_store.display());
+    command.arg(format!("--tablespace-mapping={old}={new}"));
+    command.env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory());
+    let restore = std::thread::spawn(move || run_command(&mut command));
+    pause.wait_for_hit(TIMEOUT)?;
+    create_local_tablespace(&testbed, &mut session, &disk)?;
+    drop(pause);
+    let result = restore.join().expect("the thread does not panic");
+    assert_fails_with(result, "is in use");
+
+    testbed.server.wait_for_reset(1)?;
+    let mut session = testbed.connect()?;
+    session.run_statement("INSERT INTO local VALUES (0)")?;
+    assert_eq!(session.count_rows("local")?, ITEM_COUNT + 1);
+    Ok(())
+}
