@@ -23,6 +23,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 const WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_SYNC_REP;
 
+/// Their triggers can run before the first relation is dropped.
+const DROP_COMMANDS: [CommandTag::Type; 4] = [
+    CommandTag::CMDTAG_DROP_TABLE,
+    CommandTag::CMDTAG_DROP_INDEX,
+    CommandTag::CMDTAG_DROP_MATERIALIZED_VIEW,
+    CommandTag::CMDTAG_TRUNCATE_TABLE,
+];
+
 thread_local! {
     /// Whether [`flush_log`] has put off a flush in the current statement.
     static IS_FLUSH_DEFERRED: Cell<bool> = const { Cell::new(false) };
@@ -80,8 +88,17 @@ unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
     let node = node::get_node();
+    // SAFETY: reads process-local state.
+    let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
+    let is_dropping = is_writing
+        && (get_active_command().is_some_and(|command| DROP_COMMANDS.contains(&command))
+            || !transaction::list_pending_drops().is_empty());
+    let wait = || match is_writing {
+        true => wait_ahead_of_drops(end, is_dropping),
+        false => wait_until_stored(end),
+    };
     loop {
-        match wait_until_stored(end) {
+        match interrupt::run_with_statement_timeout(wait) {
             Ok(()) => return end,
             Err(_) if node.has_flag(Flag::ShutdownCheckpointComplete) => {
                 return end.min(node.header.wal.get_stored_end());
@@ -187,12 +204,18 @@ fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
         let _event = WaitEvent::report(WAIT_EVENT);
         resolve::drop_relations(dropped.iter().copied(), Phase::Running)?;
     }
+    let is_dropping = get_active_command() == Some(CommandTag::CMDTAG_DROP_INDEX);
+    wait_ahead_of_drops(end, is_dropping)
+}
+
+/// Has a full store admit the WAL if the statement that would free space is this one
+/// (`is_dropping`), or may be waiting for its locks.
+fn wait_ahead_of_drops(end: u64, is_dropping: bool) -> Result<()> {
     interrupt::repeat_wait(|is_repeated| {
-        // The statement that would free space may be this one, or be waiting for its locks.
         if is_repeated
             && let Some(manager) = node::get_attached_manager()
             && manager.is_store_full()
-            && (get_active_command() == Some(CommandTag::CMDTAG_DROP_INDEX) || has_waiting_drop())
+            && (is_dropping || has_waiting_drop())
         {
             manager.request_log_admission();
         }

@@ -27,7 +27,10 @@ const STATEMENT_TIMEOUT: c_int = 3;
 const TRANSACTION_TIMEOUT: c_int = 8;
 
 unsafe extern "C" {
-    /// From `utils/timeout.h`. It raises no error.
+    // From `utils/timeout.h`. They raise no error.
+    fn get_timeout_active(id: c_int) -> bool;
+    fn enable_timeout_after(id: c_int, delay_ms: c_int);
+    fn disable_timeout(id: c_int, keep_indicator: bool);
     fn get_timeout_finish_time(id: c_int) -> pg_sys::TimestampTz;
 }
 
@@ -124,6 +127,27 @@ pub fn run_with_timeout<T, E: Into<Error>>(
         }
         error => error,
     })
+}
+
+/// Applies `statement_timeout` to `operation` where a backend does not: in deferred triggers, and to
+/// an error that precedes the start of its statement. It must not raise a server error.
+pub fn run_with_statement_timeout<T>(operation: impl FnOnce() -> T) -> T {
+    // SAFETY: uses process-local variables. A backend has registered the timeout by its login.
+    unsafe {
+        if pg_sys::StatementTimeout <= 0
+            || pg_sys::MyBackendType != pg_sys::BackendType::B_BACKEND
+            || pg_sys::Mode != pg_sys::ProcessingMode::NormalProcessing
+            || get_timeout_active(STATEMENT_TIMEOUT)
+            // The timeout may have just expired, and must keep its indicator.
+            || (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
+        {
+            return operation();
+        }
+        enable_timeout_after(STATEMENT_TIMEOUT, pg_sys::StatementTimeout);
+        let result = operation();
+        disable_timeout(STATEMENT_TIMEOUT, true);
+        result
+    }
 }
 
 /// Restarts `operation` while it waits on the store, so that it can react to a full store. Its

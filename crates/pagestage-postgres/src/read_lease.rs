@@ -12,12 +12,12 @@ use std::ffi::{c_char, c_int};
 use pagestage::ReadLease;
 use pgrx::pg_sys::{
     DestReceiver, JumbleState, ParamListInfo, ParseState, PlannedStmt, ProcessUtilityContext,
-    Query, QueryCompletion, QueryEnvironment, WaitEventIO,
+    Query, QueryCompletion, QueryDesc, QueryEnvironment, ScanDirection, WaitEventIO,
 };
 use pgrx::prelude::*;
 
 use crate::error::OrRaise;
-use crate::interrupt::WaitEvent;
+use crate::interrupt::{self, WaitEvent};
 use crate::node::{self, Flag};
 use crate::standby;
 
@@ -33,10 +33,17 @@ unsafe extern "C-unwind" {
         receiver: *mut DestReceiver,
         completion: *mut QueryCompletion,
     );
+    fn standard_ExecutorRun(
+        query: *mut QueryDesc,
+        direction: ScanDirection::Type,
+        row_count: u64,
+        executes_once: bool,
+    );
 }
 
 static mut PREVIOUS_ANALYSIS_HOOK: pg_sys::post_parse_analyze_hook_type = None;
 static mut PREVIOUS_UTILITY_HOOK: pg_sys::ProcessUtility_hook_type = None;
+static mut PREVIOUS_RUN_HOOK: pg_sys::ExecutorRun_hook_type = None;
 
 thread_local! {
     static LEASE: OnceCell<Option<ReadLease>> = const { OnceCell::new() };
@@ -51,6 +58,8 @@ pub fn install_hook() {
         pg_sys::post_parse_analyze_hook = Some(finish_analysis);
         PREVIOUS_UTILITY_HOOK = pg_sys::ProcessUtility_hook;
         pg_sys::ProcessUtility_hook = Some(process_utility);
+        PREVIOUS_RUN_HOOK = pg_sys::ExecutorRun_hook;
+        pg_sys::ExecutorRun_hook = Some(run_executor);
     }
 }
 
@@ -100,6 +109,28 @@ unsafe extern "C-unwind" fn process_utility(
             environment,
             receiver,
             completion,
+        );
+    }
+}
+
+/// A suspended portal continues without a new analysis, and its volatile functions take new
+/// snapshots. Has no `pg_guard`, like [`finish_analysis`].
+unsafe extern "C-unwind" fn run_executor(
+    query: *mut QueryDesc,
+    direction: ScanDirection::Type,
+    row_count: u64,
+    executes_once: bool,
+) {
+    // SAFETY: forwards the server's arguments.
+    unsafe {
+        if (*query).already_executed {
+            wait_for_read_lease();
+        }
+        PREVIOUS_RUN_HOOK.unwrap_or(standard_ExecutorRun)(
+            query,
+            direction,
+            row_count,
+            executes_once,
         );
     }
 }
@@ -163,7 +194,7 @@ pub unsafe extern "C-unwind" fn wait_for_read_lease() {
     if !unsafe { has_read_lease() } {
         let manager = node::get_manager().or_raise();
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
-        manager.wait_for_read_lease().or_raise();
+        interrupt::run_with_statement_timeout(|| manager.wait_for_read_lease()).or_raise();
         CONFIRMED_STATEMENT.set(get_statement_start_time());
     }
 }

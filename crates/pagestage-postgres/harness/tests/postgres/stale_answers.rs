@@ -225,3 +225,55 @@ fn build_has_no_id_until_the_store_knows_it() -> Result<()> {
     drop(pause);
     build.join()
 }
+
+#[test]
+fn statement_timeout_ends_the_lease_wait_of_a_deferred_trigger_and_an_early_error() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);
+         CREATE TABLE children (id int REFERENCES parents INITIALLY DEFERRED);
+         BEGIN; INSERT INTO children VALUES (1); SET statement_timeout = '2s'",
+    )?;
+    let mut client = postgres::Config::new()
+        .host_path(testbed.server.get_directory())
+        .user("postgres")
+        .connect(postgres::NoTls)?;
+    let deallocated_query = client.prepare("SELECT 1")?;
+    client.batch_execute("DEALLOCATE ALL; SET statement_timeout = '2s'")?;
+    let _pause = expire_read_lease(&testbed)?;
+    let requests = thread::spawn(move || -> Result<_> {
+        let error = client.query(&deallocated_query, &[]).unwrap_err();
+        let commit_error = session.expect_error("COMMIT")?;
+        Ok([error.code().cloned(), Some(commit_error.code().clone())])
+    });
+    retry_until_ok(|| {
+        ensure!(requests.is_finished(), "a request is still waiting");
+        Ok(())
+    })?;
+    for code in requests.join().expect("the thread does not panic")? {
+        assert_eq!(code, Some(SqlState::QUERY_CANCELED));
+    }
+    Ok(())
+}
+
+#[test]
+fn suspended_portal_waits_for_the_read_lease() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    testbed.connect()?.run_script(
+        "CREATE TABLE prices AS SELECT 1 AS price;
+         CREATE FUNCTION get_price() RETURNS int LANGUAGE sql AS 'SELECT price FROM prices'",
+    )?;
+    let mut client = postgres::Config::new()
+        .host_path(testbed.server.get_directory())
+        .user("postgres")
+        .connect(postgres::NoTls)?;
+    let mut transaction = client.transaction()?;
+    let portal = transaction.bind("SELECT get_price() FROM generate_series(1, 9)", &[])?;
+    transaction.query_portal(&portal, 1)?;
+    let _pause = expire_read_lease(&testbed)?;
+    transaction.batch_execute("SET statement_timeout = '1s'")?;
+    let error = transaction.query_portal(&portal, 1).unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# Two new waits ignored `statement_timeout`
+
+**Found by** an independent test by a model.
+
+**Symptom.** In an outage, `COMMIT` with a deferred foreign key or a deferred call of `txid_current()` waited beyond `statement_timeout`. So did the error
+for a missing prepared statement or an invalid encoding.
+
+**Cause.** PostgreSQL stops the timer before deferred triggers, and has not started it for those errors.
+
+**Fix.** The waits for the read lease and for WAL start the timer themselves if it is not running. Each gets the whole timeout, because a deferred trigger may
+run for longer than that without a fault.
+
+**Tests.** `statement_timeout_ends_the_lease_wait_of_a_deferred_trigger_and_an_early_error` and `statement_timeout_ends_the_wait_for_a_transaction_id_in_a_deferred_trigger`.
+
+**Cost.** None. A page read in a deferred trigger is part of the commit and has no timer, as in PostgreSQL; a cancel request ends it.
