@@ -17,4 +17,6 @@ A standby itself lacks a version directory while it creates or replaces one. The
 **Cost.** Two reads of `pg_database` per check. To give up a tablespace that is a database's default, the operator also creates that database's `PG_VERSION`.
 A standby that is refused during its refresh has already removed its old files, and repeats the refresh.
 
-**Limit.** A database is checked once its row has a hint bit on disk: after a connection to the server and a checkpoint. A standby with data checksums gets that bit only with a full-page image or a base copy.
+**Rows without hint bits.** The first check of databases trusted only hint bits, so it missed a database until a connection and a checkpoint had followed its creation or change.
+It now also reads the commit log's files, and the pending WAL for a creation that spans the last checkpoint. The tests are
+`database_whose_row_has_no_hint_bit_needs_its_directory` and `database_whose_creation_spans_the_last_checkpoint_needs_its_directory`.

@@ -50,6 +50,10 @@ pub enum Error {
          postgres restore`; to give up the tablespace's files, create the directory"
     )]
     TablespaceMissing(PathBuf),
+    #[error(
+        "link {0:?} of a tablespace is missing; create it again, or drop the tablespace and run CHECKPOINT"
+    )]
+    TablespaceLinkMissing(PathBuf),
     #[error("expected OLD=NEW with two absolute paths, not {0:?}")]
     InvalidMapping(String),
 }

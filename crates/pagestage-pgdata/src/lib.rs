@@ -23,6 +23,6 @@ pub use refresh::refresh_data_directory;
 pub use restore::{RestoreOptions, RestoreReport, format_setting, restore_data_directory};
 pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{
-    TablespaceMapping, create_private_directory, is_incomplete, mark_complete,
+    TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };
 pub use wal_reader::receive_wal;

@@ -94,7 +94,7 @@ impl TablespaceMapping {
 }
 
 /// Records durably that the disk of `location` is mounted, although it may lack the version directory.
-pub(crate) fn mark_incomplete(location: &Path) -> Result<()> {
+pub fn mark_incomplete(location: &Path) -> Result<()> {
     let path = location.join(MARKER_NAME);
     std::fs::File::create(&path).with_path("create", &path)?;
     state_file::sync_directory(location)

@@ -34,6 +34,12 @@ thread_local! {
 /// Precedes the backup's checkpoint.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_backup() {
+    if !tablespace::list_relations(Oid::INVALID)
+        .or_raise()
+        .is_empty()
+    {
+        tablespace::check_link(node::get_node().get_tablespace()).or_raise();
+    }
     if !HAS_BEGUN_BACKUP.get() {
         // SAFETY: the callback ignores its arguments.
         unsafe { pg_sys::on_shmem_exit(Some(end_backup), 0.into()) };

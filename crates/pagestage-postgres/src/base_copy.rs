@@ -4,7 +4,6 @@
 
 pub mod recovery_settings;
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::mem::offset_of;
 use std::path::Path;
@@ -28,7 +27,8 @@ use pgrx::prelude::*;
 use crate::admission;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag, Node};
-use crate::tablespace::databases::check_databases;
+use crate::tablespace::databases::{check_databases, check_tablespace_links};
+use crate::wal_scan::WalSummary;
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
 pub const RESERVED_RELATION_COUNT: u32 = 16_384;
@@ -212,6 +212,10 @@ impl BaseCopier {
             return Ok(());
         }
         let previous = control.apply_fallback().base_copy.map(|copy| copy.archive);
+        if previous.is_some() {
+            // The copy would also omit a link that returns before it ends.
+            check_tablespace_links()?;
+        }
         let mut duration = Duration::ZERO;
         let archive = self.store_archive(BASE_COPY_RELATIONS, previous, |output| {
             pagestage_fault::check_io("postgres.base_copy.started").with_path("archive", ".")?;
@@ -229,9 +233,10 @@ impl BaseCopier {
             // deleted, that shows within this time, because deleting is faster than copying.
             if previous.is_some() {
                 thread::sleep(duration.min(MAX_CONFIRMATION_DELAY));
+                check_tablespace_links()?;
             }
             archive::check_data_directory()?;
-            check_databases(&BTreeSet::new()).map(|()| Some(archive))
+            check_databases(&WalSummary::default()).map(|()| Some(archive))
         };
         let archive = match archive.and_then(confirm_archive) {
             Ok(Some(archive)) => archive,

@@ -232,7 +232,7 @@ impl<'a> DataDirectory<'a> {
     /// Fails if a tablespace or a database has lost its files. `wal` must reach the store's end.
     pub fn check_local_files(&self) -> Result<()> {
         tablespace::check_directories(&self.wal)?;
-        tablespace::databases::check_databases(&self.wal.changed_databases)
+        tablespace::databases::check_databases(&self.wal)
     }
 
     /// Returns whether no local file depends on WAL that the store lacks.

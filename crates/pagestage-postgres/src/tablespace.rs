@@ -115,6 +115,15 @@ pub fn get_directory(tablespace: Oid) -> PathBuf {
     Path::new(TABLESPACE_DIRECTORY).join(tablespace.to_u32().to_string())
 }
 
+/// Fails if `tablespace` has no entry in `pg_tblspc`, which a copy of the files would then omit.
+pub fn check_link(tablespace: Oid) -> Result<()> {
+    let link = get_directory(tablespace);
+    if !link.is_symlink() && !link.exists() {
+        Err(pagestage_pgdata::Error::TablespaceLinkMissing(link))?;
+    }
+    Ok(())
+}
+
 /// Returns the tablespaces that are links, with their locations.
 fn list_links() -> Result<Vec<(Oid, PathBuf)>> {
     let read_link = |name: &String| {
@@ -225,6 +234,9 @@ pub fn prepare_drops(wal: &WalSummary) {
 pub fn remove_stale_links() -> Result<()> {
     let existing = catalog::list_after_redo()?;
     for (tablespace, location) in list_links()? {
+        if pagestage_pgdata::is_incomplete(&get_directory(tablespace)) {
+            pagestage_pgdata::mark_complete(&get_directory(tablespace))?;
+        }
         if !existing.contains(&tablespace)
             && (has_shared_location(tablespace)?
                 || list_local_relations(tablespace).is_ok_and(|locators| locators.is_empty()))
@@ -328,9 +340,14 @@ pub fn sync_directory(path: &Path) -> Result<()> {
 /// `reader` must be positioned on the drop of `tablespace`.
 pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -> Result<()> {
     let link = get_directory(tablespace);
-    // A restore has checked that no other server uses the directory. Its files are then orphans,
-    // which the original server removed without WAL.
-    if !has_shared_location(tablespace)? && TablespaceMapping::read(Path::new(""))?.is_some() {
+    if has_shared_location(tablespace)? {
+        // The other link loses its version directory until redo reaches its creation.
+        if link.exists() {
+            pagestage_pgdata::mark_incomplete(&link)?;
+        }
+    } else if TablespaceMapping::read(Path::new(""))?.is_some() {
+        // A restore has checked that no other server uses the directory. Its files are then
+        // orphans, which the original server removed without WAL.
         discard_relations(list_local_relations(tablespace)?);
     }
     // SAFETY: the record is of this resource manager.
@@ -341,6 +358,7 @@ pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -
         state_file::remove_file(&link)?;
         discard_relations(locators);
     }
+    pagestage_fault::hit("postgres.redo.tablespace_dropped");
     Ok(())
 }
 

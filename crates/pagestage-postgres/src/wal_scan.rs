@@ -42,6 +42,8 @@ pub struct WalSummary {
     pub tablespaces: Vec<(Oid, Option<PathBuf>)>,
     /// The databases of which redo creates or removes a directory.
     pub changed_databases: BTreeSet<u32>,
+    /// The transactions that forced a synchronous commit, as CREATE DATABASE does.
+    pub forced_commits: BTreeSet<u32>,
     /// Whether redo sets the OID of the store's tablespace.
     pub has_store_tablespace: bool,
     /// The highest value to which a record changes this setting; 0 for none.
@@ -84,6 +86,7 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
                     (summary.max_prepared_transactions).max(change.max_prepared_xacts);
             }
             (summary.changed_databases).extend(decode_changed_database(reader));
+            (summary.forced_commits).extend(decode_forced_commit(reader));
             let record = Record::decode(reader)?;
             summary.pending.add_record(reader, &record);
             summary.add_record(record, (*reader).ReadRecPtr, &mut store_tablespace);
@@ -131,6 +134,26 @@ unsafe fn decode_changed_database(reader: *mut XLogReaderState) -> Option<u32> {
     // Each record of this resource manager starts with the OID.
     (data.first_chunk().copied().map(u32::from_ne_bytes))
         .filter(|_| header.xl_rmid == pg_sys::RmgrIds::RM_DBASE_ID as u8)
+}
+
+/// # Safety
+///
+/// `reader` must be positioned on a record.
+unsafe fn decode_forced_commit(reader: *mut XLogReaderState) -> Option<u32> {
+    // SAFETY: the record has been decoded.
+    let (header, data) = unsafe {
+        (
+            &(*(*reader).record).header,
+            crate::wal::get_main_data(reader),
+        )
+    };
+    let flags = data.get(size_of::<pg_sys::xl_xact_commit>()..)?;
+    (header.xl_rmid == pg_sys::RmgrIds::RM_XACT_ID as u8
+        && u32::from(header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK
+            == pg_sys::XLOG_XACT_COMMIT | pg_sys::XLOG_XACT_HAS_INFO
+        && u32::from_ne_bytes(*flags.first_chunk()?) & pg_sys::XACT_COMPLETION_FORCE_SYNC_COMMIT
+            != 0)
+        .then_some(header.xl_xid.into())
 }
 
 impl WalSummary {

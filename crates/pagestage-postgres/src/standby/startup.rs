@@ -52,7 +52,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         // A database's disk would later be mounted with the old files. An interrupted refresh has
         // passed this check, and removed them.
         if !pagestage_pgdata::is_incomplete(state_directory) {
-            tablespace::databases::check_databases(&wal.changed_databases)?;
+            tablespace::databases::check_databases(&wal)?;
         }
         retry_on_timeout(|| {
             Ok(pagestage_pgdata::refresh_data_directory(

@@ -1,8 +1,10 @@
 //! Reads `pg_tablespace` from its file, because the startup process has no catalog access.
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::mem::offset_of;
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use pagestage_pgdata::state_file;
 use pagestage_proto::PAGE_SIZE;
@@ -94,10 +96,24 @@ unsafe fn read_value<T>(page: &[u8], offset: usize) -> Option<T> {
     Some(unsafe { bytes.as_ptr().cast::<T>().read_unaligned() })
 }
 
+fn get_segment_path(xid: TransactionId) -> PathBuf {
+    format!("pg_xact/{:04X}", u32::from(xid) / TRANSACTIONS_PER_SEGMENT).into()
+}
+
+/// Returns whether the commit log's file has the commit of `xid`, as it does after the next
+/// checkpoint, or `None` if the file cannot be read. It does not call into the server.
+pub(super) fn read_commit_status(xid: TransactionId) -> Option<bool> {
+    let index = u32::from(xid) % TRANSACTIONS_PER_SEGMENT;
+    // A read after the end of the file leaves the status "in progress".
+    let mut byte = [0];
+    let file = File::open(get_segment_path(xid)).ok()?;
+    file.read_at(&mut byte, (index / 4).into()).ok()?;
+    Some(i32::from((byte[0] >> (index % 4 * 2)) & 3) == ffi::TRANSACTION_STATUS_COMMITTED)
+}
+
 /// Returns `None` if only redo will tell: the file can be newer than the checkpoint, and the commit
 /// log can have been truncated after a freeze.
 fn is_committed(xid: TransactionId, next_xid: TransactionId) -> Option<bool> {
-    let segment_path = format!("pg_xact/{:04X}", u32::from(xid) / TRANSACTIONS_PER_SEGMENT);
     // SAFETY: the commit log is only asked about a normal transaction ID that it covers.
     unsafe {
         if !pg_sys::TransactionIdIsNormal(xid) {
@@ -106,7 +122,7 @@ fn is_committed(xid: TransactionId, next_xid: TransactionId) -> Option<bool> {
         if !pg_sys::TransactionIdPrecedes(xid, next_xid) {
             return None;
         }
-        (Path::new(&segment_path).exists())
+        (get_segment_path(xid).exists())
             .then(|| ffi::TransactionIdGetStatus(xid, &mut 0) == ffi::TRANSACTION_STATUS_COMMITTED)
     }
 }

@@ -131,3 +131,100 @@ fn empty_database_directory_refuses_the_start_and_fails_the_base_copy() -> Resul
     assert_eq!(testbed.server.connect_to("other")?.count_rows("local")?, 10);
     Ok(())
 }
+
+/// Any new connection would set the hint bits in `pg_database`.
+#[test]
+fn database_whose_row_has_no_hint_bit_needs_its_directory() -> Result<()> {
+    let (mut testbed, _) = start_with_items("autovacuum = off")?;
+    let directory = testbed.server.get_data_directory().join("base/20000");
+    for script in [
+        "CREATE DATABASE other OID 20000; CHECKPOINT",
+        "ALTER DATABASE other CONNECTION LIMIT 5; CHECKPOINT",
+        "BEGIN; ALTER DATABASE other CONNECTION LIMIT 6; CHECKPOINT",
+    ] {
+        let mut session = testbed.connect()?;
+        (script.split(';')).try_for_each(|statement| session.run_statement(statement))?;
+        testbed.server.kill()?;
+        check_refusal(
+            &mut testbed.server,
+            &directory,
+            "database 20000 has no file",
+        )?;
+    }
+    let mut session = testbed.connect()?;
+    session.run_statement("ALTER DATABASE other CONNECTION LIMIT 7")?;
+    session.run_statement("DROP DATABASE other")?;
+    session.run_statement("CHECKPOINT")?;
+    testbed.server.kill()?;
+    testbed.server.start()
+}
+
+#[test]
+fn database_whose_creation_spans_the_last_checkpoint_needs_its_directory() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("autovacuum = off")?;
+    (testbed.server.connect_to("template1")?)
+        .run_statement("CREATE TABLE copied (id int) TABLESPACE pagestage")?;
+    let pause = testbed.arm_point("postgres.create.created", Action::Pause)?;
+    let creation = BackgroundScript::start(&testbed, "CREATE DATABASE other OID 20000")?;
+    pause.wait_for_hit(TIMEOUT)?;
+    session.run_statement("CHECKPOINT")?;
+    drop(pause);
+    creation.join()?;
+    testbed.server.kill()?;
+    let directory = testbed.server.get_data_directory().join("base/20000");
+    check_refusal(
+        &mut testbed.server,
+        &directory,
+        "database 20000 has no file",
+    )
+}
+
+#[test]
+fn start_continues_a_redo_that_has_emptied_a_reused_location() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    renew_base_copy(&mut session)?;
+    let location = testbed.server.get_directory().join("disk");
+    fs::create_dir(&location)?;
+    let path = location.display();
+    session.run_script(&format!(
+        "CREATE TABLESPACE first LOCATION '{path}'; DROP TABLESPACE first;
+         CREATE TABLESPACE second LOCATION '{path}'"
+    ))?;
+    testbed.server.kill()?;
+    let fault = testbed.arm_point("postgres.redo.tablespace_dropped", Action::Kill)?;
+    assert!(testbed.server.start().is_err());
+    assert_eq!(fault.count_hits(), 1);
+    check_refusal(&mut testbed.server, &location, "is missing or unreadable")?;
+    (testbed.connect()?).run_statement("CREATE TABLE local TABLESPACE second AS TABLE items")?;
+    assert_eq!(fs::read_dir(location)?.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn missing_link_fails_the_base_copy() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    fs::remove_file(link)?;
+    make_base_copy_due(&mut session)?;
+    wait_for_log_text(&testbed.server, "of a tablespace is missing; create it")?;
+    testbed.server.kill()?;
+    fs::remove_dir_all(location)?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn missing_link_of_the_store_fails_a_backup() -> Result<()> {
+    let (testbed, _) = start_with_items("")?;
+    let directory = testbed.server.get_data_directory();
+    fs::remove_file(directory.join(directory.join("smgr_tablespace").read_link()?))?;
+    let mut command = testbed.server.create_client_command("pg_basebackup");
+    command.args(["--checkpoint=fast", "--pgdata"]);
+    command.arg(testbed.server.get_directory().join("backup"));
+    assert_fails_with(run_command(&mut command), "of a tablespace is missing");
+    Ok(())
+}
