@@ -14,5 +14,10 @@ could wait for one.
 **Cost.** The first such call in a transaction takes as long as a commit, and waits through an outage or on a full store. With `synchronous_commit` at `local` or `off`
 it does not wait, and the ID can be reused.
 
-**By design.** The ID of an unacknowledged transaction in `xmin`, `pg_locks`, `pg_stat_activity` or a snapshot can still be reused, as in PostgreSQL. Those describe
-this server's running transactions; only the functions above give a client an ID for `pg_xact_status`.
+**Open.** The ID of a lost transaction that a client has read from `xmin`, `pg_locks`, `pg_stat_activity` or a snapshot can still be reused, as in PostgreSQL.
+The scenario `failover-reuses-transaction-id` shows it. Two fixes were designed against the server's source, and neither was built:
+
+- A successor skips a reserved range. The reservation must be in the store before its IDs are assigned. A full store accepts no WAL before a drop, and the drop needs an ID,
+  so a server that has used up its range could never free space. A standby also counts every skipped ID as running, and fails with "too many KnownAssignedXids"
+  beyond 65 per process.
+- Each of those sources waits like the functions. The monitoring views must answer during an outage, and `RETURNING xmin` would double the time of a short transaction.

@@ -15,5 +15,7 @@ Rejected: a copy in another directory, which does not help on a single file syst
 
 **Cost.** An unlogged relation occupies its size twice while the server runs. After a truncation by `VACUUM`, the reservation shrinks at the next start.
 
-**Limit.** ZFS reserves nothing, and a failed disk accepts no write. The shutdown then still waits, and a kill is a crash. No promise is broken: unlogged tables survive only a clean
-restart, and PostgreSQL's own shutdown checkpoint fails on such a write, with the same loss.
+**Open.** ZFS and file systems without `fallocate` reserve nothing, and a failed disk accepts no write. The shutdown then still waits, and a kill is a crash. PostgreSQL's own
+shutdown checkpoint fails on such a write, with the same loss. The scenario `unreserved-shutdown-empties-unlogged-tables` shows it on ext4 without extents.
+Two more fixes were considered, and not built. Writing zeros reserves nothing on a copy-on-write file system, and does not help a failed disk. Completing the shutdown without
+the relation would save the other tables, but lose this one even if the operator could have made room.

@@ -314,6 +314,12 @@ class Server:
                 for number in range(row_count):
                     copy.write_row((number, os.urandom(payload_bytes)))
 
+    def renew_base_copy(self):
+        """Needs CREATE EXTENSION pagestage."""
+        self.run_sql(*["SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()"] * 6, "CHECKPOINT")
+        query = "SELECT value < 16e6 FROM pagestage_statistics WHERE name = 'restore_wal_bytes'"
+        require(wait_until(lambda: self.run_sql(query)[0][0], 120), "the base copy was not replaced")
+
     def try_sql(self, *statements, database="postgres", timeout_s=60):
         """Returns the output of psql, 'ERROR: ...' or 'TIMEOUT'."""
         commands = [part for statement in statements for part in ("-c", statement)]
@@ -426,6 +432,16 @@ class Testbed:
     def create_server(self, store, **options):
         self.services.append(Server(self.root, store, **options))
         return self.services[-1]
+
+    def restore_server(self, previous, *flags):
+        """Returns a successor or a standby of previous, which has not started yet."""
+        server = self.create_server(previous.store, name="restored")
+        mapping = f"--tablespace-mapping={previous.tablespace}={server.tablespace}"
+        result = previous.store.run_cli(
+            "postgres", "restore", "--database", 0, "--pgdata", server.data, mapping, *flags
+        )
+        require(result.returncode == 0, result.stderr)
+        return server
 
     def remove_all(self):
         for service in reversed(self.services):
