@@ -8,8 +8,8 @@
 reused, and a crash leaves that of an uncommitted `CREATE TABLESPACE`.
 
 **Fix.** The startup process reads the file of `pg_tablespace`, and the checks skip a link without a live row. Before redo, that file can be torn, so it
-decides no removal. After redo, a primary removes such a link, unless it is the only link to relation files. A location that the WAL uses twice
-does not count as shared. A running standby applies the same check to each new tablespace. A list of the links that were seen with their directories was rejected: it would accept an unmounted disk at the upgrade.
+decides no removal. After redo, a primary removes such a link, unless it is the only link to relation files. The location of an
+[uncommitted creation](standby-shared-tablespace-directory.md) does not count as shared. A running standby applies the same check to each new tablespace. A list of the links that were seen with their directories was rejected: it would accept an unmounted disk at the upgrade.
 
 **Tests.** `link_of_a_dropped_tablespace_is_removed_after_a_crash_and_after_a_shutdown`, `link_of_an_uncommitted_tablespace_is_removed`,
 `standby_ignores_the_link_of_a_dropped_tablespace_until_its_promotion`, `restore_accepts_the_reused_location_of_an_uncommitted_tablespace`,

@@ -139,13 +139,14 @@ fn is_in_wal(tablespace: Oid, wal: &WalSummary) -> bool {
     (wal.tablespaces.iter()).any(|(other, _)| *other == tablespace)
 }
 
-/// Returns whether `wal` creates `tablespace`, and neither drops it nor reuses its location, which
-/// shows that the creation has not committed.
+/// Returns whether `wal` creates `tablespace` and does not drop it. A creation without a commit record
+/// can still commit, unless `wal` reuses its location.
 fn outlasts_redo(tablespace: Oid, wal: &WalSummary) -> bool {
     let records = &wal.tablespaces;
     (records.iter().rposition(|(other, _)| *other == tablespace)).is_some_and(|index| {
         let location = &records[index].1;
-        location.is_some() && (records[index + 1..].iter()).all(|(_, other)| other != location)
+        let is_reused = (records[index + 1..].iter()).any(|(_, other)| other == location);
+        location.is_some() && !(is_reused && wal.pending.is_uncommitted(tablespace))
     })
 }
 
@@ -171,9 +172,10 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
             locations.remove(tablespace);
             continue;
         };
-        // The original server found `location` unused, so an earlier creation there has not committed.
+        // The original server found `location` unused, so an earlier creation there has either failed,
+        // or was moved by its link, which this server has not followed.
         for (other, other_location) in &wal.tablespaces {
-            if other_location.as_ref() == Some(location) {
+            if other_location.as_ref() == Some(location) && wal.pending.is_uncommitted(*other) {
                 locations.remove(other);
             }
         }
@@ -201,7 +203,10 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
             && match is_in_wal(tablespace, wal) {
                 // Redo would rebuild the files in a mount point, where the disk later hides them.
                 true => outlasts_redo(tablespace, wal) && !pagestage_pgdata::is_incomplete(&link),
-                false => catalog::may_exist_before_redo(tablespace)?,
+                false => {
+                    !wal.pending.is_uncommitted(tablespace)
+                        && catalog::may_exist_before_redo(tablespace)?
+                }
             }
         {
             return Err(error.into());

@@ -84,6 +84,11 @@ impl PendingTransactions {
         }
     }
 
+    /// Returns whether the WAL has the creation of `tablespace`, but not its commit.
+    pub fn is_uncommitted(&self, tablespace: Oid) -> bool {
+        self.tablespaces.values().any(|other| *other == tablespace)
+    }
+
     /// Fails if the locks of the prepared transactions exceed this server's lock tables.
     pub fn check_lock_tables(&self) -> Result<()> {
         // SAFETY: the settings are fixed at server start.

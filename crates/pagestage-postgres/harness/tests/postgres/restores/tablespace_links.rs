@@ -18,6 +18,32 @@ fn create_dropped_tablespace(
     Ok(link)
 }
 
+/// Restarts the server between the WAL record of a CREATE TABLESPACE at `location` and its commit,
+/// and removes that directory.
+fn crash_in_tablespace_creation(testbed: &mut Testbed, location: &Path) -> Result<()> {
+    fs::create_dir(location)?;
+    let statement = format!("CREATE TABLESPACE disk LOCATION '{}'", location.display());
+    let (mut creator, mut session) = (testbed.connect()?, testbed.connect()?);
+    let pause = (testbed.server.enable_faults()?).arm_point(
+        "postgres.commit.started",
+        pagestage_fault::Rule::once(Action::Pause),
+    )?;
+    let creation = std::thread::spawn(move || creator.run_statement(&statement));
+    pause.wait_for_hit(TIMEOUT)?;
+    // This commit flushes the record of the creation.
+    session.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+    testbed.server.kill()?;
+    drop(pause);
+    assert!(
+        creation
+            .join()
+            .expect("the creation does not panic")
+            .is_err()
+    );
+    testbed.server.start()?;
+    Ok(fs::remove_dir_all(location)?)
+}
+
 pub fn restore_standby(testbed: &Testbed) -> Result<(Server, PathBuf)> {
     let standby = Server::new(testbed.directory.get_path().join("standby"))?;
     let location = standby.get_directory().join("disk");
@@ -189,14 +215,10 @@ fn redo_passes_a_dropped_tablespace_whose_link_has_outlived_its_directory() -> R
 
 #[test]
 fn restore_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("")?;
+    let (mut testbed, mut session) = start_with_items("autovacuum = off")?;
     renew_base_copy(&mut session)?;
     let location = testbed.server.get_directory().join("disk");
-    create_local_tablespace(&testbed, &mut session, &location)?;
-    // As after a crash before the commit, the WAL creates a tablespace that has no row.
-    session.run_script("DROP TABLE local; DELETE FROM pg_tablespace WHERE spcname = 'disk'")?;
-    testbed.server.kill_and_restart()?;
-    fs::remove_dir_all(&location)?;
+    crash_in_tablespace_creation(&mut testbed, &location)?;
     let mut session = testbed.connect()?;
     create_local_tablespace(&testbed, &mut session, &location)?;
     let (mut standby, _) = restore_standby(&testbed)?;
@@ -208,24 +230,67 @@ fn restore_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<
 #[test]
 fn running_standby_accepts_the_reused_location_of_an_uncommitted_tablespace() -> Result<()> {
     for has_restarted in [false, true] {
-        let (mut testbed, mut session) = start_with_items("")?;
+        let (mut testbed, _) = start_with_items("autovacuum = off")?;
         let (mut standby, _) = restore_standby(&testbed)?;
         standby.start()?;
         let location = testbed.server.get_directory().join("disk");
-        create_local_tablespace(&testbed, &mut session, &location)?;
-        // As after a crash before the commit, the WAL creates a tablespace that has no row.
-        session.run_script("DROP TABLE local; DELETE FROM pg_tablespace WHERE spcname = 'disk'")?;
-        testbed.server.kill_and_restart()?;
+        crash_in_tablespace_creation(&mut testbed, &location)?;
         let mut session = testbed.connect()?;
         if has_restarted {
             session.run_statement("CHECKPOINT")?;
             (standby.wait_for_replay(&mut session)?).run_statement("CHECKPOINT")?;
             standby.kill_and_restart()?;
         }
-        fs::remove_dir_all(&location)?;
         create_local_tablespace(&testbed, &mut session, &location)?;
         let row_count = standby.wait_for_replay(&mut session)?.count_rows("local")?;
         assert_eq!(row_count, ITEM_COUNT);
+
+        // The drop removes the directory to which the uncommitted tablespace's link points too.
+        session.run_script("DROP TABLE local; DROP TABLESPACE disk")?;
+        standby.wait_for_replay(&mut session)?;
+        testbed.server.stop()?;
+        standby.promote()?;
+        assert_eq!(standby.connect()?.count_rows("items")?, ITEM_COUNT);
     }
     Ok(())
+}
+
+#[test]
+fn standby_refuses_the_reused_location_of_a_moved_tablespace() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    standby.start()?;
+    let location = testbed.server.get_directory().join("disk");
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    standby.wait_for_replay(&mut session)?;
+    let move_tablespace = |link: &Path, location: &Path| {
+        fs::rename(location, location.with_file_name("moved"))?;
+        fs::remove_file(link)?;
+        symlink(location.with_file_name("moved"), link)
+    };
+    move_tablespace(&link, &location)?;
+    fs::create_dir(&location)?;
+    session.run_script(&format!(
+        "CREATE TABLESPACE second LOCATION '{}'; CREATE TABLE copy TABLESPACE second AS SELECT 1",
+        location.display()
+    ))?;
+    let message = format!("two tablespaces the directory {standby_location:?}");
+    wait_for_log_text(&standby, &message)?;
+    retry_until_ok(|| {
+        standby
+            .has_exited()
+            .then_some(())
+            .context("the standby runs")
+    })?;
+    assert_fails_with(standby.start(), &message);
+
+    let standby_link = (standby.get_data_directory())
+        .join(link.strip_prefix(testbed.server.get_data_directory())?);
+    move_tablespace(&standby_link, &standby_location)?;
+    standby.start()?;
+    let row_count = standby
+        .wait_for_replay(&mut session)?
+        .count_rows("local, copy")?;
+    assert_eq!(row_count, ITEM_COUNT);
+    testbed.server.stop()
 }
