@@ -15,6 +15,10 @@ Rejected: a copy in another directory, which does not help on a single file syst
 
 **Cost.** An unlogged relation occupies its size twice while the server runs. After a truncation by `VACUUM`, the reservation shrinks at the next start.
 
+**On a full XFS**, another independent test by a model found that a start lost the reservation. It removed the files and created new ones, but XFS frees a removed file in the
+background. The start now truncates each file and allocates its blocks again in the next system call (scenario `full-xfs-loses-reservation`). A program that takes the space
+between those calls leaves the relation without a reservation, with a warning, and the following applies.
+
 **Open.** ZFS and file systems without `fallocate` reserve nothing, and a failed disk accepts no write. The shutdown then still waits, and a kill is a crash. PostgreSQL's own
 shutdown checkpoint fails on such a write, with the same loss. The scenario `unreserved-shutdown-empties-unlogged-tables` shows it on ext4 without extents.
 Two more fixes were considered, and not built. Writing zeros reserves nothing on a copy-on-write file system, and does not help a failed disk. Completing the shutdown without

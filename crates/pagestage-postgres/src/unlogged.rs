@@ -224,10 +224,38 @@ pub fn restore_relations() -> Result<()> {
     let manager = node::get_manager()?;
     for number in list_relations()? {
         let descriptor = manager.lookup_relation(number)?;
-        remove_files(relation::open_handle(number));
-        (descriptor.iter().flat_map(list_forks))
-            .try_for_each(|(fork, block_count)| reserve_space(number, fork, None, block_count))
-            .or_warn("A shutdown waits until it can write the unlogged relation to that file.");
+        for fork in MAIN_FORKNUM..INIT_FORKNUM {
+            match (descriptor.as_ref()).and_then(|descriptor| descriptor.fork_sizes[fork as usize])
+            {
+                Some(block_count) => renew_reservation(number, Fork(fork as u8), block_count)
+                    .or_warn(
+                        "A shutdown waits until it can write the unlogged relation to that file.",
+                    ),
+                None => remove_fork_files(relation::open_handle(number), fork),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Turns the files of a fork into its reservation. It keeps them, because a full XFS creates no
+/// file, and frees the blocks of a removed one only later.
+fn renew_reservation(number: RelationNumber, fork: Fork, block_count: u32) -> Result<()> {
+    let reserved_count = count_reserved_blocks(block_count);
+    let mut file_count = 0;
+    for (path, blocks) in list_files(number, fork, 0..reserved_count) {
+        local_file::open_file(&path, libc::O_WRONLY | libc::O_CREAT)
+            .and_then(|file| {
+                file.set_len(0)
+                    .and_then(|()| allocate_blocks(&file, blocks))
+            })
+            .with_path("reserve space in", &path)?;
+        file_count += 1;
+    }
+    // These are the reservations of segments that VACUUM has truncated.
+    let later_files = list_files(number, fork, 0..u32::MAX).skip(file_count);
+    for (path, _) in later_files.take_while(|(path, _)| path.exists()) {
+        state_file::remove_file(&path)?;
     }
     Ok(())
 }
@@ -284,12 +312,14 @@ fn load_relation(
 
 /// Removes the files of all forks except the init fork.
 fn remove_files(handle: SMgrRelation) {
-    for fork in MAIN_FORKNUM..INIT_FORKNUM {
-        // SAFETY: the handle is valid. As in redo, `mdunlink` tolerates a missing file, and leaves
-        // no empty one.
-        unsafe {
-            ffi::mdclose(handle, fork);
-            ffi::mdunlink((*handle).smgr_rlocator, fork, true);
-        }
+    (MAIN_FORKNUM..INIT_FORKNUM).for_each(|fork| remove_fork_files(handle, fork));
+}
+
+fn remove_fork_files(handle: SMgrRelation, fork: pg_sys::ForkNumber::Type) {
+    // SAFETY: the handle is valid. As in redo, `mdunlink` tolerates a missing file, and leaves no
+    // empty one.
+    unsafe {
+        ffi::mdclose(handle, fork);
+        ffi::mdunlink((*handle).smgr_rlocator, fork, true);
     }
 }
