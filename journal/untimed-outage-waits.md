@@ -13,3 +13,7 @@ run for longer than that without a fault.
 **Tests.** `statement_timeout_ends_the_lease_wait_of_a_deferred_trigger_and_an_early_error` and `statement_timeout_ends_the_wait_for_a_transaction_id_in_a_deferred_trigger`.
 
 **Cost.** None. A page read in a deferred trigger is part of the commit and has no timer, as in PostgreSQL; a cancel request ends it.
+
+**Two smaller waits** came from the same test. A superuser's login to a missing database outlasted `authentication_timeout`, and now gets that timer in the same way
+(`authentication_timeout_ends_a_login_to_a_missing_database`). The exit of a session with a temporary range type waited for the store, because the type's cast counted as a
+permanent object. A cast now has the schema of its source type (`exit_with_a_temporary_range_type_does_not_wait_for_the_store`).

@@ -12,6 +12,7 @@ use crate::{ffi, interrupt};
 
 /// From the headers in `catalog/` that `pgrx` does not bind.
 const DEFAULT_CATALOG: Oid = Oid::from_u32(2604);
+const CAST_CATALOG: Oid = Oid::from_u32(2605);
 const RULE_CATALOG: Oid = Oid::from_u32(2618);
 const POLICY_CATALOG: Oid = Oid::from_u32(3256);
 
@@ -21,6 +22,9 @@ const RELATION_COLUMNS: [(Oid, AttrNumber); 3] = [
     (RULE_CATALOG, 3),
     (POLICY_CATALOG, 3),
 ];
+
+/// `pg_cast.castsource`.
+const CAST_SOURCE_COLUMN: AttrNumber = 2;
 
 thread_local! {
     static HAS_EXIT_DROPPED_PERMANENT_OBJECT: Cell<bool> = const { Cell::new(false) };
@@ -57,12 +61,18 @@ pub fn record_drop(class: Oid, object: Oid) {
     }
 }
 
-/// Returns the schema of `object` or of its relation, or an invalid OID.
+/// Returns the schema of `object`, of its relation or of its source type, or an invalid OID.
 unsafe fn find_schema(class: Oid, object: Oid) -> Oid {
     // SAFETY: each column is an OID, and the caller is in a transaction.
     unsafe {
         if class == DEFAULT_CATALOG {
             pg_sys::get_rel_namespace(ffi::GetAttrDefaultColumnAddress(object).objectId)
+        } else if class == CAST_CATALOG {
+            // A range type has an internal cast to its multirange type.
+            find_schema(
+                pg_sys::TypeRelationId,
+                read_column(class, object, CAST_SOURCE_COLUMN),
+            )
         } else if let Some(&(_, column)) = RELATION_COLUMNS.iter().find(|entry| entry.0 == class) {
             pg_sys::get_rel_namespace(read_column(class, object, column))
         } else if pg_sys::is_objectclass_supported(class)

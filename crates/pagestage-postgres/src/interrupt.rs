@@ -27,6 +27,9 @@ const STATEMENT_TIMEOUT: c_int = 3;
 const TRANSACTION_TIMEOUT: c_int = 8;
 
 unsafe extern "C" {
+    /// From `postmaster/postmaster.h`, in seconds.
+    static AuthenticationTimeout: c_int;
+
     // From `utils/timeout.h`. They raise no error.
     fn get_timeout_active(id: c_int) -> bool;
     fn enable_timeout_after(id: c_int, delay_ms: c_int);
@@ -130,20 +133,24 @@ pub fn run_with_timeout<T, E: Into<Error>>(
 }
 
 /// Applies `statement_timeout` to `operation` where a backend does not: in deferred triggers, and to
-/// an error that precedes the start of its statement. It must not raise a server error.
+/// an error that precedes the start of its statement. A login gets `authentication_timeout`.
+/// It must not raise a server error.
 pub fn run_with_statement_timeout<T>(operation: impl FnOnce() -> T) -> T {
     // SAFETY: uses process-local variables. A backend has registered the timeout by its login.
     unsafe {
-        if pg_sys::StatementTimeout <= 0
+        let timeout_ms = match pg_sys::Mode {
+            pg_sys::ProcessingMode::NormalProcessing => pg_sys::StatementTimeout,
+            _ => AuthenticationTimeout * 1000,
+        };
+        if timeout_ms <= 0
             || pg_sys::MyBackendType != pg_sys::BackendType::B_BACKEND
-            || pg_sys::Mode != pg_sys::ProcessingMode::NormalProcessing
             || get_timeout_active(STATEMENT_TIMEOUT)
             // The timeout may have just expired, and must keep its indicator.
             || (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
         {
             return operation();
         }
-        enable_timeout_after(STATEMENT_TIMEOUT, pg_sys::StatementTimeout);
+        enable_timeout_after(STATEMENT_TIMEOUT, timeout_ms);
         let result = operation();
         disable_timeout(STATEMENT_TIMEOUT, true);
         result

@@ -277,3 +277,27 @@ fn suspended_portal_waits_for_the_read_lease() -> Result<()> {
     assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
     Ok(())
 }
+
+#[test]
+fn authentication_timeout_ends_a_login_to_a_missing_database() -> Result<()> {
+    let testbed = Testbed::start("authentication_timeout = 5s")?;
+    let _pause = expire_read_lease(&testbed)?;
+    let mut command = testbed.server.create_client_command("psql");
+    command.args(["--command=", "--dbname=dbname=absent connect_timeout=60"]);
+    assert_fails_with(run_command(&mut command), "canceling");
+    Ok(())
+}
+
+#[test]
+fn exit_with_a_temporary_range_type_does_not_wait_for_the_store() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off\nshared_buffers = 64MB")?;
+    let (mut session, mut owner) = (testbed.connect()?, testbed.connect()?);
+    owner.run_statement("CREATE TYPE pg_temp.span AS RANGE (subtype = int)")?;
+    let pid: i32 = owner.query_value("SELECT pg_backend_pid()")?;
+    testbed.begin_outage()?;
+    drop(owner);
+    let activity = format!("SELECT FROM pg_stat_activity WHERE pid = {pid}");
+    wait_until(&mut session, &format!("NOT EXISTS ({activity})"))?;
+    assert_eq!(session.count_rows("pg_type WHERE typname = 'span'")?, 0);
+    Ok(())
+}
