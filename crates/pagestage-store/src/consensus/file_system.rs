@@ -15,6 +15,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::recovery_guard::{
     APPEND_EXTENSION, REWRITE_EXTENSION, RecoveryGuard, list_paths, parse_sequence,
+    record_synced_length,
 };
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
@@ -89,6 +90,8 @@ pub(super) struct LogFile {
     file: DurableFile,
     path: PathBuf,
     is_writable: bool,
+    /// The end of this process's last write, or zero.
+    written_length: AtomicU64,
     system: LogFileSystem,
 }
 
@@ -142,6 +145,7 @@ impl LogFileSystem {
             file,
             path: path.to_owned(),
             is_writable,
+            written_length: AtomicU64::new(0),
             system: self.clone(),
         })
     }
@@ -211,6 +215,7 @@ impl Handle for LogFile {
                 "a closed log file ends with a corrupt batch",
             ));
         }
+        self.written_length.fetch_min(offset as u64, Relaxed);
         self.file.set_len(offset as u64)
     }
 
@@ -222,10 +227,16 @@ impl Handle for LogFile {
     /// recorded instead: [`LogFileSystem::check_syncs`] then refuses every acknowledgement, write
     /// and unlink. The kernel may have dropped the pages, so a later fsync proves nothing (R7).
     fn sync(&self) -> io::Result<()> {
-        if self.system.check_syncs().is_ok()
-            && let Err(error) = check_io("store.log.fsync").and_then(|()| self.file.sync_data())
-        {
+        if self.system.check_syncs().is_err() {
+            return Ok(());
+        }
+        let length = self.written_length.load(Relaxed);
+        if let Err(error) = check_io("store.log.fsync").and_then(|()| self.file.sync_data()) {
             self.system.record_sync_failure(&error);
+        } else if length > 0
+            && let Err(error) = record_synced_length(&self.path, length)
+        {
+            tracing::warn!(%error, "cannot record the synced length of the Raft log");
         }
         Ok(())
     }
@@ -268,6 +279,7 @@ impl Write for LogCursor {
                 write_in_small_folios(&self.handle.file, data, self.offset)
             })?;
         self.offset += data.len() as u64;
+        self.handle.written_length.store(self.offset, Relaxed);
         (self.handle.system.written_bytes).fetch_add(data.len() as u64, Relaxed);
         Ok(data.len())
     }

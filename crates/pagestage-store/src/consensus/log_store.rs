@@ -21,7 +21,7 @@ use super::file_system::{
     LogFileSystem, check_file_headers, delete_files_before_gaps, sync_and_evict_files,
 };
 use super::message::LogSummary;
-use super::recovery_guard::RecoveryGuard;
+use super::recovery_guard::{RecoveryGuard, encode_batch_marker};
 use super::storage::{DurableState, LogPosition};
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::lifecycle::Lifecycle;
@@ -31,6 +31,7 @@ use crate::{NodeError, StoreConfig};
 const STATE_KEY: &[u8] = b"state";
 const REMOVAL_POSITION_KEY: &[u8] = b"removal";
 const WITNESS_KEY: &[u8] = b"witness";
+const BATCH_MARKER_KEY: &[u8] = b"marker";
 
 /// A batch closes at this size, so that a backlog is acknowledged in steps.
 const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -127,7 +128,7 @@ fn open_engine(
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let guard = RecoveryGuard::new(&path);
+    let guard = RecoveryGuard::new(&path, encode_batch_marker(config));
     *file_system.recovery_guard.lock() = Some(guard.map_err(NodeError::for_file("list", &path))?);
     pagestage_fault::hit("store.recovery.open");
     let result = call_engine(lifecycle, || {
@@ -174,6 +175,7 @@ impl LogStore {
             metrics: metrics.clone(),
             writes: write_receiver,
             batch: LogBatch::default(),
+            batch_marker: encode_batch_marker(config),
             has_foreground_entry: false,
             has_database_command: false,
         };
@@ -299,6 +301,7 @@ struct LogWriter {
     metrics: Metrics,
     writes: Receiver<LogWrite>,
     batch: LogBatch,
+    batch_marker: Vec<u8>,
     has_foreground_entry: bool,
     /// The mutation skips syncs only from then on. A cluster without any log would not start.
     has_database_command: bool,
@@ -320,6 +323,8 @@ impl LogWriter {
         {
             callbacks.push(self.add_write(write)?);
         }
+        let marker = self.batch_marker.clone();
+        (self.batch).put(METADATA_REGION, BATCH_MARKER_KEY.to_vec(), marker)?;
 
         let start = Instant::now();
         self.latency.lock().write_start = Some(start);

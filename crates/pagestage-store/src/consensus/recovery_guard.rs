@@ -4,11 +4,15 @@
 //! after a failed read. It also skips a file whose `stat` fails, and then ignores all earlier files.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use pagestage_fault::{Mutation, is_mutated};
+use pagestage_proto::encode;
+
+use crate::StoreConfig;
 
 /// The extension of the append queue's files. Each of their batches is synced before the next is written.
 pub(super) const APPEND_EXTENSION: &str = "raftlog";
@@ -16,6 +20,47 @@ pub(super) const REWRITE_EXTENSION: &str = "rewrite";
 
 const SEQUENCE_DIGIT_COUNT: usize = 16;
 const BATCH_HEADER_BYTES: usize = 16;
+
+/// The rewrite queue syncs only some of its batches, so this file in the log's directory tells a torn
+/// tail from damage. It has the sequence and length of the last synced file, and their CRC-32.
+const REWRITE_END_FILE_NAME: &str = "rewrite-end";
+
+/// The bytes that end the footer of each appended batch. A recycled file has old pages after its last
+/// batch, and without them a user's row could imitate a batch.
+pub(super) fn encode_batch_marker(config: &StoreConfig) -> Vec<u8> {
+    encode(&(config.cluster_id, config.node_id))
+}
+
+/// Records that the first `length` bytes of the file at `path` are synced, if it is of the rewrite queue.
+/// The record itself needs no sync: an older one only detects less.
+pub(super) fn record_synced_length(path: &Path, length: u64) -> io::Result<()> {
+    let Some(sequence) = parse_sequence(path, REWRITE_EXTENSION) else {
+        return Ok(());
+    };
+    let position = [sequence, length].map(u64::to_le_bytes).concat();
+    let checksum = crc32fast::hash(&position).to_le_bytes();
+    let mut options = File::options();
+    let file = (options.write(true).create(true).mode(0o600))
+        .open(path.with_file_name(REWRITE_END_FILE_NAME))?;
+    file.write_all_at(&[&position[..], &checksum].concat(), 0)
+}
+
+/// Returns a length up to which the rewrite file at `path`, with `sequence`, was synced.
+fn read_synced_length(path: &Path, sequence: u64) -> io::Result<u64> {
+    let record = match fs::read(path.with_file_name(REWRITE_END_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(0),
+        result => result?,
+    };
+    Ok(match record.as_chunks() {
+        ([recorded_sequence, length], checksum)
+            if u64::from_le_bytes(*recorded_sequence) == sequence
+                && checksum == crc32fast::hash(&record[..16]).to_le_bytes() =>
+        {
+            u64::from_le_bytes(*length)
+        }
+        _ => 0,
+    })
+}
 
 /// Returns the sequence number in the name of a log file with `extension`.
 pub(super) fn parse_sequence(path: &Path, extension: &str) -> Option<u64> {
@@ -32,10 +77,11 @@ pub(super) fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
 pub(super) struct RecoveryGuard {
     unopened_paths: BTreeSet<PathBuf>,
     read_failure: Option<String>,
+    batch_marker: Vec<u8>,
 }
 
 impl RecoveryGuard {
-    pub(super) fn new(directory: &Path) -> io::Result<Self> {
+    pub(super) fn new(directory: &Path, batch_marker: Vec<u8>) -> io::Result<Self> {
         let mut unopened_paths = BTreeSet::from_iter(list_paths(directory)?);
         unopened_paths.retain(|path| {
             (parse_sequence(path, APPEND_EXTENSION).or(parse_sequence(path, REWRITE_EXTENSION)))
@@ -44,6 +90,7 @@ impl RecoveryGuard {
         Ok(Self {
             unopened_paths,
             read_failure: None,
+            batch_marker,
         })
     }
 
@@ -69,18 +116,25 @@ impl RecoveryGuard {
     /// Fails if the batch at `offset` cannot be a torn tail. A shortened log would look intact to an
     /// override of the quarantine, so it is corrupt even if peers could replace the later batches.
     pub(super) fn check_truncation(&self, path: &Path, offset: usize) -> io::Result<()> {
-        let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) else {
-            return Ok(());
+        let evidence = if let Some(sequence) = parse_sequence(path, REWRITE_EXTENSION) {
+            let length = read_synced_length(path, sequence)?;
+            (length > offset as u64).then(|| format!("was synced up to offset {length}"))
+        } else if let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) {
+            let contents = fs::read(path)?;
+            let is_intact = |start: &usize| {
+                is_intact_batch(&contents[*start..], sequence, &self.batch_marker) == Some(true)
+            };
+            ((offset + 1..contents.len()).find(is_intact))
+                .map(|start| format!("has an intact batch at offset {start}"))
+        } else {
+            None
         };
-        let contents = fs::read(path)?;
-        let is_intact =
-            |start: &usize| is_intact_batch(&contents[*start..], sequence) == Some(true);
-        match (offset + 1..contents.len()).find(is_intact) {
+        match evidence.filter(|_| !is_mutated(Mutation::TruncateAfterReadError)) {
             None => Ok(()),
-            Some(intact_offset) => Err(io::Error::new(
+            Some(evidence) => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!(
-                    "{} is corrupt at offset {offset}, and has an intact batch at offset {intact_offset}",
+                    "{} is corrupt at offset {offset}, and {evidence}",
                     path.display()
                 ),
             )),
@@ -94,7 +148,7 @@ impl RecoveryGuard {
 /// ```text
 /// length u56 BE | compression u8 | footer offset u64 BE | entries | footer | CRC-32 of the footer u32 LE
 /// ```
-fn is_intact_batch(bytes: &[u8], sequence: u64) -> Option<bool> {
+fn is_intact_batch(bytes: &[u8], sequence: u64, marker: &[u8]) -> Option<bool> {
     let ([length, footer_offset, ..], _) = bytes.as_chunks() else {
         return None;
     };
@@ -103,7 +157,7 @@ fn is_intact_batch(bytes: &[u8], sequence: u64) -> Option<bool> {
     let (footer, checksum) = bytes.get(footer_offset..length)?.split_last_chunk()?;
     Some(
         footer_offset >= BATCH_HEADER_BYTES
-            && !footer.is_empty()
+            && footer.ends_with(marker)
             && crc32fast::hash(footer) == u32::from_le_bytes(*checksum) ^ sequence as u32,
     )
 }

@@ -91,3 +91,55 @@ fn an_override_refuses_a_log_with_a_damaged_batch_before_its_last() {
     cluster.start_node(2);
     writer.verify_replicas(0..3);
 }
+
+#[test]
+fn an_override_refuses_a_log_with_a_damaged_batch_in_its_rewrite_queue() {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let directory = cluster.get_config_mut(1).data_directory.join("log");
+    let path = directory.join("0000000000000001.rewrite");
+    let find_key = |contents: &[u8]| contents.windows(5).position(|bytes| bytes == b"state");
+    // The engine purges the first file only after it has synced the rewrite of the idle metadata.
+    wait_until(|| {
+        writer.append_pages(20);
+        (find_key(&fs::read(&path).unwrap()).is_some()
+            && !directory.join("0000000000000001.raftlog").exists())
+        .then_some(())
+        .ok_or("the log was not rewritten")
+    });
+    (0..3).for_each(|node| cluster.stop_node(node));
+    let mut contents = fs::read(&path).unwrap();
+    let offset = find_key(&contents).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+
+    cluster.start_node(1);
+    assert_override_refused(&cluster, "has no log");
+    cluster.start_node(0);
+    cluster.start_node(2);
+    writer.verify_replicas(0..3);
+}
+
+#[test]
+fn old_page_bytes_that_imitate_a_batch_are_no_damage() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(5);
+    let footer = b"row data";
+    let checksum = (crc32fast::hash(footer) ^ 1).to_le_bytes();
+    let header = [28 << 8, 16].map(u64::to_be_bytes).concat();
+    for node in 0..3 {
+        cluster.stop_node(node);
+        // A recycled file has old pages after its last batch.
+        let path =
+            (cluster.get_config_mut(node).data_directory).join("log/0000000000000001.raftlog");
+        let contents = fs::read(&path).unwrap();
+        fs::write(
+            path,
+            [&contents[..], &[0xff; 64], &header, footer, &checksum].concat(),
+        )
+        .unwrap();
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    writer.verify_replicas(0..3);
+}
