@@ -161,23 +161,24 @@ impl<'a> Planner<'a> {
 
     /// Returns the change that gives `group` its shape on nodes that can keep their replicas.
     pub(crate) fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
-        if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE) {
+        if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE, Health::Lost) {
             // Four voters tolerate no more failures than three, so the group grows in one change.
             let replicas = self.select_replicas(group, METADATA_SHAPE);
-            if replicas.len() == METADATA_SHAPE.replica_count {
+            // A draining voter does not wait for a lost member to take its place.
+            let blocks_drain = replicas.iter().any(|node| !self.health.contains_key(node))
+                && !self.has_members_for(METADATA_SHAPE, Health::Degraded);
+            if replicas.len() == METADATA_SHAPE.replica_count && !blocks_drain {
                 return self.build_change(group, &replicas);
             }
         }
         self.build_change(group, &self.select_replicas(group, STANDARD_SHAPE))
     }
 
-    fn has_members_for(&self, shape: Shape) -> bool {
+    fn has_members_for(&self, shape: Shape, worst_health: Health) -> bool {
+        let members =
+            (self.health.keys().copied()).filter(|node| self.get_health(*node) <= worst_health);
         let mut replicas = Vec::new();
-        shape.fill_replicas(
-            &mut replicas,
-            &Vec::from_iter(self.health.keys().copied()),
-            &self.zones,
-        );
+        shape.fill_replicas(&mut replicas, &Vec::from_iter(members), &self.zones);
         replicas.len() == shape.replica_count
     }
 
@@ -463,6 +464,30 @@ mod tests {
             state.get_replicas(GroupId::Metadata),
             [1, 2, 3].map(StoreNodeId)
         );
+    }
+
+    #[test]
+    fn a_metadata_voter_is_drained_although_its_only_replacement_is_lost() {
+        let mut state = build_state(6, 0);
+        run_moves(&mut state, |_| Health::Reachable);
+        assert!(
+            !state
+                .get_replicas(GroupId::Metadata)
+                .contains(&StoreNodeId(5))
+        );
+        state
+            .apply_command(MetadataCommand::DrainNode(StoreNodeId(1)))
+            .unwrap();
+        run_moves(&mut state, |node| match node.0 {
+            5 => Health::Lost,
+            _ => Health::Reachable,
+        });
+        assert_eq!(
+            state.get_replicas(GroupId::Metadata),
+            [0, 2, 3].map(StoreNodeId)
+        );
+        run_moves(&mut state, |_| Health::Reachable);
+        assert_eq!(state.get_replicas(GroupId::Metadata).len(), 5);
     }
 
     #[test]
