@@ -12,6 +12,7 @@ is a superuser or has `pg_monitor`. One that would occupy a reserved connection 
 Classifying the raw statement was rejected: names of types, operators and functions can also refer to a successor's objects.
 
 **Tests.** `results_and_errors_that_depend_on_catalogs_wait_for_the_read_lease` and `logins_wait_for_the_read_lease_except_those_of_operators`.
+The scenario `replaced-primary-reports-missing-table` has a real partition, and `cached_query_waits_through_an_outage_that_outlasts_the_read_lease` a real outage.
 Tests of the first seconds of an outage use `Testbed::begin_outage`, which suspends the check, so they do not depend on the machine's speed.
 
 **Cost.** From 9 s into an outage, these wait too: ordinary logins, errors (also a mistyped monitoring query), joins of monitoring views with catalogs, statistics

@@ -143,17 +143,37 @@ pub unsafe extern "C-unwind" fn confirm_login(name: *const c_char, is_accepted: 
         if has_read_lease() || (is_accepted && exemptions::is_operator(name)) {
             return;
         }
-        // The server checks this only after authentication, so logins that wait could otherwise
-        // keep an operator from connecting.
-        let reserved_count = pg_sys::SuperuserReservedConnections + pg_sys::ReservedConnections;
-        if reserved_count > 0 && !pg_sys::HaveNFreeProcs(reserved_count, &mut 0) {
-            ereport!(
-                ERROR,
-                PgSqlErrorCode::ERRCODE_TOO_MANY_CONNECTIONS,
-                "pagestage: the store is unavailable, and the remaining connection slots are reserved"
-            );
-        }
+        refuse_wait_in_reserved_slot();
         wait_for_read_lease();
+    }
+}
+
+/// Ends a login that is about to wait if only reserved slots are free. It would keep its slot after
+/// its client's timeout, so retries could keep an operator from connecting.
+fn refuse_wait_in_reserved_slot() {
+    // SAFETY: reads settings, and counts the free slots under the server's lock.
+    let is_reserved = unsafe {
+        let reserved_count = pg_sys::SuperuserReservedConnections + pg_sys::ReservedConnections;
+        reserved_count > 0 && !pg_sys::HaveNFreeProcs(reserved_count, &mut 0)
+    };
+    if is_reserved {
+        // A login trigger could catch an `ERROR`.
+        ereport!(
+            FATAL,
+            PgSqlErrorCode::ERRCODE_TOO_MANY_CONNECTIONS,
+            "pagestage: the store is unavailable, and the remaining connection slots are reserved",
+            "A superuser can connect, and can skip login triggers with event_triggers=off."
+        );
+    }
+}
+
+/// Only login event triggers run between a session's initialization and its first report of a state.
+fn is_in_login_trigger() -> bool {
+    // SAFETY: a backend has filled its status entry before it enters the normal mode.
+    unsafe {
+        pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND
+            && pg_sys::Mode == pg_sys::ProcessingMode::NormalProcessing
+            && (*pg_sys::MyBEEntry).st_state == pg_sys::BackendState::STATE_UNDEFINED
     }
 }
 
@@ -192,6 +212,9 @@ pub unsafe extern "C-unwind" fn has_read_lease() -> bool {
 pub unsafe extern "C-unwind" fn wait_for_read_lease() {
     // SAFETY: it raises no error.
     if !unsafe { has_read_lease() } {
+        if is_in_login_trigger() {
+            refuse_wait_in_reserved_slot();
+        }
         let manager = node::get_manager().or_raise();
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
         interrupt::run_with_statement_timeout(|| manager.wait_for_read_lease()).or_raise();

@@ -668,3 +668,62 @@ fn exit_that_drops_a_permanent_column_waits_for_the_store() -> Result<()> {
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }
+
+/// Unlike `Testbed::begin_outage`, this leaves the check of the read lease enabled.
+fn begin_outage_and_expire_lease(testbed: &Testbed) -> Result<()> {
+    testbed.cluster.kill_all_nodes()?;
+    thread::sleep(pagestage_proto::READ_LEASE_DURATION);
+    Ok(())
+}
+
+#[test]
+fn cached_query_waits_through_an_outage_that_outlasts_the_read_lease() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    let pid: i32 = session.query_value("SELECT pg_backend_pid()")?;
+    begin_outage_and_expire_lease(&testbed)?;
+
+    let query = thread::spawn(move || session.count_rows("items"));
+    let mut operator = testbed.connect()?;
+    wait_for_event(&mut operator, &format!("pid = {pid}"), "DataFileRead")?;
+    assert!(!query.is_finished());
+
+    testbed.cluster.up()?;
+    retry_until_ok(|| query.is_finished().then_some(()).context("timeout"))?;
+    assert_eq!(query.join().unwrap()?, ITEM_COUNT);
+    operator.run_statement(&format_insert("items", 0, 0))?;
+    assert_eq!(operator.count_rows("items")?, ITEM_COUNT + 1);
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn login_triggers_that_wait_for_the_read_lease_leave_the_reserved_slots_free() -> Result<()> {
+    let testbed = Testbed::start("max_connections = 6\nsuperuser_reserved_connections = 3")?;
+    let mut session = testbed.connect()?;
+    session.run_statement(
+        "CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql
+         AS 'BEGIN PERFORM FROM pg_roles; EXCEPTION WHEN OTHERS THEN NULL; END'",
+    )?;
+    session.run_statement("CREATE EVENT TRIGGER guard ON login EXECUTE FUNCTION check_login()")?;
+    let run_psql = |options: &str| {
+        let mut command = testbed.server.create_client_command("psql");
+        let connection = format!("dbname=postgres {options}");
+        run_command(command.args(["--command=TABLE pg_locks", "--dbname", &connection]))
+    };
+    begin_outage_and_expire_lease(&testbed)?;
+
+    // Each login keeps its slot after its client's timeout.
+    retry_until_ok(|| {
+        let error = run_psql("connect_timeout=2").unwrap_err();
+        ensure!(!format!("{error:#}").contains("timeout expired"), error);
+        Ok(())
+    })?;
+    retry_until_ok(|| run_psql("options=--event_triggers=off"))?;
+    assert_fails_with(run_psql("connect_timeout=60"), "event_triggers=off");
+
+    testbed.cluster.up()?;
+    retry_until_ok(|| run_psql(""))?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
