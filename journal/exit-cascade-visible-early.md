@@ -11,6 +11,6 @@ temporary table had the same fault.
 **Fix.** Such a commit waits like any other, unless each object that it drops is in a temporary schema or belongs to a relation in one.
 
 **Tests.** `exit_that_drops_a_permanent_column_waits_for_the_store`, `exit_waits_for_the_store_only_if_it_drops_a_permanent_object` and
-`autovacuum_waits_for_the_store_if_an_orphan_has_a_permanent_dependent`.
+`autovacuum_waits_for_the_store_if_an_orphan_has_a_permanent_dependent`, and the scenario `exit-drops-trigger-before-store`.
 
 **Cost.** Such an exit or autovacuum worker waits through an outage.

@@ -9,7 +9,7 @@ Found by an independent test by a model. A client recorded `pg_current_xact_id()
 past that ID. Reserving ranges of IDs, as for OIDs, was rejected: every start after a crash and every promotion would have to skip a range, and a local commit in an outage
 could wait for one.
 
-**Test.** `transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore`.
+**Tests.** `transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore`, and the scenario `lost-transaction-reported-committed`.
 
 **Cost.** The first such call in a transaction takes as long as a commit, and waits through an outage or on a full store. With `synchronous_commit` at `local` or `off`
 it does not wait, and the ID can be reused.
