@@ -18,4 +18,5 @@ Stopping a follower's appends before it is full was rejected: it gives up a work
 the follower has caught up. If both other disks are lost before that, the follower's older state lacks those relations, as it lacks their extents.
 
 **Remaining.** Only drops and aborts free space this way. A disk that is filled by live data and the Raft log needs more space, as the manual states
-for a full node. The scenario first had such a disk, of 140 MiB, which is below `min_free_space` even after the drop; it now has 200 MiB.
+for a full node. The scenario first had such a disk, of 140 MiB, which is below `min_free_space` even after the drop; it now has 200 MiB. An independent review found that this also hid [a bug](stale-free-space.md).
+The original scenario is therefore kept, as the known issue `small-follower-stays-full`.

@@ -9,7 +9,7 @@ under-replicated and tried to copy each, which made it longer and its manifests 
 
 **Fix.** An audit reads the manifest after the members' inventories, and skips a build whose database the node no longer leads.
 
-**Test.** `extents_that_are_superseded_during_a_round_are_not_under_replicated`. The tester's load also ran once on each version, with one seed, on a busy machine.
+**Test.** `extents_that_are_superseded_during_a_round_are_not_under_replicated`. The independent test's load also ran once on each version, with one seed, on a busy machine.
 The earlier one logged 34,651 copies without a source, and was unhealthy for over 90 s after its eighth fault. The fixed one logged 178, and recovered from all 12.
 
 **Cost.** None.
