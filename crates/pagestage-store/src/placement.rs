@@ -164,9 +164,9 @@ impl<'a> Planner<'a> {
         if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE, Health::Lost) {
             // Four voters tolerate no more failures than three, so the group grows in one change.
             let replicas = self.select_replicas(group, METADATA_SHAPE);
-            // A draining voter does not wait for a lost member to take its place.
+            // A draining voter does not wait for a lost or degraded member to take its place.
             let blocks_drain = replicas.iter().any(|node| !self.health.contains_key(node))
-                && !self.has_members_for(METADATA_SHAPE, Health::Degraded);
+                && !self.has_members_for(METADATA_SHAPE, Health::Unreachable);
             if replicas.len() == METADATA_SHAPE.replica_count && !blocks_drain {
                 return self.build_change(group, &replicas);
             }

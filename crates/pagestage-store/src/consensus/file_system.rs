@@ -14,7 +14,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::recovery_guard::{
-    APPEND_EXTENSION, REWRITE_EXTENSION, RecoveryGuard, list_paths, parse_sequence,
+    APPEND_EXTENSION, FILE_MAGIC, REWRITE_EXTENSION, RecoveryGuard, list_paths, parse_sequence,
     record_synced_length,
 };
 use crate::NodeError;
@@ -39,16 +39,14 @@ pub(super) fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
 /// Fails if a log file's header declares a batch alignment, which the engine never writes. The field
 /// has no checksum, and recovery would allocate that many bytes and abort at every start.
 pub(super) fn check_file_headers(directory: &Path) -> Result<(), NodeError> {
-    /// The engine's magic string and its format version 2.
-    const PREFIX: &[u8] =
-        b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02";
+    let prefix = [FILE_MAGIC, &2_u64.to_be_bytes()].concat();
     for entry in fs::read_dir(directory).map_err(NodeError::for_file("list", directory))? {
-        let (path, mut header) = (entry?.path(), [0; PREFIX.len() + size_of::<u64>()]);
+        let (path, mut header) = (entry?.path(), [0; FILE_MAGIC.len() + 2 * size_of::<u64>()]);
         File::open(&path)
             .and_then(|file| file.read_at(&mut header, 0))
             .map_err(NodeError::for_file("read", &path))?;
         if header
-            .strip_prefix(PREFIX)
+            .strip_prefix(&prefix[..])
             .is_some_and(|alignment| alignment != 0_u64.to_be_bytes())
         {
             return Err(NodeError::CorruptFile(path));

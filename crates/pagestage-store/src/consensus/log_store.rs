@@ -21,9 +21,10 @@ use super::file_system::{
     LogFileSystem, check_file_headers, delete_files_before_gaps, sync_and_evict_files,
 };
 use super::message::LogSummary;
-use super::recovery_guard::{RecoveryGuard, encode_batch_marker};
+use super::recovery_guard::{BatchMarker, RecoveryGuard, load_batch_marker};
 use super::storage::{DurableState, LogPosition};
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
+use crate::disk::is_disk_full;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::{NodeError, StoreConfig};
@@ -112,7 +113,7 @@ fn open_engine(
     config: &StoreConfig,
     file_system: &LogFileSystem,
     lifecycle: &Lifecycle,
-) -> Result<Engine, NodeError> {
+) -> Result<(Engine, BatchMarker), NodeError> {
     let path = file_system.directory.get_log_path();
     create_directory(&path)?;
     sync_and_evict_files(&path).map_err(NodeError::for_file("sync", &path))?;
@@ -128,7 +129,10 @@ fn open_engine(
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let guard = RecoveryGuard::new(&path, encode_batch_marker(config));
+    let batch_marker = (file_system.directory.log_volume)
+        .retry_while_full(is_disk_full, || load_batch_marker(&path))
+        .map_err(NodeError::for_file("load the batch marker in", &path))?;
+    let guard = RecoveryGuard::new(&path, batch_marker);
     *file_system.recovery_guard.lock() = Some(guard.map_err(NodeError::for_file("list", &path))?);
     pagestage_fault::hit("store.recovery.open");
     let result = call_engine(lifecycle, || {
@@ -148,7 +152,7 @@ fn open_engine(
     let lock_path = path.join("LOCK");
     fs::set_permissions(&lock_path, Permissions::from_mode(0o600))
         .map_err(NodeError::for_file("chmod", &lock_path))?;
-    Ok(engine)
+    Ok((engine, batch_marker))
 }
 
 impl LogStore {
@@ -160,11 +164,9 @@ impl LogStore {
     ) -> Result<Self, NodeError> {
         let file_system = LogFileSystem::new(directory.clone(), lifecycle.clone());
         let open = || open_engine(config, &file_system, lifecycle);
-        let engine = Arc::new(open_or_replace(
-            &directory.get_log_path(),
-            config.has_peers(),
-            open,
-        )?);
+        let (engine, batch_marker) =
+            open_or_replace(&directory.get_log_path(), config.has_peers(), open)?;
+        let engine = Arc::new(engine);
 
         let (writes, write_receiver) = crossbeam_channel::unbounded();
         let writer = LogWriter {
@@ -175,7 +177,7 @@ impl LogStore {
             metrics: metrics.clone(),
             writes: write_receiver,
             batch: LogBatch::default(),
-            batch_marker: encode_batch_marker(config),
+            batch_marker,
             has_foreground_entry: false,
             has_database_command: false,
         };
@@ -301,7 +303,7 @@ struct LogWriter {
     metrics: Metrics,
     writes: Receiver<LogWrite>,
     batch: LogBatch,
-    batch_marker: Vec<u8>,
+    batch_marker: BatchMarker,
     has_foreground_entry: bool,
     /// The mutation skips syncs only from then on. A cluster without any log would not start.
     has_database_command: bool,
@@ -323,7 +325,7 @@ impl LogWriter {
         {
             callbacks.push(self.add_write(write)?);
         }
-        let marker = self.batch_marker.clone();
+        let marker = self.batch_marker.to_vec();
         (self.batch).put(METADATA_REGION, BATCH_MARKER_KEY.to_vec(), marker)?;
 
         let start = Instant::now();

@@ -166,7 +166,7 @@ fn recycled_files_of_a_killed_node_are_deleted() {
     assert_eq!(copy.context.log.get_indexes(GROUP), Some(1..=3));
     let file_count = fs::read_dir(&copy_path).unwrap().count() as u64;
     let used_file_count = copy.context.log.get_used_bytes() / FILE_BYTES as u64;
-    // The other files are the lock and `rewrite-end`.
+    // The other files are the lock, `rewrite-end` and `batch-marker`.
     assert!(copy_path.join("rewrite-end").exists());
-    assert_eq!(file_count, used_file_count + 2);
+    assert_eq!(file_count, used_file_count + 3);
 }

@@ -10,13 +10,13 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use pagestage_fault::{Mutation, is_mutated};
-use pagestage_proto::encode;
-
-use crate::StoreConfig;
 
 /// The extension of the append queue's files. Each of their batches is synced before the next is written.
 pub(super) const APPEND_EXTENSION: &str = "raftlog";
 pub(super) const REWRITE_EXTENSION: &str = "rewrite";
+
+/// Each file starts with this, and then has its format version as `u64` BE.
+pub(super) const FILE_MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
 
 const SEQUENCE_DIGIT_COUNT: usize = 16;
 const BATCH_HEADER_BYTES: usize = 16;
@@ -25,10 +25,41 @@ const BATCH_HEADER_BYTES: usize = 16;
 /// tail from damage. It has the sequence and length of the last synced file, and their CRC-32.
 const REWRITE_END_FILE_NAME: &str = "rewrite-end";
 
-/// The bytes that end the footer of each appended batch. A recycled file has old pages after its last
-/// batch, and without them a user's row could imitate a batch.
-pub(super) fn encode_batch_marker(config: &StoreConfig) -> Vec<u8> {
-    encode(&(config.cluster_id, config.node_id))
+/// The file in the log's directory with the random bytes that end the footer of each appended batch.
+/// A recycled file has old pages after its last batch, and a user's row could otherwise imitate a batch.
+const MARKER_FILE_NAME: &str = "batch-marker";
+
+pub(super) type BatchMarker = [u8; 16];
+
+/// Returns the marker of the log in `directory`, or a new one. The loss of a marker only hides damage
+/// among the batches that have it.
+pub(super) fn load_batch_marker(directory: &Path) -> io::Result<BatchMarker> {
+    let path = directory.join(MARKER_FILE_NAME);
+    if let Ok(marker) = read_optional_file(&path)?.try_into() {
+        return Ok(marker);
+    }
+    let marker: BatchMarker = rand::random();
+    let file = open_private_file(&path)?;
+    file.write_all_at(&marker, 0)?;
+    file.set_len(marker.len() as u64)?;
+    Ok(marker)
+}
+
+fn open_private_file(path: &Path) -> io::Result<File> {
+    (File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600))
+    .open(path)
+}
+
+/// Returns no bytes for a missing file.
+fn read_optional_file(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    }
 }
 
 /// Records that the first `length` bytes of the file at `path` are synced, if it is of the rewrite queue.
@@ -39,18 +70,13 @@ pub(super) fn record_synced_length(path: &Path, length: u64) -> io::Result<()> {
     };
     let position = [sequence, length].map(u64::to_le_bytes).concat();
     let checksum = crc32fast::hash(&position).to_le_bytes();
-    let mut options = File::options();
-    let file = (options.write(true).create(true).mode(0o600))
-        .open(path.with_file_name(REWRITE_END_FILE_NAME))?;
+    let file = open_private_file(&path.with_file_name(REWRITE_END_FILE_NAME))?;
     file.write_all_at(&[&position[..], &checksum].concat(), 0)
 }
 
 /// Returns a length up to which the rewrite file at `path`, with `sequence`, was synced.
 fn read_synced_length(path: &Path, sequence: u64) -> io::Result<u64> {
-    let record = match fs::read(path.with_file_name(REWRITE_END_FILE_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(0),
-        result => result?,
-    };
+    let record = read_optional_file(&path.with_file_name(REWRITE_END_FILE_NAME))?;
     Ok(match record.as_chunks() {
         ([recorded_sequence, length], checksum)
             if u64::from_le_bytes(*recorded_sequence) == sequence
@@ -77,11 +103,11 @@ pub(super) fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
 pub(super) struct RecoveryGuard {
     unopened_paths: BTreeSet<PathBuf>,
     read_failure: Option<String>,
-    batch_marker: Vec<u8>,
+    batch_marker: BatchMarker,
 }
 
 impl RecoveryGuard {
-    pub(super) fn new(directory: &Path, batch_marker: Vec<u8>) -> io::Result<Self> {
+    pub(super) fn new(directory: &Path, batch_marker: BatchMarker) -> io::Result<Self> {
         let mut unopened_paths = BTreeSet::from_iter(list_paths(directory)?);
         unopened_paths.retain(|path| {
             (parse_sequence(path, APPEND_EXTENSION).or(parse_sequence(path, REWRITE_EXTENSION)))
@@ -121,6 +147,9 @@ impl RecoveryGuard {
             (length > offset as u64).then(|| format!("was synced up to offset {length}"))
         } else if let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) {
             let contents = fs::read(path)?;
+            // The engine recreates a file without a header in version 1, whose checksums are plain.
+            let is_version_1 = contents.starts_with(&[FILE_MAGIC, &1_u64.to_be_bytes()].concat());
+            let sequence = if is_version_1 { 0 } else { sequence };
             let is_intact = |start: &usize| {
                 is_intact_batch(&contents[*start..], sequence, &self.batch_marker) == Some(true)
             };
