@@ -14,4 +14,4 @@ tablespaces now kill the server before the commit; they used to delete the commi
 
 **Cost.** In the first case the standby stops until its operator moves the tablespace too.
 
-A server without any `--tablespace-mapping` redoes the creation at the primary's location, as stock PostgreSQL does. Its operator must repeat a move by link before that.
+A [later fix](restore-misses-moved-tablespace.md) covers restores, and standbys without a `--tablespace-mapping`.

@@ -41,7 +41,9 @@ pub enum Error {
          or empty it if its files are those of an interrupted restore"
     )]
     TablespaceInUse(PathBuf),
-    #[error("--tablespace-mapping gives two tablespaces the directory {0:?}")]
+    #[error(
+        "a --tablespace-mapping, or a move by link on the primary, gives two tablespaces the directory {0:?}"
+    )]
     SharedTablespaceDirectory(PathBuf),
     #[error("another restore is writing to directory {0:?}")]
     DirectoryLocked(PathBuf),

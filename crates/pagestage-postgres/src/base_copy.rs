@@ -28,6 +28,7 @@ use crate::admission;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag, Node};
 use crate::tablespace::databases::{check_databases, check_tablespace_links};
+use crate::tablespace::locations::{list_moved_tablespaces, save_link};
 use crate::wal_scan::WalSummary;
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
@@ -156,6 +157,10 @@ impl BaseCopier {
         }
         *is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
         *is_copy_outdated |= !self.lock_control().is_base_copy_checked;
+        if !list_moved_tablespaces()?.is_empty() {
+            self.node.set_flag(Flag::TablespaceMoved);
+            *is_copy_outdated = true;
+        }
         *is_copy_outdated |= settings_result?;
         configuration_result.and_then(|()| self.drop_unused_relations(false))
     }
@@ -262,6 +267,9 @@ impl BaseCopier {
         if std::mem::take(is_copy_outdated) {
             // Until the checkpoint after a promotion, redo meets the previous primary's locations.
             TablespaceMapping::remove(Path::new(""))?;
+            list_moved_tablespaces()?
+                .into_iter()
+                .try_for_each(save_link)?;
         }
         recovery_settings::reset_values()
     }

@@ -73,6 +73,10 @@ pub enum Error {
         "tablespace {0} already uses the store, and a server can have only one such tablespace"
     )]
     SecondTablespace(u32),
+    #[error(
+        "no tablespace can be created until a base copy has the new location of tablespace {0}; see the server log"
+    )]
+    TablespaceMoveNotStored(u32),
     #[error("store database {0} holds another server's relations; change pagestage.database")]
     ForeignDatabase(DatabaseId),
     #[error(
@@ -211,6 +215,7 @@ impl Error {
             | Self::RecoverySkipped
             | Self::LocalPages(_)
             | Self::TablespaceMismatch { .. }
+            | Self::TablespaceMoveNotStored(_)
             | Self::RunMismatch(_) => ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         }
     }

@@ -39,6 +39,8 @@ pub enum Flag {
     OverlayDrained = 1024,
     /// With the current settings, a standby could not start from the previous run's base copy.
     SettingsLowered = 2048,
+    /// This start has found a tablespace that was moved by its link.
+    TablespaceMoved = 4096,
     /// A drop could not create the file that reserves its file number.
     ReservationFailed = 1 << 20,
     /// The startup process of a standby waits for the service to reset the server.

@@ -38,6 +38,7 @@ thread_local! {
 /// Precedes redo, in the startup process.
 pub fn prepare_redo(wal: WalSummary) -> Result<()> {
     tablespace::prepare_drops(&wal);
+    tablespace::locations::reconcile_files()?;
     HISTORIES.set(wal.relations);
     STORED_POSITION.set(wal.stored_position);
     PENDING_TRANSACTIONS.set(PendingTransactions::read_state_files()?);
@@ -138,6 +139,7 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
         | Record::DatabaseDrop(_) => {}
         Record::CreateTablespace(tablespace, location) => {
             let is_redone = create_restored_tablespace(tablespace, &location)?;
+            tablespace::locations::save_location(tablespace, &location)?;
             CREATED_TABLESPACES
                 .with_borrow_mut(|created| created.push((tablespace, Some(location))));
             return Ok(is_redone);

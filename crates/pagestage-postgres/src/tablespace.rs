@@ -5,6 +5,7 @@
 
 mod catalog;
 pub mod databases;
+pub mod locations;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr, c_void};
@@ -64,7 +65,12 @@ unsafe extern "C-unwind" fn handle_object_access(
         }
     }
     if access == ObjectAccessType::OAT_POST_CREATE && class == pg_sys::TableSpaceRelationId {
+        locations::check_moves_stored().or_raise();
         register_tablespace(object).or_raise();
+        // The link does not exist yet.
+        pgrx::register_xact_callback(pgrx::PgXactCallbackEvent::PreCommit, move || {
+            locations::save_link(object).or_raise()
+        });
     } else if access == ObjectAccessType::OAT_DROP {
         drop_cascade::record_drop(class, object);
     }
@@ -184,7 +190,9 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
         if !links.values().any(|own| own == new_location) {
             mapping.check_unused(location)?;
         }
-        if !mapping.is_empty() && locations.values().any(|other| *other == new_location) {
+        // A restored primary without a mapping tries the redo, because it may be the only server left.
+        let is_exclusive = !mapping.is_empty() || standby::is_active();
+        if is_exclusive && locations.values().any(|other| *other == new_location) {
             Err(pagestage_pgdata::Error::SharedTablespaceDirectory(
                 new_location.into(),
             ))?;

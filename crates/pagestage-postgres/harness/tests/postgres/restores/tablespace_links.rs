@@ -294,3 +294,35 @@ fn standby_refuses_the_reused_location_of_a_moved_tablespace() -> Result<()> {
     assert_eq!(row_count, ITEM_COUNT);
     testbed.server.stop()
 }
+
+#[test]
+fn location_of_a_moved_tablespace_is_reused_only_after_a_base_copy() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let [location, moved] = ["disk", "moved"].map(|name| testbed.server.get_directory().join(name));
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    testbed.server.stop()?;
+    fs::rename(&location, &moved)?;
+    fs::remove_file(&link)?;
+    symlink(&moved, &link)?;
+    fs::create_dir(&location)?;
+    // The base copy of the next start fails to read this file.
+    let unreadable_path = testbed
+        .server
+        .get_data_directory()
+        .join("global/unreadable");
+    fs::write(&unreadable_path, "contents")?;
+    fs::set_permissions(&unreadable_path, PermissionsExt::from_mode(0o0))?;
+    testbed.server.start()?;
+    let statement = format!("CREATE TABLESPACE second LOCATION '{}'", location.display());
+    let result = testbed.connect()?.run_statement(&statement);
+    assert_fails_with(result, "until a base copy has the new location");
+
+    testbed.server.stop()?;
+    fs::remove_file(&unreadable_path)?;
+    testbed.server.start()?;
+    testbed.connect()?.run_statement(&statement)?;
+    testbed.destroy_and_restore()?;
+    assert_eq!(link.read_link()?, moved);
+    assert_eq!(testbed.connect()?.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}

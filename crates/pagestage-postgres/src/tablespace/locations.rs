@@ -1,0 +1,69 @@
+//! Detects a tablespace that was moved by its link. The WAL has no record of such a move, so a restore
+//! would use the previous location, which a later tablespace may reuse, until the next base copy.
+//!
+//! A file for each link has the location that a restore would use.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use pagestage_pgdata::state_file;
+use pgrx::pg_sys::Oid;
+
+use super::{get_directory, list_links};
+use crate::error::{Error, Result};
+use crate::node::{self, Flag};
+
+const FILE_PREFIX: &str = "location-";
+
+fn get_path(tablespace: Oid) -> PathBuf {
+    let name = format!("{FILE_PREFIX}{}", tablespace.to_u32());
+    state_file::get_path(Path::new(""), &name)
+}
+
+/// Records that the store's base copy or WAL has `tablespace` at `location`.
+pub fn save_location(tablespace: Oid, location: &Path) -> Result<()> {
+    let contents = location.as_os_str().as_bytes();
+    Ok(state_file::replace_file(&get_path(tablespace), contents)?)
+}
+
+/// Records the current location of `tablespace`, unless it is in place and has no link.
+pub fn save_link(tablespace: Oid) -> Result<()> {
+    (get_directory(tablespace).read_link())
+        .map_or(Ok(()), |location| save_location(tablespace, &location))
+}
+
+/// Records the links that have no file, as after a restore, and removes the files that have no link.
+pub fn reconcile_files() -> Result<()> {
+    for name in state_file::list_directory(state_file::DIRECTORY)? {
+        if let Some(Ok(oid)) = name.strip_prefix(FILE_PREFIX).map(str::parse::<u32>)
+            && !get_directory(oid.into()).is_symlink()
+        {
+            state_file::remove_file(&get_path(oid.into()))?;
+        }
+    }
+    (list_links()?.into_iter())
+        .filter(|(tablespace, _)| !get_path(*tablespace).exists())
+        .try_for_each(|(tablespace, location)| save_location(tablespace, &location))
+}
+
+/// Returns the tablespaces whose link differs from the recorded location.
+pub fn list_moved_tablespaces() -> Result<Vec<Oid>> {
+    let mut tablespaces = Vec::new();
+    for (tablespace, location) in list_links()? {
+        let recorded = state_file::read_file(&get_path(tablespace))?;
+        if recorded.is_some_and(|recorded| recorded != location.as_os_str().as_bytes()) {
+            tablespaces.push(tablespace);
+        }
+    }
+    Ok(tablespaces)
+}
+
+/// Fails if this start has found a move, and no base copy has succeeded since.
+pub fn check_moves_stored() -> Result<()> {
+    if node::get_node().has_flag(Flag::TablespaceMoved)
+        && let Some(tablespace) = list_moved_tablespaces()?.first()
+    {
+        return Err(Error::TablespaceMoveNotStored(tablespace.to_u32()));
+    }
+    Ok(())
+}
