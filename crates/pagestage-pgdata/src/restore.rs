@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The server refuses a directory without it, so it is written last.
-const VERSION_FILE: &str = "PG_VERSION";
+pub(crate) const VERSION_FILE: &str = "PG_VERSION";
 
 pub struct RestoreOptions {
     /// Needs the database's writer certificate, or for a standby a reader's.

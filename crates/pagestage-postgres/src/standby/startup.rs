@@ -50,8 +50,8 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         }
         log!("pagestage: the standby is too far behind, and continues from the store's base copy");
         // A database's disk would later be mounted with the old files. An interrupted refresh has
-        // passed this check, and removed them.
-        if !pagestage_pgdata::is_incomplete(state_directory) {
+        // passed this check, and removed them. A base copy without its WAL is not consistent.
+        if !pagestage_pgdata::is_incomplete(state_directory) && wal.end > control_file.checkPoint {
             tablespace::databases::check_databases(&wal)?;
         }
         retry_on_timeout(|| {
@@ -65,7 +65,6 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
     }
-    pagestage_pgdata::mark_complete(state_directory)?;
     let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
     let mut directory = DataDirectory {
         control_file,
@@ -76,6 +75,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if store_wal_end > directory.wal.end {
         directory.fetch_wal(&snapshot, store_wal_end)?;
     }
+    pagestage_pgdata::mark_complete(state_directory)?;
     directory.check_local_files()?;
     tablespace::check_new_locations(&directory.wal)?;
     if control.run_id == state.next_run_id {
