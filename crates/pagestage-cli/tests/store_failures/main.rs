@@ -116,19 +116,32 @@ impl Store {
     }
 
     fn verify_nodes(&mut self, nodes: [u32; 3]) {
-        let request = build_list_request(ReadPoint::At(Lsn(self.record_count.into())));
+        let at = ReadPoint::At(Lsn(self.record_count.into()));
         for node in nodes.map(StoreNodeId) {
-            let response = self
-                .client
-                .send_request(Route::Nodes(&[node]), &request)
-                .unwrap();
-            let Response::Relations { relations, .. } = response else {
-                panic!("expected relations, got {response:?}")
-            };
-            let numbers: Vec<_> = relations
-                .iter()
-                .map(|info| info.relation.number.0)
-                .collect();
+            let mut numbers = Vec::new();
+            loop {
+                let request = Request::ListRelations {
+                    database: DATABASE,
+                    after: numbers.last().copied().map(RelationNumber),
+                    at,
+                };
+                let response = self
+                    .client
+                    .send_request(Route::Nodes(&[node]), &request)
+                    .unwrap();
+                let Response::Relations {
+                    relations,
+                    has_more,
+                    ..
+                } = response
+                else {
+                    panic!("expected relations, got {response:?}")
+                };
+                numbers.extend(relations.iter().map(|info| info.relation.number.0));
+                if !has_more {
+                    break;
+                }
+            }
             assert_eq!(
                 numbers,
                 Vec::from_iter(1..=u64::from(self.record_count)),
