@@ -1,0 +1,71 @@
+"""A database's directory in a tablespace other than its default one is a mount point. The standby falls behind the base copy,
+and starts once without that disk. With the disk, it must have all rows or refuse the start.
+
+With --control the standby never starts without the disk.
+"""
+
+import ctypes
+
+from restore_harness import *
+
+CLONE_NEWNS = 0x20000
+
+
+def renew_base_copy(server):
+    server.run_sql(
+        "SELECT pg_logical_emit_message(true, '', repeat('x', 70000000))", "SELECT pg_switch_wal()", "CHECKPOINT"
+    )
+    statement = "SELECT value < 20e6 FROM pagestage_statistics WHERE name = 'restore_wal_bytes'"
+    wait_until(lambda: server.query_value(statement), 60, "base copy")
+
+
+def create_mount_namespace():
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+        raise HarnessError("cannot create a mount namespace; run as root")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
+@contextlib.contextmanager
+def mount_disk(server, disk, mount_point):
+    subprocess.run(["mount", "--bind", disk, mount_point], check=True)
+    try:
+        yield
+    finally:
+        server.kill_server()
+        subprocess.run(["umount", "-l", mount_point], capture_output=True)
+
+
+def run_scenario():
+    create_mount_namespace()
+    with start_testbed() as testbed:
+        primary, standby = testbed.create_server("primary").initialize(), testbed.create_server("standby")
+        location, standby_location = create_directory(primary.directory / "local"), standby.directory / "local"
+        primary.run_sql(
+            "CREATE EXTENSION pagestage",
+            f"CREATE TABLESPACE local LOCATION '{location}'",
+            "CREATE TABLE accounts TABLESPACE local AS SELECT generate_series(1, 1000) AS id",
+        )
+        renew_base_copy(primary)
+        standby.restore_directory(
+            "--standby",
+            f"--tablespace-mapping={primary.tablespace}={standby.tablespace}",
+            f"--tablespace-mapping={location}={standby_location}",
+        )
+        mount_point, disk = next(standby_location.glob("PG_*/5")), standby.directory / "disk"
+        mount_point.rename(disk)
+        with mount_disk(standby, disk, create_directory(mount_point)):
+            standby.start_server().stop_server()
+        primary.run_sql("INSERT INTO accounts SELECT generate_series(1001, 2000)")
+        renew_base_copy(primary)
+        if not IS_CONTROL and standby.try_start(20):
+            standby.stop_server()
+        with mount_disk(standby, disk, mount_point):
+            if not standby.try_start(20):
+                return False, f"the start with the disk is refused: {standby.list_errors()[-1]}"
+            primary.destroy_machine()
+            standby.run_control("promote")
+            row_count = standby.query_value("SELECT count(*) FROM accounts")
+            return row_count != 2000, f"the promoted standby has row_count={row_count} of 2000"
+
+
+run_main(run_scenario)
