@@ -136,13 +136,18 @@ fn a_read_of_a_deleted_log_file_fails_instead_of_ending_early() {
 fn the_position_of_a_removed_voter_survives_restarts() {
     let mut cluster = TestCluster::start(4);
     let groups = cluster.get_node(0).get_groups();
+    let drain_index = groups.metadata_group.get_status().last_index + 1;
     let command = MetadataCommand::DrainNode(StoreNodeId(2));
     wait_until(|| groups.change_metadata(&command, Instant::now() + Duration::from_secs(1)));
     wait_until(|| match groups.metadata_group.get_status().voters {
         voters if voters == [0, 1, 3].map(StoreNodeId) => Ok(()),
         voters => Err(voters),
     });
-    let summary = groups.metadata_group.replica.lock().summarize_log();
+    // The drained node returns as a learner, so the latest configuration can follow the removal.
+    let replica = groups.metadata_group.replica.lock();
+    let expected = replica.node.store().state.removal_position;
+    drop(replica);
+    assert!(expected.index > drain_index, "{expected:?}");
     wait_until(|| {
         let replica = groups.metadata_group.replica.lock();
         (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
@@ -153,10 +158,7 @@ fn the_position_of_a_removed_voter_survives_restarts() {
         cluster.start_node(0);
         let group = cluster.get_node(0).get_groups().metadata_group.clone();
         let position = group.replica.lock().node.store().state.removal_position;
-        assert!(
-            position.index >= summary.configuration.index,
-            "{position:?}"
-        );
+        assert!(position >= expected, "{position:?}");
         drop(group);
         cluster.stop_node(0);
     }
