@@ -157,7 +157,8 @@ impl BaseCopier {
         }
         *is_copy_outdated = has_moved || self.node.has_flag(Flag::SettingsLowered);
         *is_copy_outdated |= !self.lock_control().is_base_copy_checked;
-        if !list_moved_tablespaces()?.is_empty() {
+        // A mapping also changes the links, and a promotion accepts statements before its base copy.
+        if !has_moved && !list_moved_tablespaces()?.is_empty() {
             self.node.set_flag(Flag::TablespaceMoved);
             *is_copy_outdated = true;
         }
