@@ -54,7 +54,8 @@ def run_case():
             )
         finally:
             standby.stop_server("immediate")
-            subprocess.run(["umount", disk], check=True)
+            # The postmaster removes its pid file, which ends that wait, just before it exits.
+            subprocess.run(["umount", "--lazy", disk], check=True)
 
 
 run_script(run_case)
