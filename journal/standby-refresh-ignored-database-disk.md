@@ -10,11 +10,11 @@ the disk, also after its promotion. With the disk mounted, every start failed wi
 A first fix ran the check of `pg_database` earlier. That missed a database whose creation is in the local WAL, and any database after an interrupted replacement. It also refused
 a standby whose base copy had the row of a new database but not its directory, and it kept mount points only in `base`.
 
-**Fix.** Before any change, the replacement is refused if the base copy has a `PG_VERSION` for an empty directory, and the database has none elsewhere. The replacement itself leaves
-no directory empty: it renames one before its removal, and a new one or a mount point, also in a tablespace, has a marker file until the copy is unpacked. The check of `pg_database` runs
-first, but only if the local WAL has the checkpoint record and no replacement is pending. Rejected: refusing every empty directory, because a dropped table or database can leave one.
+A second fix refused an empty directory for which the base copy had a `PG_VERSION`. That missed the directories without such a file, and refused the `base` that a killed replacement had emptied.
+
+**Fix.** Each start [compares the mount points](changed-mount-points.md). The check of `pg_database` still runs before the replacement, but only if the local WAL has the checkpoint
+record, no replacement is pending and no disk is new.
 
 **Tests.** `standby_does_not_unpack_a_database_into_an_empty_mount_point`, and the scenarios `standby-refresh-*` and `interrupted-refresh-ignores-database-disk`.
 
-**Cost.** A standby that has really lost a database's directory needs a new restore, even if it is behind the base copy. With an empty directory of a database that has no `PG_VERSION`,
-the base copy is read twice. A crash or base copy between the server's creation of a directory and of its first file also causes the refusal, whose message gives the remedy.
+**Cost.** A standby that has really lost a database's directory needs a new restore, even if it is behind the base copy.

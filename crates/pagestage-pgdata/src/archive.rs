@@ -59,9 +59,10 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 11] = [
+const OMITTED_PATHS: [&str; 12] = [
     CONTROL_FILE,
     "current_logfiles",
+    "pagestage/mount-points",
     "pagestage/overlay",
     "pagestage/required-wal",
     "pagestage/run",

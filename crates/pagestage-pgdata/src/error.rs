@@ -56,6 +56,17 @@ pub enum Error {
         "link {0:?} of a tablespace is missing; create it again, or drop the tablespace and run CHECKPOINT"
     )]
     TablespaceLinkMissing(PathBuf),
+    #[error(
+        "directory {0:?} was a mount point, and its disk is missing; mount it, or use `pagestage \
+         postgres restore`; if its files were moved or dropped, delete pagestage/mount-points"
+    )]
+    DiskUnmounted(PathBuf),
+    #[error(
+        "the server has run without the disk at {0:?}, whose files may be outdated; unmount it, or \
+         use `pagestage postgres restore`; if the current files were moved there, delete \
+         pagestage/mount-points"
+    )]
+    NewDisk(PathBuf),
     #[error("expected OLD=NEW with two absolute paths, not {0:?}")]
     InvalidMapping(String),
 }

@@ -9,6 +9,7 @@ mod configuration_syntax;
 mod control;
 mod error;
 pub mod layout;
+mod mount_points;
 mod refresh;
 mod restore;
 mod snapshot;
@@ -19,7 +20,8 @@ mod wal_reader;
 pub use configuration::Configuration;
 pub use control::{Archive, BaseCopy, Control, Fallback, LegacyControl, RunId, StoredControl};
 pub use error::{Error, PathContext, Result};
-pub use refresh::refresh_data_directory;
+pub use mount_points::MountPoints;
+pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{RestoreOptions, RestoreReport, format_setting, restore_data_directory};
 pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The server refuses a directory without it, so it is written last.
-pub(crate) const VERSION_FILE: &str = "PG_VERSION";
+const VERSION_FILE: &str = "PG_VERSION";
 
 pub struct RestoreOptions {
     /// Needs the database's writer certificate, or for a standby a reader's.
@@ -221,17 +221,19 @@ fn write_files(
 ) -> Result<((BaseCopy, Archive), OwnLocations)> {
     let directory = &options.data_directory;
     let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
-    let input = snapshot.open_archive(client, base_copy.archive);
-    let locations = unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+    let mapping = &options.tablespace_mapping;
+    let select_base_name = |name: &Path| {
         let is_version_file = name == Path::new(VERSION_FILE);
         Ok(Some(if is_version_file {
             get_pending_path(name)
         } else {
             name.to_owned()
         }))
+    };
+    let locations = snapshot.read_archive(client, base_copy.archive, |input| {
+        unpack_archive(directory, mapping, input, select_base_name)
     })?;
-    let input = snapshot.open_archive(client, configuration);
-    unpack_archive(directory, &options.tablespace_mapping, input, |name| {
+    let select_configuration_name = |name: &Path| {
         // A link of the base copy must not lead a file out of the data directory.
         let ancestors = name.ancestors().filter(|path| !path.as_os_str().is_empty());
         let paths = ancestors.map(|path| directory.join(path));
@@ -239,6 +241,9 @@ fn write_files(
             state_file::remove_file(&link)?;
         }
         Ok(Some(name.to_owned()))
+    };
+    snapshot.read_archive(client, configuration, |input| {
+        unpack_archive(directory, mapping, input, select_configuration_name)
     })?;
     edit_settings(&directory.join("postgresql.conf"), &LOCATION_SETTINGS, &[])?;
     edit_settings(
@@ -380,7 +385,7 @@ pub(crate) fn complete_directory(directory: &Path, names: &[impl AsRef<Path>]) -
 }
 
 /// Follows no link below `path`. `syncfs` would also wait for the writes of all other programs.
-fn sync_tree(path: &Path) -> Result<()> {
+pub(crate) fn sync_tree(path: &Path) -> Result<()> {
     for name in list_accessible(path)? {
         let path = path.join(name);
         let file_type = path

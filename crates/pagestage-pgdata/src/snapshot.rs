@@ -126,19 +126,24 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Returns the compressed bytes of `archive`.
-    pub(crate) fn open_archive<'a>(
-        &'a self,
-        client: &'a mut StoreClient,
+    /// Passes the compressed bytes of `archive` to `consume`. An error of the store replaces the I/O
+    /// error that it causes there, so that the caller can recognize a timeout.
+    pub(crate) fn read_archive<T>(
+        &self,
+        client: &mut StoreClient,
         archive: Archive,
-    ) -> impl Read + 'a {
-        let reader = RelationReader {
+        consume: impl FnOnce(&mut dyn Read) -> Result<T>,
+    ) -> Result<T> {
+        let mut reader = RelationReader {
             snapshot: self,
             client,
             number: archive.number,
             next_block: 0,
+            store_error: None,
         };
-        io::BufReader::with_capacity(READ_BYTES as usize, reader).take(archive.compressed_bytes)
+        let input = io::BufReader::with_capacity(READ_BYTES as usize, &mut reader);
+        let result = consume(&mut input.take(archive.compressed_bytes));
+        reader.store_error.map_or(result, Err)
     }
 }
 
@@ -148,6 +153,7 @@ struct RelationReader<'a> {
     client: &'a mut StoreClient,
     number: RelationNumber,
     next_block: u32,
+    store_error: Option<Error>,
 }
 
 impl Read for RelationReader<'_> {
@@ -162,7 +168,7 @@ impl Read for RelationReader<'_> {
                 BlockNumber(self.next_block),
                 output,
             )
-            .map_err(io::Error::other)?;
+            .map_err(|error| io::Error::other(self.store_error.insert(error).to_string()))?;
         self.next_block += block_count as u32;
         Ok(output.len())
     }

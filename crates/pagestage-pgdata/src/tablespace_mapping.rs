@@ -16,7 +16,7 @@ const FORMAT_VERSION: u8 = 1;
 
 /// Exists in a tablespace's location while its version directory is being created or replaced. An
 /// empty mount point has neither.
-pub(crate) const MARKER_NAME: &str = "pagestage-incomplete";
+const MARKER_NAME: &str = "pagestage-incomplete";
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TablespaceMapping(Vec<(PathBuf, PathBuf)>);

@@ -43,6 +43,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         // The store may have WAL that the directory has lost.
         Error::SingleUserMode.raise();
     } else {
+        tablespace::check_mount_points().or_raise();
         tablespace::check_directories(&WalSummary::default()).or_raise();
     }
 }
@@ -111,6 +112,7 @@ impl<'a> DataDirectory<'a> {
 
     fn begin_run(mut self) -> Result<()> {
         let config = node::get_node().config;
+        let mut mount_points = tablespace::check_mount_points()?;
         let mut client = create_client()?;
         let attachment = self.attach_writer(&mut client)?;
         pagestage_fault::hit("postgres.startup.attached");
@@ -121,6 +123,7 @@ impl<'a> DataDirectory<'a> {
             self.fetch_wal(snapshot, store_wal_end)?;
             self.check_local_files()?;
         }
+        mount_points.save()?;
         if self.state.is_restored {
             tablespace::check_new_locations(&self.wal)?;
         }

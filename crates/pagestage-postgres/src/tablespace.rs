@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
 use pagestage_pgdata::archive::{self, TABLESPACE_DIRECTORY};
-use pagestage_pgdata::{TablespaceMapping, layout, state_file};
+use pagestage_pgdata::{MountPoints, TablespaceMapping, layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
@@ -232,6 +232,13 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a disk has been mounted or unmounted since the last start.
+pub fn check_mount_points() -> Result<MountPoints> {
+    let mount_points = MountPoints::read(&get_version_name())?;
+    mount_points.check_unchanged()?;
+    Ok(mount_points)
+}
+
 /// Creates the missing version directory of each link that the redo of `wal` removes. The server
 /// refuses to redo a change below a link without one.
 pub fn prepare_drops(wal: &WalSummary) {
@@ -362,6 +369,10 @@ pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -
         // A restore has checked that no other server uses the directory. Its files are then
         // orphans, which the original server removed without WAL.
         discard_relations(list_local_relations(tablespace)?);
+        // A failed move or creation of a database also leaves its other files.
+        for (_, directory) in list_database_directories(tablespace)? {
+            pagestage_pgdata::clear_directory(&directory)?;
+        }
     }
     // SAFETY: the record is of this resource manager.
     unsafe { pg_sys::tblspc_redo(reader) };

@@ -107,6 +107,7 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
     }
     wal.pending.check_lock_tables()?;
 
+    tablespace::check_mount_points()?;
     tablespace::check_directories(&wal)?;
     redo::check_next_locations(&wal.tablespaces, &wal.pending)?;
     // Only its creation shows whether this machine permits a directory.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Control, Snapshot, StoredControl, layout};
+use pagestage_pgdata::{Control, MountPoints, Snapshot, StoredControl, layout};
 use pgrx::pg_sys::ControlFileData;
 use pgrx::prelude::*;
 
@@ -41,17 +41,24 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
 
     let state_directory = Path::new(state_file::DIRECTORY);
     let has_checksums = control_file.data_checksum_version != 0;
+    let mut mount_points = MountPoints::read(&tablespace::get_version_name())?;
+    if let Some(path) = mount_points.find_new_disk() {
+        log!("pagestage: the standby has run without the disk at {path:?}");
+    }
+    let has_mixed_files =
+        pagestage_pgdata::is_incomplete(state_directory) || mount_points.find_new_disk().is_some();
     let mut wal = DataDirectory::open(control_file)?.wal;
-    if wal.end < control.wal_start
+    if has_mixed_files
+        || wal.end < control.wal_start
         || (control.base_copy).is_some_and(|copy| copy.has_checksums != has_checksums)
     {
         if control.base_copy.is_none() {
             reset_after_base_copy(&mut client, control.system_id)?;
         }
         log!("pagestage: the standby is too far behind, and continues from the store's base copy");
-        // A database's disk would later be mounted with the old files. An interrupted refresh has
-        // passed this check, and removed them. A base copy without its WAL is not consistent.
-        if !pagestage_pgdata::is_incomplete(state_directory) && wal.end > control_file.checkPoint {
+        // The first start with a new mount point may lack its disk, which the refresh would not fill.
+        // A base copy without its WAL is not consistent.
+        if !has_mixed_files && wal.end > control_file.checkPoint {
             tablespace::databases::check_databases(&wal)?;
         }
         retry_on_timeout(|| {
@@ -61,6 +68,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
                 &tablespace::get_version_name(),
             )?)
         })?;
+        mount_points.save()?;
         *control_file = base_copy::read_control_file()?.1;
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
@@ -77,6 +85,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     }
     pagestage_pgdata::mark_complete(state_directory)?;
     directory.check_local_files()?;
+    mount_points.save()?;
     tablespace::check_new_locations(&directory.wal)?;
     if control.run_id == state.next_run_id {
         super::promotion::recover_as_primary(state, store_wal_end)?;

@@ -46,6 +46,49 @@ fn standby_does_not_unpack_a_base_copy_into_an_empty_mount_point() -> Result<()>
     Ok(())
 }
 
+/// Kills `standby` in its refresh, when it has removed its files and unpacked none.
+fn interrupt_refresh(standby: &mut Server) -> Result<()> {
+    let rule = pagestage_fault::Rule::once(Action::Pause);
+    let pause = (standby.enable_faults()?).arm_point("postgres.standby.files_removed", rule)?;
+    standby.spawn_postmaster()?;
+    pause.wait_for_hit(TIMEOUT)?;
+    standby.kill()
+}
+
+#[test]
+fn standby_repeats_a_refresh_that_has_only_removed_its_files() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    renew_base_copy(&mut session)?;
+    interrupt_refresh(&mut standby)?;
+    let databases = fs::read_dir(standby.get_data_directory().join("base"))?;
+    assert_eq!(databases.count(), 0);
+    standby.start()?;
+    assert_eq!(standby.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn refresh_needs_the_disk_of_a_tablespace_that_is_newer_than_the_base_copy() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, standby_location) = restore_standby(&testbed)?;
+    standby.start()?;
+    let location = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &location)?;
+    standby.wait_for_replay(&mut session)?;
+    standby.stop()?;
+    session.run_statement("DELETE FROM local WHERE id > 10")?;
+    // As after a kill in a refresh for another disk, this marker makes the start refresh.
+    let marker = "pagestage/pagestage-incomplete";
+    fs::write(standby.get_data_directory().join(marker), "")?;
+    check_refusal(&mut standby, &standby_location, "is missing or unreadable")?;
+    assert!(standby.read_log().contains("too far behind"));
+    assert_eq!(standby.connect()?.count_rows("local")?, 10);
+    Ok(())
+}
+
 #[test]
 fn tablespace_that_the_pending_wal_creates_needs_its_disk() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
