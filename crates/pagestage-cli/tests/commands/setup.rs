@@ -115,3 +115,54 @@ fn up_founds_no_second_cluster_on_empty_disks() {
     }
     cluster.run_json("cluster up");
 }
+
+/// Follows "Certificates" in docs/operations.md.
+#[test]
+fn cluster_stays_healthy_during_the_replacement_of_its_authority() {
+    let workspace = TestCluster::create_with(|_| {});
+    let hosts = [0, 2, 4].map(|index| workspace.get_store_address(index).to_string());
+    let run_init = |options: &str| {
+        workspace.run_json(&format!(
+            "cluster init --data-dir data --store-hosts {} {options}",
+            hosts.join(",")
+        ))
+    };
+    let write_authorities = |contents: &[u8]| {
+        workspace.write_file("site/ca/ca.pem", contents);
+        for name in ["store-0", "store-1", "store-2", "admin"] {
+            workspace.write_file(&format!("site/{name}/tls/ca.pem"), contents);
+        }
+    };
+    run_init("--dir site");
+    let _nodes = [0, 1, 2].map(|index| {
+        workspace.spawn_command(&format!(
+            "store --config site/store-{index}/store-{index}.toml"
+        ))
+    });
+    workspace.run_json("cluster bootstrap --cluster site/admin");
+    let wait_until_healthy = || {
+        wait_until("the cluster is healthy", || {
+            let output = workspace.run_command("cluster status --cluster site/admin --json");
+            output.parse_json()["healthy"] == true
+        });
+    };
+    wait_until_healthy();
+
+    run_init("--dir scratch");
+    let new_authority = workspace.read_file("scratch/ca/ca.pem");
+    let both_authorities = [workspace.read_file("site/ca/ca.pem"), new_authority.clone()].concat();
+    write_authorities(&both_authorities);
+    wait_until_healthy();
+
+    workspace.write_file("site/ca/ca.key", workspace.read_file("scratch/ca/ca.key"));
+    run_init("--dir site --renew-certificates");
+    // A host with a new certificate must still accept those whose files have not been copied yet.
+    assert_eq!(
+        workspace.read_file("site/store-0/tls/ca.pem"),
+        both_authorities
+    );
+    wait_until_healthy();
+
+    write_authorities(&new_authority);
+    wait_until_healthy();
+}
