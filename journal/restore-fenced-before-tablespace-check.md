@@ -17,8 +17,9 @@ A repetition names the directories to empty. It does not empty them, because ano
 After an error there, the primary resets and continues once the restore's writer lease has expired
 (`tablespace_that_is_created_during_a_restore_is_checked_before_the_fence`).
 
-**Open.** If the primary has also replaced its base copy and reclaimed that WAL, the check follows the fence. The store has every commit, and a second restore with a mapping succeeds.
-The scenario `new-base-copy-fails-restore-after-fence` shows it. Unpacking the new copy before the control page's write was rejected: if that outlasts the
-writer lease, the primary attaches again, and a busy primary could defeat every restore.
+**A base copy that is replaced during the restore.** The restore unpacked the new copy after the fence, so an error there left no server. It now unpacks and checks it before the
+control page's write. It sends heartbeats meanwhile, because the primary would otherwise attach again when the writer lease expires, and a busy primary could defeat every restore.
+The tests are the scenario `new-base-copy-fails-restore-after-fence` and `restore_keeps_its_writer_lease_while_it_unpacks_a_newer_base_copy`.
 
-**Cost.** A restore without `--standby` reads the WAL once more. Not measured.
+**Cost.** A restore without `--standby` reads the WAL once more. Not measured. If a second unpacking outlasts the 25 s for which a start waits
+for the lease, the primary exits. After a failed restore, it can be started again.

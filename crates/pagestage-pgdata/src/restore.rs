@@ -126,7 +126,7 @@ fn restore_files(
     let writer =
         (!options.is_standby).then(|| (pagestage::generate_writer_id(), RunId::generate()));
     // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
-    let (mut archives, locations) = write_files(options, client, snapshot, writer)?;
+    let (mut archives, mut locations) = write_files(options, client, snapshot, writer)?;
 
     let mut attachment;
     let mut snapshot = snapshot;
@@ -140,20 +140,23 @@ fn restore_files(
         attachment = Attachment::attach(client, &request)?;
         let (control, base_copy, configuration) = get_archives(&attachment.snapshot, true)?;
         // The server was still writing. Until the control page changes, it can attach again.
-        if control.wal_start <= history.get_start_position() {
-            attachment.snapshot.hide_unrestorable_wal();
-            (attachment.snapshot).read_tablespace_changes(client, &mut history)?;
-            prepare_new_locations(options, locations, &history)?;
-        }
+        attachment.snapshot.hide_unrestorable_wal();
+        let latest = &attachment.snapshot;
+        attachment.hold_lease(client, |client| {
+            if get_archive_relations(latest, (base_copy, configuration)) != written_relations {
+                // It has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
+                empty_directory(directory)?;
+                pagestage_fault::hit("postgres.restore.directory_emptied");
+                (archives, locations) = write_files(options, client, latest, writer)?;
+                history = TablespaceHistory::new(base_copy.redo_position);
+            }
+            latest.read_tablespace_changes(client, &mut history)?;
+            prepare_new_locations(options, locations, &history)
+        })?;
         attachment
             .submit_restore(client, &Control { run_id, ..control })?
             .wait_until_durable(options.store.timeout)?;
         snapshot = &attachment.snapshot;
-        if get_archive_relations(snapshot, (base_copy, configuration)) != written_relations {
-            // The server has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
-            empty_directory(directory)?;
-            (archives, _) = write_files(options, client, snapshot, writer)?;
-        }
     }
     let (base_copy, configuration) = archives;
     let report = RestoreReport {

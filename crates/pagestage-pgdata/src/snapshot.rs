@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use pagestage_client::{AttachRequest, ClientError, LogAppender, StoreClient};
@@ -16,6 +17,9 @@ use crate::{Archive, Control, Error, Result, StoredControl};
 
 /// The client pipelines the requests of one read.
 const READ_BYTES: u64 = 16 << 20;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A store database at one LSN, with its provisional relations.
 pub struct Snapshot {
@@ -197,6 +201,30 @@ impl Attachment {
     ) -> Result<Self> {
         let snapshot = Snapshot::read(client, database, last_lsn)?;
         Ok(Self { epoch, snapshot })
+    }
+
+    /// Renews the writer lease while `operation` runs, so that the previous writer cannot attach again.
+    pub(crate) fn hold_lease<T>(
+        &self,
+        client: &mut StoreClient,
+        operation: impl FnOnce(&mut StoreClient) -> T,
+    ) -> T {
+        let (database, epoch) = (self.snapshot.database, self.epoch);
+        let mut lease_client = client.clone();
+        lease_client.set_timeout(Some(HEARTBEAT_TIMEOUT));
+        std::thread::scope(|scope| {
+            // The thread ends when the sender is dropped.
+            let (_sender, receiver) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                // If the epoch has ended, the write of the control page fails.
+                while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    let _ = lease_client.send_heartbeat(database, epoch, Vec::new());
+                }
+                // A heartbeat also takes the read lease. After an error, the next writer waits for it.
+                let _ = lease_client.release_read_lease(database, epoch);
+            });
+            operation(client)
+        })
     }
 
     /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control`.

@@ -128,7 +128,7 @@ impl TablespaceHistory {
     }
 
     /// Returns the start of the next read. A record can begin in the page before the last.
-    pub fn get_start_position(&self) -> u64 {
+    fn get_start_position(&self) -> u64 {
         (self.last_page_position.saturating_sub(PAGE_SIZE as u64)).max(self.redo_position)
     }
 

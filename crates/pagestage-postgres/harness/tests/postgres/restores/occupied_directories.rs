@@ -2,7 +2,7 @@
 
 use pagestage_fault::Rule;
 
-use super::base_copies::create_local_tablespace;
+use super::base_copies::{create_local_tablespace, wait_for_log_text};
 use super::tablespace_links::restore_standby;
 use super::*;
 
@@ -108,5 +108,35 @@ fn tablespace_that_is_created_during_a_restore_is_checked_before_the_fence() -> 
     let mut session = testbed.connect()?;
     session.run_statement("INSERT INTO local VALUES (0)")?;
     assert_eq!(session.count_rows("local")?, ITEM_COUNT + 1);
+    Ok(())
+}
+
+#[test]
+fn restore_keeps_its_writer_lease_while_it_unpacks_a_newer_base_copy() -> Result<()> {
+    let mut testbed = Testbed::create("")?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    session.run_statement("CREATE EXTENSION pagestage")?;
+    session.run_statement("CREATE TABLE local TABLESPACE pg_default AS SELECT 1")?;
+    renew_base_copy(&mut session)?;
+    let mut server = Server::new(testbed.directory.get_path().join("restored"))?;
+    let faults = server.enable_faults()?;
+    let arm_pause = |name| faults.arm_point(name, Rule::once(Action::Pause));
+    let first_pause = arm_pause("postgres.restore.files_written")?;
+    let second_pause = arm_pause("postgres.restore.directory_emptied")?;
+    let mut command = testbed.create_restore_command(&server);
+    command.env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory());
+    let restore = std::thread::spawn(move || run_command(&mut command));
+    first_pause.wait_for_hit(TIMEOUT)?;
+    session.run_statement("INSERT INTO local VALUES (2)")?;
+    renew_base_copy(&mut session)?;
+    drop(first_pause);
+    second_pause.wait_for_hit(TIMEOUT)?;
+    // The previous server has reset, and waits for longer than a lease lasts.
+    wait_for_log_text(&testbed.server, "due to startup process failure")?;
+    drop(second_pause);
+    restore.join().expect("the thread does not panic")?;
+    server.start()?;
+    assert_eq!(server.connect()?.count_rows("local")?, 2);
     Ok(())
 }
