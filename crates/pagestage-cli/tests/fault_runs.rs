@@ -222,7 +222,6 @@ fn checker_detects_a_vote_from_a_replaced_process() {
 fn checker_detects_a_truncation_after_a_failed_read() {
     assert_detected(
         Mutation::TruncateAfterReadError,
-        // The latest LSN always goes back. Whether a client also reads a lost page is chance.
-        &[Property::Linearizability],
+        &[Property::P1, Property::P5],
     );
 }

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use pagestage::RelationKind;
+use pagestage::{Error, RelationKind};
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Mutation, Rule};
-use pagestage_proto::{Fork, RelationNumber};
+use pagestage_proto::{DatabaseId, Fork, Lsn, ReadPoint, RelationNumber};
 use rustix::io::Errno;
 
 use super::RunOptions;
@@ -18,6 +18,7 @@ use super::settings::ClusterSettings;
 use super::testbed::{Testbed, run_testbed};
 use crate::history::{Blocks, Operation, Output, Recorder};
 use crate::load::BUILDER_POINT;
+use crate::load::reader::StoreReader;
 
 /// How often a schedule repeats its interleaving.
 const REPEAT_COUNT: usize = 3;
@@ -65,12 +66,7 @@ pub fn run_mutation_schedule(
             | Mutation::SkipFillCheck => testbed.read_outdated_page(mutation),
             Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
             Mutation::AcceptReplacedProcess => outvote_with_replaced_process(testbed, is_active),
-            Mutation::TruncateAfterReadError => {
-                testbed.wait_for_commits(12)?;
-                let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
-                let _errors = testbed.fail_recovery_reads(rule.with_skip_count(READ_SKIP_COUNT))?;
-                testbed.wait_for_readiness()
-            }
+            Mutation::TruncateAfterReadError => read_after_failed_recovery(testbed),
         },
     )
 }
@@ -178,6 +174,54 @@ fn write_after_replacement(testbed: &mut Testbed) -> Result<()> {
         |lsn| Output::Durable(*lsn),
     );
     testbed.kill_nodes(&[old_node]).map(drop)
+}
+
+/// Fails a read in the recovery of each store node, and then looks up a relation that was created
+/// just before. The load could replace a lost relation of its own before it reads that one again.
+fn read_after_failed_recovery(testbed: &mut Testbed) -> Result<()> {
+    testbed.wait_for_commits(12)?;
+    let mut store = StoreReader {
+        client: testbed.create_client()?,
+        recorder: Recorder::create(&testbed.get_history_directory(), "last-change", false)?,
+    };
+    let number = RelationNumber(1);
+    let (database, durable_lsn) = create_durable_relation(testbed, &mut store.recorder, number)?;
+
+    let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
+    let _errors = testbed.fail_recovery_reads(rule.with_skip_count(READ_SKIP_COUNT))?;
+    let has_answer = testbed.run_until(testbed.timeout, |_| {
+        let result = store.lookup_relation(database, number, ReadPoint::At(durable_lsn), None);
+        !matches!(result, Err(Error::StoreUnavailable { .. }))
+    })?;
+    ensure!(has_answer, "no lookup at LSN {durable_lsn} was answered");
+    testbed.wait_for_readiness()
+}
+
+/// Records the creation of relation `number` on the first compute node, and returns its database and
+/// the LSN at which it is durable.
+fn create_durable_relation(
+    testbed: &Testbed,
+    recorder: &mut Recorder,
+    number: RelationNumber,
+) -> Result<(DatabaseId, Lsn)> {
+    let directory = testbed.cluster.get_node_directory(Node::Compute(0));
+    let attachment = pagestage_compute::attach(directory)?;
+    let (storage, database) = (attachment.storage(), attachment.database());
+    let kind = RelationKind::Permanent;
+    recorder.epoch = testbed.cluster.create_client()?.get_epoch(database)?;
+    let relation = recorder.record_call(
+        database,
+        Operation::Create(number, kind),
+        || storage.create(number, kind),
+        |relation| Output::Created(*relation),
+    )?;
+    let durable_lsn = recorder.record_call(
+        database,
+        Operation::Flush(relation),
+        || storage.flush_log(),
+        |lsn| Output::Durable(*lsn),
+    )?;
+    Ok((database, durable_lsn))
 }
 
 /// Leaves a majority that lacks acknowledged writes: a node that missed them, and one whose disk
