@@ -1,7 +1,7 @@
 """Usage: full-store-blocks-database-drop.py [--control]
 
 The store is below the default min_free_space. DROP DATABASE must still complete.
---control leaves the store its space. Requires root.
+--control runs DROP TABLE instead, on the same full store and behind the same waiting commit. Requires root.
 """
 
 import subprocess
@@ -25,15 +25,15 @@ def run_test(root, is_control):
         "CHECKPOINT",
         "INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 50000)",
     )
-    if not is_control:
-        subprocess.run(["mount", "-o", "remount,size=500m", directory], check=True)
+    subprocess.run(["mount", "-o", "remount,size=500m", directory], check=True)
     time.sleep(2)
     writer = BackgroundCall(server.try_sql, "INSERT INTO events VALUES ('')")
-    require(is_control or not writer.wait_for_completion(2), f"the store has accepted a commit: {writer.result}")
-    drop = BackgroundCall(server.try_sql, "DROP DATABASE other")
+    require(not writer.wait_for_completion(2), f"the store has accepted a commit: {writer.result}")
+    statement = "DROP TABLE events" if is_control else "DROP DATABASE other"
+    drop = BackgroundCall(server.try_sql, statement)
     is_complete = drop.wait_for_completion(TIMEOUT_S)
-    require(drop.result is None, f"DROP DATABASE: {drop.result}")
-    return not is_complete, f"DROP DATABASE completed within {TIMEOUT_S} s: {is_complete}"
+    require(drop.result is None, f"{statement}: {drop.result}")
+    return not is_complete, f"{statement} completed within {TIMEOUT_S} s: {is_complete}"
 
 
 run_script(run_test)
