@@ -2,7 +2,8 @@
 
 Two clients ask for pg_current_xact_id(), one before and one after the primary is cut off from the store. Each sends COMMIT once it
 has its id, and the primary is killed. After the promotion and 10 other commits, pg_xact_status of each id that a client has received
-must be "committed" if and only if its row exists. --control has no partition.
+must be "committed" if and only if its row exists. A client without an id must be waiting for the store at the kill.
+--control has no partition.
 """
 
 from postgres_harness import *
@@ -33,6 +34,7 @@ def run_case():
                 insert_payment(2)
                 clients[2].execute("COMMIT")
 
+        wait_query = f"SELECT wait_event IN ('SyncRep', 'DataFileRead') FROM pg_stat_activity WHERE pid = {clients[2].info.backend_pid}"
         insert_payment(1)
         if not IS_CONTROL:
             primary.set_partition(True)
@@ -40,6 +42,11 @@ def run_case():
         late_payment.start()
         run_in_background(clients[1], "COMMIT").join(WAIT_TIMEOUT_S)
         late_payment.join(WAIT_TIMEOUT_S)
+        wait_until(
+            lambda: 2 in transaction_ids or (not IS_CONTROL and primary.get_value(wait_query)),
+            30,
+            "the id of client 2, or its wait for the store",
+        )
         primary.kill_server()
         late_payment.join(30)
         standby.promote_server()
