@@ -4,8 +4,11 @@
 
 **Cause.** The check for a tablespace that was moved by its link took a standby's `--tablespace-mapping` for such a move.
 
-**Fix.** The check is skipped while the server has a mapping, which already makes it renew the base copy.
+**Fix.** A server with a mapping refuses only a location at which a restore would put another tablespace.
 
-**Test.** The scenario `promotion-refuses-new-tablespace`.
+Skipping the check was tried first. A review by a model showed that the promoted server then accepted a tablespace at a mapped
+location. A restore from the previous primary's base copy gave two tablespaces that directory, and its start failed with "File exists".
 
-**Cost.** Until that base copy, a server with a mapping does not refuse the reuse of a moved tablespace's location.
+**Tests.** The scenario `promotion-refuses-new-tablespace`, and `promoted_standby_refuses_only_a_mapped_location_until_its_base_copy`.
+
+**Cost.** Such a location is refused until the first base copy after the promotion.

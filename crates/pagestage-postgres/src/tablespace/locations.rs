@@ -3,11 +3,12 @@
 //!
 //! A file for each link has the location that a restore would use.
 
+use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use pagestage_pgdata::state_file;
-use pgrx::pg_sys::Oid;
+use pagestage_pgdata::{TablespaceMapping, state_file};
+use pgrx::pg_sys::{self, Oid};
 
 use super::{get_directory, list_links};
 use crate::error::{Error, Result};
@@ -58,12 +59,39 @@ pub fn list_moved_tablespaces() -> Result<Vec<Oid>> {
     Ok(tablespaces)
 }
 
-/// Fails if this start has found a move, and no base copy has succeeded since.
+/// Fails if this start has found a move, and no base copy has succeeded since. A mapping changes the
+/// links too, until the base copy that follows a promotion, but excludes only the previous locations.
 pub fn check_moves_stored() -> Result<()> {
+    let refuse = |tablespace: Oid| Err(Error::TablespaceMoveNotStored(tablespace.to_u32()));
     if node::get_node().has_flag(Flag::TablespaceMoved)
         && let Some(tablespace) = list_moved_tablespaces()?.first()
     {
-        return Err(Error::TablespaceMoveNotStored(tablespace.to_u32()));
+        return refuse(*tablespace);
+    }
+    if let Some(mapping) = TablespaceMapping::read(Path::new(""))?
+        && let Some(location) = get_statement_location()
+    {
+        for (tablespace, link) in list_links()? {
+            let recorded = state_file::read_file(&get_path(tablespace))?;
+            let is_previous = mapping.map_location(&location) == link
+                || recorded.is_some_and(|bytes| location == OsStr::from_bytes(&bytes));
+            if is_previous && location != link {
+                return refuse(tablespace);
+            }
+        }
     }
     Ok(())
+}
+
+/// Returns the `LOCATION` of the running statement, if that is a `CREATE TABLESPACE`.
+fn get_statement_location() -> Option<PathBuf> {
+    // SAFETY: the active portal owns its statement, whose tag is checked before the cast.
+    unsafe {
+        let portal = pg_sys::ActivePortal.as_mut()?;
+        let statement = pg_sys::PortalGetPrimaryStmt(portal).as_ref()?.utilityStmt;
+        pgrx::is_a(statement, pg_sys::NodeTag::T_CreateTableSpaceStmt).then(|| {
+            let location = (*statement.cast::<pg_sys::CreateTableSpaceStmt>()).location;
+            OsStr::from_bytes(CStr::from_ptr(location).to_bytes()).into()
+        })
+    }
 }

@@ -326,3 +326,39 @@ fn location_of_a_moved_tablespace_is_reused_only_after_a_base_copy() -> Result<(
     assert_eq!(testbed.connect()?.count_rows("local")?, ITEM_COUNT);
     Ok(())
 }
+
+#[test]
+fn promoted_standby_refuses_only_a_mapped_location_until_its_base_copy() -> Result<()> {
+    for is_in_base_copy in [false, true] {
+        let (mut testbed, mut session) = start_with_items("")?;
+        let location = testbed.server.get_directory().join("disk");
+        create_local_tablespace(&testbed, &mut session, &location)?;
+        if is_in_base_copy {
+            renew_base_copy(&mut session)?;
+        }
+        let (mut standby, _) = restore_standby(&testbed)?;
+        let pause = (standby.enable_faults()?).arm_point(
+            "postgres.base_copy.written",
+            pagestage_fault::Rule::once(Action::Pause),
+        )?;
+        standby.start()?;
+        testbed.server.kill()?;
+        fs::remove_dir_all(&location)?;
+        standby.promote()?;
+        let mut session = standby.connect()?;
+        session.run_statement("CHECKPOINT")?;
+        pause.wait_for_hit(TIMEOUT)?;
+
+        let mut create_tablespace = |name: &str, location: &Path| {
+            fs::create_dir_all(location)?;
+            let location = location.display();
+            session.run_script(&format!("CREATE TABLESPACE {name} LOCATION '{location}/'"))
+        };
+        // A restore would give `disk` and `reused` the same directory.
+        assert_fails_with(create_tablespace("reused", &location), "until a base copy");
+        create_tablespace("other", &standby.get_directory().join("other"))?;
+        drop(pause);
+        retry_until_ok(|| create_tablespace("reused", &location))?;
+    }
+    Ok(())
+}
