@@ -18,6 +18,21 @@ A model that had not written these checks compared each with the code. [The Post
 | Smaller or more tolerant benchmarks | No safety checks. `ten-cycles` can miss a leak below 2.5% per cycle; the fault checker requires that no staged or aborted file remains. |
 | CI skipped the quarantine model's larger bounds | **Restored.** They take 91 s for 15.8 million states. A second model now has five voters and changes of the voters. |
 
+## Changed and deleted tests
+
+Another model reviewed each changed or removed line of test and checker code between d935cb3 and 2c69d9b, those for PostgreSQL included.
+The changes that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| The mutation `TruncateAfterReadError` only had to make an LSN go back | **Restored** to P1 or P5. The schedule now looks up a relation that it has just made durable; 13 of 13 runs detected the loss. |
+| That mutation disables both guards of a log's recovery | Kept. It tests the checker, and either guard alone prevents the loss. Each guard has its own test in `log_recovery.rs`. |
+| The control of `full-store-blocks-database-drop` had free space | **Replaced.** It runs `DROP TABLE` on the full store. The earlier control, `DROP DATABASE` after a checkpoint, relied on a fix that was undone. |
+| `lost-transaction-reported-committed` passed if its second client failed | **Restored.** That client must have its id, or wait for the store. |
+| Tests of an outage ignore the read lease (`Testbed::begin_outage`) | Kept. Their assertions are unchanged, and cover the seconds before the lease expires. Other tests let it expire. |
+| `full-follower-cannot-reach-drop` has a disk of 200 MiB instead of 140 | Kept, because `small-follower-stays-full` has the smaller disk, as a known issue. |
+| A promoted standby skipped the check of a new tablespace's location | [A bug](promotion-refused-new-tablespace.md), now fixed. |
+
 ## Fixes whose test had not been seen to fail
 
 Each fix was undone in today's code, and its test failed.
