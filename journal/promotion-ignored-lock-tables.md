@@ -13,5 +13,4 @@ This replaces the comparison of settings, which also refused promotions whose lo
 
 **Tests.** `promotion_counts_the_locks_of_replayed_prepared_transactions` and `promotion_that_needs_a_larger_lock_table_leaves_the_primary_running`.
 
-**Cost.** The startup process keeps a hash set entry of 17 bytes per lock. The regular lock table can grow into spare shared memory, on which the check does not rely. So it can
-refuse a standby with the primary's settings, and its warning names the value to set.
+**Cost.** The startup process keeps a hash set entry of 17 bytes per lock. The regular lock table's capacity [includes spare shared memory](promotion-refused-locks-that-fit.md).

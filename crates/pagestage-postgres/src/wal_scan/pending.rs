@@ -1,6 +1,7 @@
 //! Tracks the transactions whose outcome decides whether a recovery can complete.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::c_long;
 use std::path::Path;
 
 use pagestage_pgdata::state_file;
@@ -11,6 +12,9 @@ use crate::error::{Error, Result};
 use crate::wal::{self, Record};
 
 const STATE_DIRECTORY: &str = "pg_twophase";
+
+/// Without room for further locks, no session could connect to end a prepared transaction.
+const SESSION_LOCK_COUNT: usize = 256;
 
 // From `access/twophase_rmgr.h`.
 const END_ID: u8 = 0;
@@ -24,6 +28,8 @@ unsafe extern "C" {
     static max_prepared_xacts: i32;
     /// From `storage/predicate.h`.
     static max_predicate_locks_per_xact: i32;
+    /// From `storage/lock.h`.
+    fn LockTablesCanRecover(num_locks: c_long, num_proclocks: c_long) -> bool;
 }
 
 /// The resource manager's ID, and a `LOCKTAG` or a `PREDICATELOCKTARGETTAG`.
@@ -108,11 +114,25 @@ impl PendingTransactions {
             ),
         ] {
             let locks = (self.prepared_locks.values().flatten()).filter(|lock| lock.0 == id);
-            // Each table has twice as many entries for holders as for objects. The predicate lock
-            // table reserves one object.
-            let object_count = HashSet::<_>::from_iter(locks.clone()).len() + 1;
-            let required = (object_count.max(locks.count().div_ceil(2))).div_ceil(process_count);
-            if (value as usize) < required {
+            let object_count = HashSet::<_>::from_iter(locks.clone()).len();
+            let holder_count = locks.count();
+            // Nominally, each table has twice as many entries for holders as for objects. The
+            // predicate lock table reserves one object.
+            let required =
+                ((object_count + 1).max(holder_count.div_ceil(2))).div_ceil(process_count);
+            let has_capacity = match id {
+                // Only this table grows into spare shared memory. If a standby's sessions have taken
+                // that memory, the promotion resets the server and continues as a crash recovery.
+                // SAFETY: reads only values that are fixed at server start.
+                LOCK_ID => unsafe {
+                    LockTablesCanRecover(
+                        (object_count + SESSION_LOCK_COUNT) as _,
+                        (holder_count + SESSION_LOCK_COUNT) as _,
+                    )
+                },
+                _ => value as usize >= required,
+            };
+            if !has_capacity {
                 return Err(Error::LockTableTooSmall {
                     name,
                     value,

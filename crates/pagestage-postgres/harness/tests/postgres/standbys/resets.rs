@@ -342,6 +342,83 @@ fn promotion_checks_a_tablespace_that_is_newer_than_the_last_restartpoint() -> R
     Ok(())
 }
 
+/// Returns a script that takes `lock_count` advisory locks with `function`.
+fn format_advisory_locks(function: &str, first_key: i32, lock_count: i32) -> String {
+    format!(
+        "SELECT count({function}({first_key}, key)) FROM generate_series(1, {lock_count}) AS key"
+    )
+}
+
+#[test]
+fn promotion_accepts_locks_beyond_the_nominal_size_of_the_lock_table() -> Result<()> {
+    for is_memory_taken in [false, true] {
+        let (testbed, mut primary) = start_with_items("")?;
+        let standby = testbed.start_standby("standby", "")?;
+        let lock_count = 12000;
+        let locks = format_advisory_locks("pg_advisory_xact_lock", 1, lock_count);
+        primary.run_script(&format!("BEGIN; {locks}; PREPARE TRANSACTION 'pending'"))?;
+        let nominal_size: i32 = primary.query_value(
+            "SELECT (current_setting('max_locks_per_transaction')::int * (sum(setting::int) + 1))::int
+             FROM pg_settings WHERE name IN ('max_connections', 'autovacuum_max_workers',
+                 'max_worker_processes', 'max_wal_senders', 'max_prepared_transactions')",
+        )?;
+        assert!(lock_count > nominal_size, "{lock_count} <= {nominal_size}");
+        primary.run_statement("DELETE FROM items WHERE id > 10")?;
+        let mut holder = standby.wait_for_replay(&mut primary)?;
+        if is_memory_taken {
+            holder.run_statement(&format_advisory_locks(
+                "pg_advisory_lock",
+                2,
+                lock_count / 2,
+            ))?;
+        }
+        let mut session = wait_for_promotion(&standby)?;
+        assert_eq!(standby.count_resets(), usize::from(is_memory_taken));
+        session.run_statement("COMMIT PREPARED 'pending'")?;
+        assert_eq!(session.count_rows("items")?, 10);
+    }
+    Ok(())
+}
+
+#[test]
+fn promotion_at_the_limit_of_the_lock_table_ends_with_a_primary() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    testbed.server.stop()?;
+    (testbed.server).append_settings("autovacuum_max_workers = 400")?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    // These locks make the promotion continue as a crash recovery, which has no further fallback.
+    let mut holder = standby.wait_for_replay(&mut primary)?;
+    holder.run_statement(&format_advisory_locks("pg_advisory_lock", 2, 2000))?;
+    // A step is smaller than one allocation of the table.
+    for lock_count in (0..=16000).rev().step_by(25) {
+        let locks = format_advisory_locks("pg_advisory_xact_lock", 1, lock_count);
+        primary.run_script(&format!("BEGIN; {locks}; PREPARE TRANSACTION 'pending'"))?;
+        standby.clear_log()?;
+        request_promotion(&standby)?;
+        let is_refused = retry_until_ok(|| {
+            let is_refused = standby.read_log().contains("The promotion is refused");
+            ensure!(
+                is_refused
+                    || !standby
+                        .connect()?
+                        .query_value::<bool>("SELECT pg_is_in_recovery()")?
+            );
+            Ok(is_refused)
+        })?;
+        if !is_refused {
+            assert!((10000..16000).contains(&lock_count), "{lock_count}");
+            assert_eq!(standby.count_resets(), 1);
+            return standby
+                .connect()?
+                .run_statement("COMMIT PREPARED 'pending'");
+        }
+        primary.run_statement("ROLLBACK PREPARED 'pending'")?;
+    }
+    anyhow::bail!("every promotion was refused")
+}
+
 #[test]
 fn promotion_counts_the_locks_of_replayed_prepared_transactions() -> Result<()> {
     // WAL records have neither of the raised settings.
