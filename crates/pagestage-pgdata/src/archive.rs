@@ -59,7 +59,7 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 12] = [
+const OMITTED_PATHS: [&str; 13] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/mount-points",
@@ -69,6 +69,7 @@ const OMITTED_PATHS: [&str; 12] = [
     "pagestage/running",
     "pagestage/sequence",
     "pagestage/tablespace-mapping",
+    "pagestage/unlogged",
     "pagestage/writer-id",
     "postmaster.opts",
     "postmaster.pid",

@@ -118,7 +118,8 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
-    if is_shutdown {
+    // The service, which has the pages of the deferred relations, exits at this flag.
+    if is_shutdown && !unlogged::has_deferred_relations() {
         node.set_flag(Flag::ShutdownCheckpointComplete);
     }
     pagestage_fault::hit("postgres.checkpoint.store_synced");

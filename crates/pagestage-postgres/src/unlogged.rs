@@ -8,28 +8,45 @@
 //! A failed shutdown counts as a crash, and so does a start that fails after it has changed the
 //! control file. Either would empty the unlogged relations of all tablespaces. While the server runs,
 //! the files therefore exist with length 0, and have the disk space of the copy allocated.
+//!
+//! A relation whose files still cannot be written gets a fallback directory in the data directory,
+//! which invalidates those files. The shutdown checkpoint then completes, so that a kill loses no other
+//! relation. Before it exits, the checkpointer saves the relation in either directory.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
 use pagestage_pgdata::state_file;
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, Page, RelationNumber};
+use pgrx::pg_guard;
 use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
 use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::{ffi, local_file, node, relation, tablespace};
+use crate::node::{self, Flag};
+use crate::{ffi, local_file, relation, tablespace};
+
+/// The parent of the fallback directories. Each has one file per fork, named by the fork's number.
+/// The main fork's file is created last, and the relation has no storage without it.
+const FALLBACK_DIRECTORY: &str = "pagestage/unlogged";
+const PARTIAL_FILE_NAME: &str = "partial";
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A reservation doubles up to this size, and then grows by it. It divides a segment's size.
 const RESERVATION_STEP_BLOCKS: u32 = 128;
+
+thread_local! {
+    /// The relations that the checkpointer saves after the shutdown checkpoint.
+    static DEFERRED_RELATIONS: RefCell<Vec<RelationDescriptor>> = RefCell::default();
+}
 
 /// `md` requires this alignment for direct I/O.
 #[repr(align(4096))]
@@ -108,87 +125,218 @@ fn allocate_blocks(file: &File, blocks: Range<u32>) -> io::Result<()> {
     Ok(())
 }
 
-fn list_forks(descriptor: &RelationDescriptor) -> impl Iterator<Item = (Fork, u32)> {
+fn list_forks(descriptor: &RelationDescriptor) -> impl DoubleEndedIterator<Item = (Fork, u32)> {
     (Fork::ALL.into_iter().zip(descriptor.fork_sizes))
         .filter_map(|(fork, block_count)| Some((fork, block_count?)))
 }
 
-/// Waits for as long as a relation's files cannot be written, as on a full file system that has
-/// not honored the reservation.
+fn get_fallback_directory(number: RelationNumber) -> PathBuf {
+    let locator = relation::get_locator(number);
+    let name = format!("{}_{}", locator.dbOid.to_u32(), locator.relNumber.to_u32());
+    Path::new(FALLBACK_DIRECTORY).join(name)
+}
+
+fn get_fork_path(fallback_directory: &Path, fork: Fork) -> PathBuf {
+    fallback_directory.join(fork.0.to_string())
+}
+
+/// Saves the relations before the shutdown checkpoint's record. It defers one whose files cannot be
+/// written, as on a full file system that has not honored the reservation.
 pub fn save_relations() -> Result<()> {
     let manager = node::get_manager()?;
     let mut descriptors = tablespace::list_relations(Oid::INVALID)?;
     descriptors.retain(|descriptor| descriptor.persistence == Persistence::LocalOnly);
-    let mut next_warning_time = Instant::now();
-    while !descriptors.is_empty() {
-        let start_time = Instant::now();
-        let mut errors = Vec::new();
-        for descriptor in std::mem::take(&mut descriptors) {
-            if let Err(error) = save_or_discard_relation(&manager, &descriptor)? {
-                descriptors.push(descriptor);
-                errors.push(error);
+    let detail = "The shutdown waits until the file can be written. An immediate shutdown empties \
+                  all unlogged tables.";
+    save_with_retries(&manager, descriptors, detail, |descriptor| {
+        match save_in_tablespace(&manager, descriptor) {
+            Err(error @ Error::DataDirectory(_)) => {
+                create_fallback_directory(descriptor.relation.number)?;
+                Err::<(), _>(error).or_warn("The unlogged relation is saved after the checkpoint.");
+                DEFERRED_RELATIONS.with_borrow_mut(|deferred| deferred.push(*descriptor));
+                Ok(())
             }
+            // Staging can be on the tablespace's file system, where the next relation needs the space.
+            result => result.and_then(|()| Ok(manager.drop_relation(descriptor.relation)?)),
         }
-        if errors.is_empty() {
-            break;
-        }
-        if start_time >= next_warning_time {
-            next_warning_time = start_time + WARNING_INTERVAL;
-            for error in errors {
-                Err::<(), _>(error).or_warn(
-                    "The shutdown waits until the file can be written. To discard this unlogged \
-                     relation instead, remove the file with its number and the suffix \"_init\".",
-                );
-            }
-        }
-        std::thread::sleep(start_time.elapsed().max(MIN_RETRY_DELAY));
+    })?;
+    if has_deferred_relations() {
+        // SAFETY: the callback has no preconditions. It precedes all that were registered earlier.
+        unsafe { pg_sys::before_shmem_exit(Some(complete_shutdown), 0.into()) };
     }
     Ok(())
 }
 
-/// The inner error is one of the files, after which the staged relation is unchanged.
-fn save_or_discard_relation(
-    manager: &StorageManager,
-    descriptor: &RelationDescriptor,
-) -> Result<Result<()>> {
-    let handle = relation::open_handle(descriptor.relation.number);
-    // SAFETY: the handle is valid. A leftover temporary relation has no init fork.
-    if !unsafe { ffi::mdexists(handle, INIT_FORKNUM) } {
-        return Ok(Ok(()));
+pub fn has_deferred_relations() -> bool {
+    DEFERRED_RELATIONS.with_borrow(|deferred| !deferred.is_empty())
+}
+
+/// Runs when the checkpointer exits. With `exit_code` 0, the control file records a clean shutdown.
+#[pg_guard]
+unsafe extern "C-unwind" fn complete_shutdown(exit_code: i32, _argument: pg_sys::Datum) {
+    if exit_code == 0 {
+        save_deferred_relations().or_raise();
+        node::get_node().set_flag(Flag::ShutdownCheckpointComplete);
     }
-    let locator = relation::get_locator(descriptor.relation.number);
+}
+
+fn save_deferred_relations() -> Result<()> {
+    let manager = node::get_manager()?;
+    let detail = "The shutdown waits until this unlogged relation can be written to the data \
+                  directory or to the tablespace's directory. An immediate shutdown loses only the \
+                  relations that are not yet saved.";
+    save_with_retries(&manager, DEFERRED_RELATIONS.take(), detail, |descriptor| {
+        // An earlier attempt can have removed the directory, and then failed to sync that.
+        let directory = create_fallback_directory(descriptor.relation.number)?;
+        match save_in_tablespace(&manager, descriptor) {
+            Err(Error::DataDirectory(_)) => save_in_fallback(&manager, descriptor, &directory)?,
+            result => result?,
+        }
+        Ok(manager.drop_relation(descriptor.relation)?)
+    })
+}
+
+/// Repeats `save` for each relation while it fails to write a file, and warns with `detail`.
+fn save_with_retries(
+    manager: &StorageManager,
+    mut descriptors: Vec<RelationDescriptor>,
+    detail: &str,
+    save: impl Fn(&RelationDescriptor) -> Result<()>,
+) -> Result<()> {
+    let mut next_warning_time = Instant::now();
+    loop {
+        let start_time = Instant::now();
+        let mut errors = Vec::new();
+        for descriptor in std::mem::take(&mut descriptors) {
+            let Err(error) = save(&descriptor) else {
+                continue;
+            };
+            // A stopped node has lost no page, so the shutdown must fail.
+            manager.check_health()?;
+            if let Error::DataDirectory(_) = error {
+                descriptors.push(descriptor);
+                errors.push(error);
+            } else {
+                Err::<(), _>(error).or_warn(
+                    "The unlogged relation stays unreadable until TRUNCATE, REINDEX or RESTART.",
+                );
+                manager.drop_relation(descriptor.relation)?;
+            }
+        }
+        if errors.is_empty() {
+            return Ok(());
+        }
+        if start_time >= next_warning_time {
+            next_warning_time = start_time + WARNING_INTERVAL;
+            (errors.into_iter()).for_each(|error| Err::<(), _>(error).or_warn(detail));
+        }
+        std::thread::sleep(start_time.elapsed().max(MIN_RETRY_DELAY));
+    }
+}
+
+fn save_in_tablespace(manager: &StorageManager, descriptor: &RelationDescriptor) -> Result<()> {
+    let number = descriptor.relation.number;
+    let locator = relation::get_locator(number);
     let directory = relation::get_database_directory(locator.dbOid);
+    let init_path = directory.join(format!("{}_init", locator.relNumber.to_u32()));
+    if !init_path.try_exists().with_path("stat", &init_path)? {
+        // A leftover temporary relation has no init fork, but neither has an unmounted disk.
+        let parent = directory.with_file_name("");
+        fs::metadata(&parent).with_path("stat", &parent)?;
+        return Ok(());
+    }
     let result = save_relation(manager, descriptor);
     if result.is_err() {
-        // A stopped node has lost no page, so the shutdown must fail.
-        manager.check_health()?;
         // The relation will have no storage. An empty one would contradict its indexes.
-        remove_files(handle);
+        remove_files(relation::open_handle(number));
     }
     // Power loss must neither remove a saved file nor bring back a partial one.
     state_file::sync_directory(directory)?;
-    if let Err(Error::DataDirectory(_)) = result {
-        return Ok(result);
+    result.and_then(|()| remove_directory(&get_fallback_directory(number)))
+}
+
+fn create_fallback_directory(number: RelationNumber) -> Result<PathBuf> {
+    let directory = get_fallback_directory(number);
+    fs::create_dir_all(&directory).with_path("create", &directory)?;
+    state_file::sync_directory(FALLBACK_DIRECTORY)?;
+    state_file::sync_directory(state_file::DIRECTORY)?;
+    Ok(directory)
+}
+
+fn save_in_fallback(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+    directory: &Path,
+) -> Result<()> {
+    let partial_path = directory.join(PARTIAL_FILE_NAME);
+    let save_fork = |(fork, block_count)| -> Result<()> {
+        let mut file = local_file::open_file(
+            &partial_path,
+            libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC,
+        )
+        .with_path("open", &partial_path)?;
+        write_blocks(
+            manager,
+            descriptor,
+            fork,
+            0..block_count,
+            &mut file,
+            &partial_path,
+        )?;
+        (file.sync_all())
+            .and_then(|()| fs::rename(&partial_path, get_fork_path(directory, fork)))
+            .with_path("write", &partial_path)?;
+        Ok(state_file::sync_directory(directory)?)
+    };
+    let result = list_forks(descriptor).rev().try_for_each(save_fork);
+    if result.is_err() {
+        // The next relation, or the next start, can need the space.
+        let paths = Fork::ALL.map(|fork| get_fork_path(directory, fork));
+        (paths.iter().chain([&partial_path])).try_for_each(|path| state_file::remove_file(path))?;
     }
-    result.or_warn("The unlogged relation stays unreadable until TRUNCATE, REINDEX or RESTART.");
-    // Staging can be on the tablespace's file system, where the next relation needs the space.
-    manager.drop_relation(descriptor.relation)?;
-    Ok(Ok(()))
+    result
+}
+
+/// Appends `blocks` to `file`, which is open at `path`.
+fn write_blocks(
+    manager: &StorageManager,
+    descriptor: &RelationDescriptor,
+    fork: Fork,
+    blocks: Range<u32>,
+    file: &mut File,
+    path: &Path,
+) -> Result<()> {
+    let mut page = [0; PAGE_SIZE];
+    for block in blocks {
+        manager.read(
+            descriptor.relation,
+            fork,
+            BlockNumber(block),
+            &mut [&mut page],
+        )?;
+        file.write_all(&page).with_path("write", path)?;
+    }
+    Ok(())
+}
+
+/// Durably removes `directory` and its contents, if it exists.
+fn remove_directory(directory: &Path) -> Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result.with_path("remove", directory)?,
+    }
+    Ok(state_file::sync_directory(directory.with_file_name("."))?)
 }
 
 /// It does not use `md`, whose errors are fatal during a shutdown.
 fn save_relation(manager: &StorageManager, descriptor: &RelationDescriptor) -> Result<()> {
-    let (relation, mut page) = (descriptor.relation, [0; PAGE_SIZE]);
     for (fork, block_count) in list_forks(descriptor) {
-        for (path, blocks) in list_files(relation.number, fork, 0..block_count) {
+        for (path, blocks) in list_files(descriptor.relation.number, fork, 0..block_count) {
             // A truncation would release the reserved space.
             let mut file = local_file::open_file(&path, libc::O_WRONLY | libc::O_CREAT)
                 .with_path("open", &path)?;
             let length = (blocks.len() * PAGE_SIZE) as u64;
-            for block in blocks {
-                manager.read(relation, fork, BlockNumber(block), &mut [&mut page])?;
-                file.write_all(&page).with_path("write", &path)?;
-            }
+            write_blocks(manager, descriptor, fork, blocks, &mut file, &path)?;
             // A start only warns if it cannot remove the previous copy.
             if file.metadata().with_path("stat", &path)?.len() > length {
                 file.set_len(length).with_path("truncate", &path)?;
@@ -200,10 +348,53 @@ fn save_relation(manager: &StorageManager, descriptor: &RelationDescriptor) -> R
     Ok(())
 }
 
-/// Copies to staging the relations that are not yet there, and changes no file of the server.
+/// Copies the relations to staging after a clean shutdown, and removes only invalid files.
 ///
-/// After a clean shutdown, this runs before the control file changes, so that it may fail.
+/// This runs before the control file changes, so that it may fail.
 pub fn load_relations() -> Result<()> {
+    let manager = node::get_manager()?;
+    for number in list_relations()? {
+        let directory = get_fallback_directory(number);
+        let main_path = get_fork_path(&directory, Fork::MAIN);
+        if main_path.try_exists().with_path("stat", &main_path)? {
+            load_from_fallback(&manager, number, &directory)?;
+        } else if directory.exists() {
+            // The shutdown was killed before it had a complete copy.
+            for (path, _) in list_files(number, Fork::MAIN, 0..0) {
+                state_file::remove_file(&path)?;
+                state_file::sync_directory(path.with_file_name("."))?;
+            }
+        }
+    }
+    load_from_tablespace()
+}
+
+fn load_from_fallback(
+    manager: &StorageManager,
+    number: RelationNumber,
+    directory: &Path,
+) -> Result<()> {
+    let relation = manager.create(number, RelationKind::LocalOnly)?;
+    let mut page = [0; PAGE_SIZE];
+    for fork in Fork::ALL {
+        let path = get_fork_path(directory, fork);
+        let mut file = match local_file::open_file(&path, libc::O_RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result.with_path("open", &path)?,
+        };
+        let length = file.metadata().with_path("stat", &path)?.len();
+        let block_count = length.div_ceil(PAGE_SIZE as u64) as u32;
+        manager.zero_extend(relation, fork, block_count)?;
+        for block in 0..block_count {
+            file.read_exact(&mut page).with_path("read", &path)?;
+            manager.write(relation, fork, BlockNumber(block), &[&page])?;
+        }
+    }
+    Ok(manager.check_readable(relation)?)
+}
+
+/// Copies to staging the relations that are not yet there.
+fn load_from_tablespace() -> Result<()> {
     let manager = node::get_manager()?;
     for number in list_relations()? {
         let handle = relation::open_handle(number);
@@ -220,7 +411,9 @@ pub fn load_relations() -> Result<()> {
 /// Loads the relations and replaces their files by reservations. The control file must say "in
 /// production", so that a crash leads to recovery, which does not expect the files.
 pub fn restore_relations() -> Result<()> {
-    load_relations()?;
+    // After a crash, it is from a shutdown that did not complete.
+    remove_directory(Path::new(FALLBACK_DIRECTORY))?;
+    load_from_tablespace()?;
     let manager = node::get_manager()?;
     for number in list_relations()? {
         let descriptor = manager.lookup_relation(number)?;
@@ -229,7 +422,7 @@ pub fn restore_relations() -> Result<()> {
             {
                 Some(block_count) => renew_reservation(number, Fork(fork as u8), block_count)
                     .or_warn(
-                        "A shutdown waits until it can write the unlogged relation to that file.",
+                        "A shutdown needs space for the unlogged relation there or in the data directory.",
                     ),
                 None => remove_fork_files(relation::open_handle(number), fork),
             }

@@ -3,9 +3,12 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
+use nix::sys::signal::Signal;
 use pagestage_fault::Action;
+use pagestage_postgres_harness::send_signal;
 
 use super::*;
+use crate::restores::base_copies::wait_for_log_text;
 
 /// Creates the unlogged tables `local` in `pg_default` and `stored` in the store.
 fn start_with_unlogged_tables(settings: &str) -> Result<(Testbed, Session)> {
@@ -168,6 +171,91 @@ fn shutdown_waits_for_space_in_the_tablespace() -> Result<()> {
     assert!(testbed.server.read_log().contains("No space left"));
     testbed.server.start()?;
     check_unlogged_tables(&mut testbed.connect()?)
+}
+
+/// Makes the shutdown's write of `stored` to the tablespace's directory fail until the removal of the
+/// first returned path. The second one is the relation's fallback directory.
+fn block_tablespace_copy(testbed: &Testbed, session: &mut Session) -> Result<(PathBuf, PathBuf)> {
+    // The main fork's file is complete when the write of this one fails.
+    session.run_statement("VACUUM stored")?;
+    let path = get_file_path(testbed, session, "stored")?;
+    let path = PathBuf::from(format!("{}_vm", path.display()));
+    std::fs::remove_file(&path)?;
+    std::fs::create_dir(&path)?;
+    let directory: String = session.query_value(
+        "SELECT format('pagestage/unlogged/%s_%s', oid, pg_relation_filenode('stored'))
+         FROM pg_database WHERE datname = current_database()",
+    )?;
+    Ok((path, testbed.server.get_data_directory().join(directory)))
+}
+
+#[test]
+fn shutdown_saves_in_the_data_directory_if_the_tablespace_fails() -> Result<()> {
+    let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+    let (blocker, fallback) = block_tablespace_copy(&testbed, &mut session)?;
+    testbed.server.stop()?;
+    let saved = testbed.server.get_directory().join("saved");
+    std::fs::copy(fallback.join("0"), &saved)?;
+
+    // A failed start keeps the copy.
+    let failure = testbed.arm_point("manager.segment.write", Action::Error(nix::libc::EIO))?;
+    assert_fails_with(testbed.server.start(), "startup process");
+    drop(failure);
+    testbed.server.start()?;
+    session = testbed.connect()?;
+    check_unlogged_tables(&mut session)?;
+    assert!(session.query_value::<i64>("SELECT pg_relation_size('stored', 'vm')")? > 0);
+    assert!(!fallback.exists());
+
+    // A crash recovery ignores a copy.
+    testbed.server.kill()?;
+    std::fs::remove_dir(blocker)?;
+    std::fs::create_dir_all(&fallback)?;
+    std::fs::rename(saved, fallback.join("0"))?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("stored")?, 0);
+    assert!(!fallback.exists());
+    Ok(())
+}
+
+#[test]
+fn shutdown_that_waits_for_one_relation_has_saved_the_others() -> Result<()> {
+    for outcome in ["tablespace", "fallback", "kill"] {
+        let (mut testbed, mut session) = start_with_unlogged_tables("")?;
+        session.run_statement("CREATE UNLOGGED TABLE other AS TABLE stored")?;
+        let path = get_file_path(&testbed, &mut session, "stored")?;
+        let (blocker, fallback) = block_tablespace_copy(&testbed, &mut session)?;
+        let fallback_blocker = fallback.join("partial");
+        std::fs::create_dir_all(&fallback_blocker)?;
+        let pid_file =
+            std::fs::read_to_string(testbed.server.get_data_directory().join("postmaster.pid"))?;
+        send_signal(pid_file.lines().next().unwrap().parse()?, Signal::SIGINT)?;
+        wait_for_log_text(&testbed.server, "The shutdown waits")?;
+        if outcome == "kill" {
+            testbed.server.kill()?;
+            // A kill during a retry leaves a partial file.
+            std::fs::write(path, b"")?;
+        } else {
+            std::fs::remove_dir(match outcome {
+                "tablespace" => blocker,
+                _ => fallback_blocker,
+            })?;
+            testbed.server.stop()?;
+        }
+        testbed.server.start()?;
+        session = testbed.connect()?;
+        for table in ["local", "other"] {
+            assert_eq!(session.count_rows(table)?, ITEM_COUNT, "{outcome}: {table}");
+        }
+        if outcome == "kill" {
+            let error = session.expect_error("TABLE stored")?;
+            assert_eq!(*error.code(), SqlState::UNDEFINED_FILE);
+            session.run_script("TRUNCATE stored; INSERT INTO stored VALUES (1, '')")?;
+        } else {
+            check_unlogged_tables(&mut session)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
