@@ -21,3 +21,6 @@ Silence of former voters was rejected, because a dead voter that returns with an
 **No shorter wait is safe,** not even for one silent member that seems to be a learner. Let nodes 0, 1 and 2 vote. While node 2 is down, node 3 replaces node 1, which is removed and gets an empty disk, and nodes 0
 and 3 commit. Then node 3 stops, node 0 is restored from a backup and node 2 returns. The three running nodes have exactly the disks that they would have if node 3 had never voted and node 1 had merely lost its disk. Whatever the
 peers persist, one of them has lost it and the other never saw it. `the_only_silent_member_can_hold_the_commits_that_all_known_voters_lack` builds that state.
+
+**Tombstones.** A node with a tombstone creates the replica again when a placement names it, but not for a probe, because that would erase the group's newest known configuration.
+A node becomes a voter only with a live replica, so a voter with a tombstone has an old disk. It neither votes nor acknowledges, so nothing is lost, and the group treats it as one failed voter until its move ends.

@@ -14,6 +14,7 @@ use pagestage_client::ClientError;
 use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::{DatabaseId, Record};
+use pagestage_store::StoreNode;
 use pagestage_store::testing::{TestCluster, wait_until};
 use rustix::io::Errno;
 
@@ -41,9 +42,36 @@ fn check_acknowledged_pages_survive_power_loss(faults: &FaultController) {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(50);
+    let marker_path = cluster
+        .get_config_mut(0)
+        .data_directory
+        .join("log/batch-marker");
+    let marker = fs::read(&marker_path).unwrap();
     (0..3).for_each(|node| simulate_power_loss(&mut cluster, faults, node));
+    assert_eq!(fs::read(&marker_path).unwrap(), marker);
     (0..3).for_each(|node| cluster.start_node(node));
     writer.verify_replicas(0..3);
+}
+
+fn check_deleted_rewrite_file_is_detected_after_power_loss(faults: &FaultController) {
+    let mut cluster = TestCluster::start_with_config(1, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let directory = cluster.get_config_mut(0).data_directory.join("log");
+    wait_until(|| {
+        writer.append_pages(20);
+        let is_purged = !directory.join("0000000000000001.raftlog").exists();
+        is_purged.then_some(()).ok_or("the log was not purged")
+    });
+    simulate_power_loss(&mut cluster, faults, 0);
+    let path = find_last_rewrite_file(&directory);
+    fs::rename(&path, path.with_extension("saved")).unwrap();
+    let error = StoreNode::start(cluster.get_config_mut(0).clone())
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("rewrite is missing"), "{error}");
+    fs::rename(path.with_extension("saved"), path).unwrap();
+    cluster.start_node(0);
+    writer.verify_replicas([0]);
 }
 
 fn check_failed_fsync_stops_the_node(faults: &FaultController) {
@@ -221,6 +249,7 @@ fn disk_faults_lose_no_acknowledged_page() {
     let faults = FaultController::new(directory.path()).unwrap();
     pagestage_fault::set_directory(directory.path().to_owned());
     check_acknowledged_pages_survive_power_loss(&faults);
+    check_deleted_rewrite_file_is_detected_after_power_loss(&faults);
     check_failed_fsync_stops_the_node(&faults);
     check_full_disks_serve_reads_and_recover(&faults);
     check_space_is_measured_while_the_log_compaction_waits(&faults);

@@ -1,6 +1,5 @@
 //! File access for `raft-engine`, with the store's policies for full disks and failed syncs.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -13,10 +12,8 @@ use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
-use super::recovery_guard::{
-    APPEND_EXTENSION, FILE_MAGIC, REWRITE_EXTENSION, RecoveryGuard, list_paths, parse_sequence,
-    record_synced_length,
-};
+use super::queue_bounds::QueueBounds;
+use super::recovery_guard::{FILE_MAGIC, REWRITE_EXTENSION, RecoveryGuard, parse_sequence};
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
 use crate::disk::{free_deleted_file, is_disk_full, sync_directory, write_in_small_folios};
@@ -55,31 +52,13 @@ pub(super) fn check_file_headers(directory: &Path) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Deletes the files that precede a gap in the sequence numbers of their queue, which the engine
-/// neither reads nor deletes. It renames its recycled files only at shutdown, so SIGKILL leaves them
-/// before the gap of the files that it has deleted since.
-pub(super) fn delete_files_before_gaps(directory: &Path) -> io::Result<()> {
-    let paths = list_paths(directory)?;
-    for extension in [APPEND_EXTENSION, REWRITE_EXTENSION] {
-        let files: BTreeMap<_, _> = (paths.iter())
-            .filter_map(|path| Some((parse_sequence(path, extension)?, path)))
-            .collect();
-        let mut sequences = files.keys().copied();
-        let first_sequence =
-            sequences.rfind(|sequence| !files.contains_key(&sequence.wrapping_sub(1)));
-        for (_, path) in files.range(..first_sequence.unwrap_or(0)) {
-            fs::remove_file(path)?;
-        }
-    }
-    Ok(())
-}
-
 #[derive(Clone)]
 pub(super) struct LogFileSystem {
     pub(super) directory: Arc<DataDirectory>,
     lifecycle: Arc<Lifecycle>,
     sync_failure: Arc<OnceLock<String>>,
     written_bytes: Arc<AtomicU64>,
+    pub(super) queues: Arc<[QueueBounds]>,
     /// Set while the engine opens.
     pub(super) recovery_guard: Arc<Mutex<Option<RecoveryGuard>>>,
 }
@@ -105,6 +84,7 @@ impl LogFileSystem {
             lifecycle,
             sync_failure: Arc::default(),
             written_bytes: Arc::default(),
+            queues: Arc::default(),
             recovery_guard: Arc::default(),
         }
     }
@@ -126,6 +106,29 @@ impl LogFileSystem {
         let message =
             (self.sync_failure).get_or_init(|| format!("cannot fsync the Raft log: {error}"));
         self.lifecycle.report_failure(message);
+    }
+
+    /// Returns the queue and the sequence number of the file at `path`.
+    fn find_queue(&self, path: &Path) -> Option<(&QueueBounds, u64)> {
+        (self.queues.iter()).find_map(|queue| Some((queue, queue.parse_sequence(path)?)))
+    }
+
+    /// Must precede the deletion or renaming of the file at `path`.
+    fn release_file(&self, path: &Path) -> io::Result<()> {
+        self.check_writable()?;
+        let Some((queue, sequence)) = self.find_queue(path) else {
+            return Ok(());
+        };
+        (self.directory.log_volume)
+            .retry_while_full(is_disk_full, || queue.release_file(sequence))
+            .inspect_err(|error| self.report_record_error(error))
+    }
+
+    fn report_record_error(&self, error: &io::Error) {
+        match is_disk_full(error) {
+            true => tracing::warn!(%error, "cannot record the bounds of the Raft log"),
+            false => self.record_sync_failure(error),
+        }
     }
 
     fn open_file(&self, path: &Path, is_writable: bool, is_new: bool) -> io::Result<LogFile> {
@@ -168,8 +171,8 @@ impl FileSystem for LogFileSystem {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.check_writable()?;
         let path = path.as_ref();
+        self.release_file(path)?;
         let file = File::options().write(true).open(path);
         fs::remove_file(path)?;
         // Without descriptors for this, the blocks are freed at once.
@@ -187,7 +190,7 @@ impl FileSystem for LogFileSystem {
     }
 
     fn rename<P: AsRef<Path>>(&self, source: P, destination: P) -> io::Result<()> {
-        self.check_writable()?;
+        self.release_file(source.as_ref())?;
         fs::rename(source, destination)
     }
 
@@ -204,7 +207,9 @@ impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
         if let Some(guard) = &*self.system.recovery_guard.lock() {
             guard.check_reads()?;
-            guard.check_truncation(&self.path, offset)?;
+            let synced_length = (self.system.find_queue(&self.path))
+                .map_or(0, |(queue, _)| queue.get_synced_length(&self.path));
+            guard.check_truncation(&self.path, offset, synced_length)?;
         }
         if !self.is_writable {
             // Recovery tries to drop a corrupt last batch of any file, which would leave a hole.
@@ -225,22 +230,27 @@ impl Handle for LogFile {
     /// recorded instead: [`LogFileSystem::check_syncs`] then refuses every acknowledgement, write
     /// and unlink. The kernel may have dropped the pages, so a later fsync proves nothing (R7).
     fn sync(&self) -> io::Result<()> {
-        if self.system.check_syncs().is_err() {
-            return Ok(());
-        }
         let length = self.written_length.load(Relaxed);
-        if let Err(error) = check_io("store.log.fsync").and_then(|()| self.file.sync_data()) {
-            self.system.record_sync_failure(&error);
-        } else if length > 0
-            && let Err(error) = record_synced_length(&self.path, length)
+        if self.sync_data()
+            && length > 0
+            && let Some((queue, sequence)) = self.system.find_queue(&self.path)
+            && let Err(error) = queue.record_synced_length(sequence, length)
         {
-            tracing::warn!(%error, "cannot record the synced length of the Raft log");
+            self.system.report_record_error(&error);
         }
         Ok(())
     }
 }
 
 impl LogFile {
+    /// Returns whether the file is durable, and records a failure.
+    fn sync_data(&self) -> bool {
+        self.system.check_syncs().is_ok()
+            && (check_io("store.log.fsync").and_then(|()| self.file.sync_data()))
+                .inspect_err(|error| self.system.record_sync_failure(error))
+                .is_ok()
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         check_io("store.log.read")?;
         let file = self.file.as_file();
@@ -279,6 +289,11 @@ impl Write for LogCursor {
         self.offset += data.len() as u64;
         self.handle.written_length.store(self.offset, Relaxed);
         (self.handle.system.written_bytes).fetch_add(data.len() as u64, Relaxed);
+        // Recovery checks the entries of only the last batch, and a rewritten batch supersedes its
+        // source. The engine would leave several of them unsynced.
+        if parse_sequence(&self.handle.path, REWRITE_EXTENSION).is_some() {
+            self.handle.sync_data();
+        }
         Ok(data.len())
     }
 

@@ -17,14 +17,13 @@ use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
 use super::engine_panic::call_engine;
-use super::file_system::{
-    LogFileSystem, check_file_headers, delete_files_before_gaps, sync_and_evict_files,
-};
+use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
 use super::message::LogSummary;
+use super::queue_bounds::QueueBounds;
 use super::recovery_guard::{BatchMarker, RecoveryGuard, load_batch_marker};
 use super::storage::{DurableState, LogPosition};
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
-use crate::disk::is_disk_full;
+use crate::disk::{is_disk_full, sync_directory};
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::{NodeError, StoreConfig};
@@ -111,10 +110,10 @@ fn to_region_id(group: GroupId) -> u64 {
 
 fn open_engine(
     config: &StoreConfig,
-    file_system: &LogFileSystem,
-    lifecycle: &Lifecycle,
-) -> Result<(Engine, BatchMarker), NodeError> {
-    let path = file_system.directory.get_log_path();
+    directory: &Arc<DataDirectory>,
+    lifecycle: &Arc<Lifecycle>,
+) -> Result<(Engine, LogFileSystem, BatchMarker), NodeError> {
+    let path = directory.get_log_path();
     create_directory(&path)?;
     sync_and_evict_files(&path).map_err(NodeError::for_file("sync", &path))?;
     check_file_headers(&path)?;
@@ -129,9 +128,22 @@ fn open_engine(
         format_version: raft_engine::Version::V2,
         ..Default::default()
     };
-    let batch_marker = (file_system.directory.log_volume)
-        .retry_while_full(is_disk_full, || load_batch_marker(&path))
-        .map_err(NodeError::for_file("load the batch marker in", &path))?;
+    let open_records = || {
+        let records = (load_batch_marker(&path)?, QueueBounds::open_all(&path)?);
+        sync_directory(&path).map(|()| records)
+    };
+    let (batch_marker, queues) = (directory.log_volume)
+        .retry_while_full(is_disk_full, open_records)
+        .map_err(NodeError::for_file("open the records in", &path))?;
+    for queue in &queues {
+        if let Some(detail) =
+            (queue.find_missing_data()).map_err(NodeError::for_file("list", &path))?
+        {
+            return Err(raft_engine::Error::Corruption(detail).into());
+        }
+    }
+    let mut file_system = LogFileSystem::new(directory.clone(), lifecycle.clone());
+    file_system.queues = queues.into();
     let guard = RecoveryGuard::new(&path, batch_marker);
     *file_system.recovery_guard.lock() = Some(guard.map_err(NodeError::for_file("list", &path))?);
     pagestage_fault::hit("store.recovery.open");
@@ -147,12 +159,17 @@ fn open_engine(
     *file_system.recovery_guard.lock() = None;
     let engine = result?;
     // Only after a successful recovery, so that a corrupt log is set aside whole.
-    delete_files_before_gaps(&path).map_err(NodeError::for_file("delete files in", &path))?;
+    let adopt_files =
+        || (file_system.queues.iter()).try_for_each(QueueBounds::adopt_recovered_files);
+    (directory
+        .log_volume
+        .retry_while_full(is_disk_full, adopt_files))
+    .map_err(NodeError::for_file("adopt the files in", &path))?;
     // The engine creates its lock file without the file system trait.
     let lock_path = path.join("LOCK");
     fs::set_permissions(&lock_path, Permissions::from_mode(0o600))
         .map_err(NodeError::for_file("chmod", &lock_path))?;
-    Ok((engine, batch_marker))
+    Ok((engine, file_system, batch_marker))
 }
 
 impl LogStore {
@@ -162,9 +179,8 @@ impl LogStore {
         lifecycle: &Arc<Lifecycle>,
         metrics: &Metrics,
     ) -> Result<Self, NodeError> {
-        let file_system = LogFileSystem::new(directory.clone(), lifecycle.clone());
-        let open = || open_engine(config, &file_system, lifecycle);
-        let (engine, batch_marker) =
+        let open = || open_engine(config, directory, lifecycle);
+        let (engine, file_system, batch_marker) =
             open_or_replace(&directory.get_log_path(), config.has_peers(), open)?;
         let engine = Arc::new(engine);
 

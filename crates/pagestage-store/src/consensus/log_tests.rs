@@ -12,6 +12,9 @@ use raft::eraftpb::Entry;
 
 use super::log_store::{LogWrite, Removal};
 use super::recovery::recover_log;
+use super::recovery_guard::{
+    APPEND_EXTENSION, BatchMarker, REWRITE_EXTENSION, list_paths, parse_sequence,
+};
 use super::storage::ReplicaStorage;
 use super::*;
 use crate::database::Database;
@@ -28,6 +31,10 @@ struct TestLog {
 
 impl TestLog {
     fn open(directory: &Path) -> Self {
+        Self::try_open(directory).unwrap()
+    }
+
+    fn try_open(directory: &Path) -> Result<Self, NodeError> {
         let member = StoreAddress {
             id: StoreNodeId(0),
             address: "127.0.0.1:1".to_owned(),
@@ -38,8 +45,10 @@ impl TestLog {
         config.replication.log_purge_threshold = ByteSize(4 * FILE_BYTES as u64);
         let mut storage = ReplicaStorage::default();
         storage.state.configuration.voters = vec![config.node_id];
-        let context = Context::open(&config, Lifecycle::new()).unwrap();
-        Self { context, storage }
+        let lifecycle = Lifecycle::new();
+        let context =
+            Context::open(&config, lifecycle.clone()).inspect_err(|_| lifecycle.join_threads())?;
+        Ok(Self { context, storage })
     }
 
     fn write_log(&self, group: GroupId, removal: Option<Removal>, entries: Vec<Entry>) {
@@ -166,7 +175,51 @@ fn recycled_files_of_a_killed_node_are_deleted() {
     assert_eq!(copy.context.log.get_indexes(GROUP), Some(1..=3));
     let file_count = fs::read_dir(&copy_path).unwrap().count() as u64;
     let used_file_count = copy.context.log.get_used_bytes() / FILE_BYTES as u64;
-    // The other files are the lock, `rewrite-end` and `batch-marker`.
-    assert!(copy_path.join("rewrite-end").exists());
-    assert_eq!(file_count, used_file_count + 3);
+    let other_names = ["LOCK", "append-end", "rewrite-end", "batch-marker"];
+    for name in other_names {
+        assert!(copy_path.join(name).exists(), "{name}");
+    }
+    assert_eq!(file_count, used_file_count + other_names.len() as u64);
+    let [marker, copied_marker] = [&directory.path().join("log"), &copy_path]
+        .map(|path| fs::read(path.join("batch-marker")).unwrap());
+    assert_eq!(marker.len(), size_of::<BatchMarker>());
+    assert_eq!(marker, copied_marker);
+}
+
+#[test]
+fn a_log_without_any_one_of_its_files_is_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = TestLog::open(directory.path());
+    for index in 1..=6 {
+        let entry = Entry {
+            index,
+            term: 1,
+            // The rewrite queue also needs several files.
+            data: Vec::from_iter((0..FILE_BYTES).map(|_| rand::random::<u8>())).into(),
+            ..Entry::default()
+        };
+        log.write_log(GROUP, None, vec![entry]);
+        if index <= 3 {
+            log.fill_and_purge_files();
+        }
+    }
+    drop(log);
+
+    let saved_path = directory.path().join("saved");
+    for extension in [REWRITE_EXTENSION, APPEND_EXTENSION] {
+        let mut paths = list_paths(&directory.path().join("log")).unwrap();
+        paths.retain(|path| parse_sequence(path, extension).is_some());
+        assert!(paths.len() >= 2, "{paths:?}");
+        for path in paths {
+            fs::rename(&path, &saved_path).unwrap();
+            let error = TestLog::try_open(directory.path()).err();
+            assert!(
+                error.as_ref().is_some_and(NodeError::is_corrupt),
+                "{path:?}: {error:?}"
+            );
+            fs::rename(&saved_path, &path).unwrap();
+        }
+    }
+    log = TestLog::open(directory.path());
+    assert_eq!(log.context.log.get_indexes(GROUP), Some(1..=6));
 }

@@ -85,6 +85,8 @@ pub(super) enum Body {
         is_established: bool,
         /// The greatest position that the log of a removed voter may have.
         removal_position: LogPosition,
+        /// The start time of the receiver's process is on the sender's disk.
+        has_saved_start_time: bool,
     },
     /// Sent after a quorum without the receiver confirmed the sender as leader.
     Admission {
@@ -146,7 +148,11 @@ impl LeaderReport {
 
 impl GroupMessage {
     /// Returns the answer to a probe on a node that has no replica of the group.
-    pub(crate) fn answer_without_replica(&self, summary: LogSummary) -> Option<PeerMessage> {
+    pub(crate) fn answer_without_replica(
+        &self,
+        summary: LogSummary,
+        has_saved_start_time: bool,
+    ) -> Option<PeerMessage> {
         matches!(self.body, Body::Probe { .. }).then(|| {
             PeerMessage::Group(Self {
                 group: self.group,
@@ -157,6 +163,7 @@ impl GroupMessage {
                     summary,
                     is_established: false,
                     removal_position: LogPosition::default(),
+                    has_saved_start_time,
                 },
             })
         })

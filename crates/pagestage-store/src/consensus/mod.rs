@@ -20,8 +20,10 @@ mod network;
 mod peer_link;
 mod process_registry;
 mod quarantine;
+mod queue_bounds;
 mod read_batch;
 mod ready;
+mod record_file;
 mod recovery;
 mod recovery_guard;
 mod replica;
@@ -117,7 +119,7 @@ impl Context {
     ) -> Result<Arc<Self>, NodeError> {
         let network = Network::new(config, lifecycle.clone())?;
         let directory = Arc::new(DataDirectory::open(config, lifecycle.clone())?);
-        network.persist_start_times(directory.get_start_times_path())?;
+        network.persist_start_times(&directory)?;
         let metrics = Metrics::default();
         Ok(Arc::new(Self {
             node_id: config.node_id,

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +13,7 @@ use parking_lot::RwLock;
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
 use super::process_registry::{NodeReplaced, ProcessRegistry, StartTimes};
+use crate::data_directory::DataDirectory;
 use crate::lifecycle::Lifecycle;
 use crate::{NodeError, StoreConfig};
 
@@ -85,11 +85,15 @@ impl Network {
         })
     }
 
-    /// Loads the start times from `path`, and starts the thread that saves them there.
-    pub(super) fn persist_start_times(&self, path: PathBuf) -> Result<(), NodeError> {
+    /// Loads the start times from `directory`, and starts the thread that saves them there.
+    pub(super) fn persist_start_times(&self, directory: &DataDirectory) -> Result<(), NodeError> {
+        let (path, volume) = (
+            directory.get_start_times_path(),
+            directory.data_volume.clone(),
+        );
         self.registry.load_file(&path)?;
         let (registry, lifecycle) = (self.registry.clone(), self.lifecycle.clone());
-        let save_changes = move || registry.save_changes(&path, &lifecycle);
+        let save_changes = move || registry.save_changes(&path, &volume, &lifecycle);
         Ok(self.lifecycle.spawn_thread("start-times", save_changes)?)
     }
 
@@ -128,6 +132,11 @@ impl Network {
     /// Returns whether a process of `node` has started after `start_time`.
     pub(crate) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
         self.registry.is_replaced(node, start_time)
+    }
+
+    /// Returns whether the latest known start time of `node` is on this node's disk.
+    pub(crate) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
+        self.registry.has_saved_start_time(node)
     }
 
     /// Queues `message`, or drops it if the peer is not keeping up. Raft retransmits.

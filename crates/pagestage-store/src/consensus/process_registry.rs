@@ -3,7 +3,8 @@
 //! A machine that was replaced while it was only frozen would vote beside its replacement. Each node
 //! therefore keeps the latest start time that it knows for every node id, and ignores processes that
 //! started earlier. Every link sends a changed table before its next message, so a node that acts on
-//! a message ignores every process that the sender ignored. A file keeps the table across a restart.
+//! a message ignores every process that the sender ignored. A file keeps the table across a restart,
+//! and a new process stays quarantined until a peer in its group has saved its start time.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,10 +17,15 @@ use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
 
 use crate::NodeError;
+use crate::disk::Volume;
 use crate::lifecycle::Lifecycle;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A process whose clock is behind adds a random number of microseconds, up to this, to its
+/// predecessor's start time. Two successors of one process would otherwise be accepted together.
+const MAX_START_TIME_INCREMENT: u64 = 1 << 24;
 
 /// Microseconds since the Unix epoch. Only the values of one node id are compared.
 pub(crate) type StartTimes = BTreeMap<StoreNodeId, u64>;
@@ -32,6 +38,7 @@ pub(super) struct ProcessRegistry {
     node_id: StoreNodeId,
     /// The entry of `node_id` is always that of this process.
     start_times: RwLock<StartTimes>,
+    saved_times: RwLock<StartTimes>,
     version: AtomicU64,
     has_merged: AtomicBool,
     /// Holds a signal while the table has a change that is not being saved.
@@ -44,6 +51,7 @@ impl ProcessRegistry {
         Self {
             node_id,
             start_times: RwLock::new([(node_id, start_time)].into()),
+            saved_times: RwLock::default(),
             version: AtomicU64::new(1),
             has_merged: AtomicBool::new(false),
             changes: crossbeam_channel::bounded(1),
@@ -68,12 +76,17 @@ impl ProcessRegistry {
     }
 
     /// Writes the table to `path` after each change, until the node stops. The threads that merge
-    /// tables must not wait for a disk: a node with a stalled one still admits its restarted peers.
-    pub(super) fn save_changes(&self, path: &Path, lifecycle: &Lifecycle) {
+    /// tables must not wait for a disk: a node with a stalled one still answers its restarted peers.
+    pub(super) fn save_changes(&self, path: &Path, volume: &Volume, lifecycle: &Lifecycle) {
+        let save_table = || {
+            let start_times = self.get_start_times();
+            write_versioned_file(path, &start_times)
+                .map(|()| *self.saved_times.write() = start_times)
+        };
         let changes = &self.changes.1;
         while lifecycle.receive_item(changes).is_some() || changes.try_recv().is_ok() {
-            while let Err(error) = write_versioned_file(path, &self.get_start_times()) {
-                tracing::debug!(%error, "cannot save the start times of the store nodes");
+            while let Err(error) = volume.retry_while_full(NodeError::is_disk_full, save_table) {
+                tracing::warn!(%error, "cannot save the start times of the store nodes");
                 if !lifecycle.sleep(SAVE_RETRY_DELAY) {
                     return;
                 }
@@ -88,6 +101,11 @@ impl ProcessRegistry {
 
     pub(super) fn get_start_times(&self) -> StartTimes {
         self.start_times.read().clone()
+    }
+
+    pub(super) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
+        let saved_time = self.saved_times.read().get(&node).copied();
+        saved_time.is_some_and(|time| !self.is_replaced(node, time))
     }
 
     pub(super) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
@@ -118,7 +136,8 @@ impl ProcessRegistry {
             } else {
                 // This process has received no message yet, so it may count as starting now. Its
                 // clock can be behind that of its predecessor.
-                start_times.insert(node, reported_time.saturating_add(1));
+                let increment = rand::random_range(1..=MAX_START_TIME_INCREMENT);
+                start_times.insert(node, reported_time.saturating_add(increment));
             }
             self.version.fetch_add(1, Ordering::Release);
             let _ = self.changes.0.try_send(());
@@ -151,8 +170,21 @@ mod tests {
         let future_time = 2 * registry.get_start_times()[&NODE];
         let merge_time = |time| registry.merge_start_times(&[(NODE, time)].into());
         assert_eq!(merge_time(future_time), Ok(Vec::new()));
-        assert_eq!(registry.get_start_times()[&NODE], future_time + 1);
-        assert_eq!(merge_time(future_time + 1), Ok(Vec::new()));
-        assert_eq!(merge_time(future_time + 2), Err(NodeReplaced));
+        let start_time = registry.get_start_times()[&NODE];
+        assert!(start_time > future_time);
+        assert_eq!(merge_time(start_time), Ok(Vec::new()));
+        assert_eq!(merge_time(start_time + 1), Err(NodeReplaced));
+    }
+
+    #[test]
+    fn two_successors_of_one_process_have_different_start_times() {
+        let start_times = [(); 2].map(|()| {
+            let registry = ProcessRegistry::new(NODE);
+            registry
+                .merge_start_times(&[(NODE, u64::MAX / 2)].into())
+                .unwrap();
+            registry.get_start_times()[&NODE]
+        });
+        assert_ne!(start_times[0], start_times[1]);
     }
 }

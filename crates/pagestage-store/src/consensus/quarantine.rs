@@ -91,6 +91,8 @@ pub(super) struct PeerState {
     pub(super) last_probing_append: Option<(u64, u64)>,
     /// Its last answer to a probe of this incarnation, and the tick of its arrival.
     summary: Option<(LogSummary, u64)>,
+    /// According to that answer, it ignores this process's predecessors even after a crash.
+    pub(super) has_saved_start_time: bool,
 }
 
 impl Replica {
@@ -155,12 +157,16 @@ impl Replica {
             summary: self.summarize_log(),
             is_established: self.is_established(),
             removal_position: self.get_removal_position(),
+            has_saved_start_time: self.context.network.has_saved_start_time(receiver),
         };
         self.send_body(receiver, body);
     }
 
     pub(super) fn record_removal_position(&mut self, position: LogPosition) {
-        self.node.mut_store().state.removal_position = position.max(self.get_removal_position());
+        if position > self.get_removal_position() {
+            self.node.mut_store().state.removal_position = position;
+            self.submit_write(None, Vec::new());
+        }
     }
 
     fn get_removal_position(&self) -> LogPosition {
@@ -177,7 +183,8 @@ impl Replica {
         if needs_admission {
             self.send_final_state(sender);
         }
-        if needs_admission && self.is_leader() {
+        if needs_admission && self.is_leader() && self.context.network.has_saved_start_time(sender)
+        {
             // The sender answers no heartbeat while it is isolated, so the quorum that confirms
             // this read excludes it.
             let sequence = self.allocate_sequence();
@@ -366,7 +373,7 @@ impl Replica {
         self.list_awaited_peers()
     }
 
-    /// Lists the peers that have not answered, or whose empty disks are no sufficient answer.
+    /// Lists the peers that have not answered, or whose answers are not sufficient.
     fn list_awaited_peers(&self) -> Vec<StoreNodeId> {
         let mut peers = self.list_required_peers();
         // A former voter, which this node may be, loses its record of the group's move with its disk.
@@ -385,6 +392,16 @@ impl Replica {
                 && (self.get_summary(*peer).is_none()
                     || (!accepts_empty_peers && self.is_empty_node(*peer)))
         });
+        if peers.is_empty() {
+            // One durable copy suffices: a peer that restarts hears it, or a quorum that still runs.
+            let required_peers = self.list_required_peers();
+            if !required_peers
+                .iter()
+                .any(|peer| self.peers[peer].has_saved_start_time)
+            {
+                return required_peers;
+            }
+        }
         peers
     }
 

@@ -539,6 +539,7 @@ mod tests {
                     },
                     is_established: true,
                     removal_position: to_position(10),
+                    has_saved_start_time: true,
                 };
                 deliver_body(&mut replica, peer, body);
             }

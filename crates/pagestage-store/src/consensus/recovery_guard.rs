@@ -6,10 +6,9 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use pagestage_fault::{Mutation, is_mutated};
+use pagestage_fault::{DurableFile, Mutation, is_mutated};
 
 /// The extension of the append queue's files. Each of their batches is synced before the next is written.
 pub(super) const APPEND_EXTENSION: &str = "raftlog";
@@ -21,37 +20,26 @@ pub(super) const FILE_MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8
 const SEQUENCE_DIGIT_COUNT: usize = 16;
 const BATCH_HEADER_BYTES: usize = 16;
 
-/// The rewrite queue syncs only some of its batches, so this file in the log's directory tells a torn
-/// tail from damage. It has the sequence and length of the last synced file, and their CRC-32.
-const REWRITE_END_FILE_NAME: &str = "rewrite-end";
-
 /// The file in the log's directory with the random bytes that end the footer of each appended batch.
 /// A recycled file has old pages after its last batch, and a user's row could otherwise imitate a batch.
 const MARKER_FILE_NAME: &str = "batch-marker";
 
 pub(super) type BatchMarker = [u8; 16];
 
-/// Returns the marker of the log in `directory`, or a new one. The loss of a marker only hides damage
-/// among the batches that have it.
+/// Returns the marker of the log in `directory`, or a new one. The caller syncs `directory`.
 pub(super) fn load_batch_marker(directory: &Path) -> io::Result<BatchMarker> {
     let path = directory.join(MARKER_FILE_NAME);
     if let Ok(marker) = read_optional_file(&path)?.try_into() {
         return Ok(marker);
     }
     let marker: BatchMarker = rand::random();
-    let file = open_private_file(&path)?;
+    let file = DurableFile::open(
+        &path,
+        File::options().write(true).create(true).truncate(true),
+    )?;
     file.write_all_at(&marker, 0)?;
-    file.set_len(marker.len() as u64)?;
+    file.sync_data()?;
     Ok(marker)
-}
-
-fn open_private_file(path: &Path) -> io::Result<File> {
-    (File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600))
-    .open(path)
 }
 
 /// Returns no bytes for a missing file.
@@ -60,32 +48,6 @@ fn read_optional_file(path: &Path) -> io::Result<Vec<u8>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => result,
     }
-}
-
-/// Records that the first `length` bytes of the file at `path` are synced, if it is of the rewrite queue.
-/// The record itself needs no sync: an older one only detects less.
-pub(super) fn record_synced_length(path: &Path, length: u64) -> io::Result<()> {
-    let Some(sequence) = parse_sequence(path, REWRITE_EXTENSION) else {
-        return Ok(());
-    };
-    let position = [sequence, length].map(u64::to_le_bytes).concat();
-    let checksum = crc32fast::hash(&position).to_le_bytes();
-    let file = open_private_file(&path.with_file_name(REWRITE_END_FILE_NAME))?;
-    file.write_all_at(&[&position[..], &checksum].concat(), 0)
-}
-
-/// Returns a length up to which the rewrite file at `path`, with `sequence`, was synced.
-fn read_synced_length(path: &Path, sequence: u64) -> io::Result<u64> {
-    let record = read_optional_file(&path.with_file_name(REWRITE_END_FILE_NAME))?;
-    Ok(match record.as_chunks() {
-        ([recorded_sequence, length], checksum)
-            if u64::from_le_bytes(*recorded_sequence) == sequence
-                && checksum == crc32fast::hash(&record[..16]).to_le_bytes() =>
-        {
-            u64::from_le_bytes(*length)
-        }
-        _ => 0,
-    })
 }
 
 /// Returns the sequence number in the name of a log file with `extension`.
@@ -141,11 +103,13 @@ impl RecoveryGuard {
 
     /// Fails if the batch at `offset` cannot be a torn tail. A shortened log would look intact to an
     /// override of the quarantine, so it is corrupt even if peers could replace the later batches.
-    pub(super) fn check_truncation(&self, path: &Path, offset: usize) -> io::Result<()> {
-        let evidence = if let Some(sequence) = parse_sequence(path, REWRITE_EXTENSION) {
-            let length = read_synced_length(path, sequence)?;
-            (length > offset as u64).then(|| format!("was synced up to offset {length}"))
-        } else if let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) {
+    pub(super) fn check_truncation(
+        &self,
+        path: &Path,
+        offset: usize,
+        synced_length: u64,
+    ) -> io::Result<()> {
+        let evidence = if let Some(sequence) = parse_sequence(path, APPEND_EXTENSION) {
             let contents = fs::read(path)?;
             // The engine recreates a file without a header in version 1, whose checksums are plain.
             let is_version_1 = contents.starts_with(&[FILE_MAGIC, &1_u64.to_be_bytes()].concat());
@@ -158,6 +122,10 @@ impl RecoveryGuard {
         } else {
             None
         };
+        let evidence = evidence.or_else(|| {
+            (synced_length > offset as u64)
+                .then(|| format!("was synced up to offset {synced_length}"))
+        });
         match evidence.filter(|_| !is_mutated(Mutation::TruncateAfterReadError)) {
             None => Ok(()),
             Some(evidence) => Err(io::Error::new(

@@ -246,7 +246,9 @@ impl Replica {
                 summary,
                 is_established,
                 removal_position,
+                has_saved_start_time,
             } if is_current => {
+                self.peers.entry(sender).or_default().has_saved_start_time = has_saved_start_time;
                 self.evidence.is_established |= is_established;
                 self.record_removal_position(removal_position);
                 self.handle_summary(sender, summary)

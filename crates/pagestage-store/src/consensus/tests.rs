@@ -10,7 +10,6 @@ use raft_engine::env::FileSystem;
 use super::file_system::LogFileSystem;
 use super::log_store::LogWrite;
 use super::*;
-use crate::metadata::MetadataCommand;
 use crate::testing::{TestCluster, wait_until};
 
 /// Appends `entries` to the metadata log of a stopped node.
@@ -133,33 +132,80 @@ fn a_read_of_a_deleted_log_file_fails_instead_of_ending_early() {
 }
 
 #[test]
-fn the_position_of_a_removed_voter_survives_restarts() {
-    let mut cluster = TestCluster::start(4);
-    let groups = cluster.get_node(0).get_groups();
-    let drain_index = groups.metadata_group.get_status().last_index + 1;
-    let command = MetadataCommand::DrainNode(StoreNodeId(2));
-    wait_until(|| groups.change_metadata(&command, Instant::now() + Duration::from_secs(1)));
-    wait_until(|| match groups.metadata_group.get_status().voters {
-        voters if voters == [0, 1, 3].map(StoreNodeId) => Ok(()),
-        voters => Err(voters),
-    });
-    // The drained node returns as a learner, so the latest configuration can follow the removal.
-    let replica = groups.metadata_group.replica.lock();
-    let expected = replica.node.store().state.removal_position;
-    drop(replica);
-    assert!(expected.index > drain_index, "{expected:?}");
-    wait_until(|| {
-        let replica = groups.metadata_group.replica.lock();
-        (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
-    });
-    drop(groups);
-    (0..4).for_each(|node| cluster.stop_node(node));
-    for _ in 0..2 {
-        cluster.start_node(0);
-        let group = cluster.get_node(0).get_groups().metadata_group.clone();
-        let position = group.replica.lock().node.store().state.removal_position;
-        assert!(position >= expected, "{position:?}");
-        drop(group);
-        cluster.stop_node(0);
+fn each_write_of_a_rewrite_file_is_synced() {
+    let mut cluster = TestCluster::start(1);
+    cluster.stop_node(0);
+    let lifecycle = Lifecycle::new();
+    let directory = DataDirectory::open(cluster.get_config_mut(0), lifecycle.clone()).unwrap();
+    let log_path = directory.get_log_path();
+    let file_system = LogFileSystem::new(Arc::new(directory), lifecycle);
+    for (extension, expects_sync) in [("raftlog", false), ("rewrite", true)] {
+        // `/dev/null` accepts writes, and fails a sync with EINVAL.
+        let path = log_path.join(format!("0000000000000009.{extension}"));
+        std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+        let handle = Arc::new(file_system.create(&path).unwrap());
+        file_system
+            .new_writer(handle)
+            .unwrap()
+            .write_all(b"batch")
+            .unwrap();
+        assert_eq!(
+            file_system.check_syncs().is_err(),
+            expects_sync,
+            "{extension}"
+        );
     }
+}
+
+#[test]
+fn the_position_of_a_removed_voter_survives_restarts() {
+    let mut cluster = TestCluster::start(3);
+    let get_group = |cluster: &TestCluster| cluster.get_node(0).get_groups().metadata_group.clone();
+    let stop_after_writes = |cluster: &mut TestCluster| {
+        wait_until(|| {
+            let is_durable = get_group(cluster).replica.lock().pending_writes.is_empty();
+            is_durable.then_some(()).ok_or("a write is pending")
+        });
+        cluster.stop_node(0);
+    };
+    // Without peers, node 0 stays isolated and its log does not change.
+    (0..3).for_each(|node| cluster.stop_node(node));
+    cluster.start_node(0);
+    let summary = get_group(&cluster).replica.lock().summarize_log();
+    stop_after_writes(&mut cluster);
+
+    let change = ConfChange {
+        change_type: ConfChangeType::RemoveNode,
+        node_id: to_raft_id(StoreNodeId(2)),
+        ..ConfChange::default()
+    };
+    let mut position = summary.last_position;
+    position.index += 1;
+    let removal = Entry {
+        entry_type: EntryType::EntryConfChange,
+        term: position.term,
+        index: position.index,
+        data: change.write_to_bytes().unwrap().into(),
+        ..Entry::default()
+    };
+    append_entries(cluster.get_config_mut(0), &[removal], position.index);
+
+    // Only the first start applies the removal.
+    let assert_position = |cluster: &mut TestCluster, expected| {
+        for _ in 0..3 {
+            cluster.start_node(0);
+            let state = get_group(cluster).replica.lock().node.store().state.clone();
+            assert_eq!(state.configuration.voters, [0, 1].map(StoreNodeId));
+            assert_eq!(state.removal_position, expected);
+            stop_after_writes(cluster);
+        }
+    };
+    assert_position(&mut cluster, position);
+
+    // A peer had a longer log when it applied the removal.
+    position.index += 1;
+    cluster.start_node(0);
+    get_group(&cluster).update_replica(|replica| replica.record_removal_position(position));
+    stop_after_writes(&mut cluster);
+    assert_position(&mut cluster, position);
 }

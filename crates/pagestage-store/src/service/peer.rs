@@ -141,7 +141,8 @@ impl Service {
             Some(StoredReplica::Removed(summary)) => summary,
             None => Default::default(),
         };
-        if let Some(answer) = message.answer_without_replica(summary) {
+        let has_saved_start_time = context.network.has_saved_start_time(sender);
+        if let Some(answer) = message.answer_without_replica(summary, has_saved_start_time) {
             context.network.send_message(sender, answer);
             if let (GroupId::Database(database), false) = (message.group, has_record) {
                 self.groups.probed_databases.lock().insert(database);

@@ -255,3 +255,12 @@ pub fn wait_for_full_replication(cluster: &TestCluster, nodes: &[usize]) -> Clus
         }
     })
 }
+
+/// Returns the newest file of the rewrite queue of the Raft log in `directory`.
+pub fn find_last_rewrite_file(directory: &std::path::Path) -> std::path::PathBuf {
+    let paths = (std::fs::read_dir(directory).unwrap()).map(|entry| entry.unwrap().path());
+    (paths
+        .filter(|path| path.extension() == Some("rewrite".as_ref()))
+        .max())
+    .unwrap()
+}

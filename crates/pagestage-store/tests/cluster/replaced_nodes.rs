@@ -161,6 +161,29 @@ fn a_replaced_process_stops_even_if_all_peers_restart_without_the_replacement() 
 }
 
 #[test]
+fn a_new_process_stays_quarantined_until_a_peer_has_saved_its_start_time() {
+    let mut cluster = TestCluster::start(3);
+    // A directory in place of the temporary file fails each save.
+    let paths =
+        [0, 2].map(|node| (cluster.get_config_mut(node).data_directory).join("start-times.new"));
+    for path in &paths {
+        wait_until(|| std::fs::create_dir(path));
+    }
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    let status = wait_for_replica(&cluster, 1, GroupId::Metadata, |replica| {
+        replica.role != ReplicaRole::Quarantined || replica.missing_peers == [0, 2].map(StoreNodeId)
+    });
+    assert_eq!(status.role, ReplicaRole::Quarantined);
+    thread::sleep(STALL_DURATION);
+    let status = wait_for_replica(&cluster, 1, GroupId::Metadata, |_| true);
+    assert_eq!(status.role, ReplicaRole::Quarantined);
+
+    std::fs::remove_dir(&paths[1]).unwrap();
+    cluster.wait_until_ready();
+}
+
+#[test]
 fn a_running_node_on_a_slow_link_is_not_removed_for_lack_of_reports() {
     let mut cluster = TestCluster::start(3);
     let mut member = cluster.start_new_node(|_| {});

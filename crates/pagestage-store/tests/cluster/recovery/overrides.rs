@@ -1,6 +1,7 @@
 //! States for which an operator's override of the quarantine cannot vouch (R7).
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
@@ -9,6 +10,7 @@ use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
 
+const FIRST_APPEND_FILE: &str = "0000000000000001.raftlog";
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 const RECORD_LIFETIME: Duration = NODE_TIMEOUT.saturating_mul(5);
 
@@ -64,8 +66,8 @@ fn an_expired_record_releases_no_replica() {
     writer.verify_replicas(0..2);
 }
 
-#[test]
-fn an_override_refuses_a_log_with_a_damaged_batch_before_its_last() {
+/// Damages the log directory of node 1, which shares the last commits only with the stopped node 0.
+fn assert_damage_detected(damage_log: impl FnOnce(&Path)) {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(1);
@@ -76,48 +78,86 @@ fn an_override_refuses_a_log_with_a_damaged_batch_before_its_last() {
     }
     cluster.stop_node(0);
     cluster.stop_node(1);
+    damage_log(&cluster.get_config_mut(1).data_directory.join("log"));
+    assert_rebuilt_from_peers(&mut cluster, &mut writer);
+}
 
-    // Each batch has this key in its footer.
-    let path = (cluster.get_config_mut(1).data_directory).join("log/0000000000000001.raftlog");
-    let mut contents = fs::read(&path).unwrap();
-    let offsets = (0..contents.len()).filter(|offset| contents[*offset..].starts_with(b"state"));
-    let offset = offsets.rev().nth(4).unwrap();
-    contents[offset] ^= 1;
-    fs::write(path, contents).unwrap();
+/// Like [`assert_damage_detected`], for a log that has rewritten and purged its first file.
+fn assert_damage_detected_after_rewrite(damage_log: impl FnOnce(&Path)) {
+    let mut cluster = TestCluster::start_with_config(3, use_small_log);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let directory = cluster.get_config_mut(1).data_directory.join("log");
+    // The engine purges the first file only after it has synced the rewrite of the idle metadata.
+    wait_until(|| {
+        writer.append_pages(20);
+        let contents = fs::read(find_last_rewrite_file(&directory)).unwrap_or_default();
+        (find_batch_footers(&contents).next().is_some()
+            && !directory.join(FIRST_APPEND_FILE).exists())
+        .then_some(())
+        .ok_or("the log was not rewritten")
+    });
+    (0..3).for_each(|node| cluster.stop_node(node));
+    damage_log(&directory);
+    assert_rebuilt_from_peers(&mut cluster, &mut writer);
+}
 
+fn assert_rebuilt_from_peers(cluster: &mut TestCluster, writer: &mut Writer) {
     cluster.start_node(1);
-    assert_override_refused(&cluster, "has no log");
+    assert_override_refused(cluster, "has no log");
     cluster.start_node(0);
     cluster.start_node(2);
     writer.verify_replicas(0..3);
 }
 
-#[test]
-fn an_override_refuses_a_log_with_a_damaged_batch_in_its_rewrite_queue() {
-    let mut cluster = TestCluster::start_with_config(3, use_small_log);
-    let mut writer = Writer::attach(&cluster, DATABASE);
-    let directory = cluster.get_config_mut(1).data_directory.join("log");
-    let path = directory.join("0000000000000001.rewrite");
-    let find_key = |contents: &[u8]| contents.windows(5).position(|bytes| bytes == b"state");
-    // The engine purges the first file only after it has synced the rewrite of the idle metadata.
-    wait_until(|| {
-        writer.append_pages(20);
-        (find_key(&fs::read(&path).unwrap()).is_some()
-            && !directory.join("0000000000000001.raftlog").exists())
-        .then_some(())
-        .ok_or("the log was not rewritten")
-    });
-    (0..3).for_each(|node| cluster.stop_node(node));
-    let mut contents = fs::read(&path).unwrap();
-    let offset = find_key(&contents).unwrap();
+/// Returns the offsets of a key that each batch has in its footer.
+fn find_batch_footers(contents: &[u8]) -> impl DoubleEndedIterator<Item = usize> {
+    (0..contents.len()).filter(|offset| contents[*offset..].starts_with(b"state"))
+}
+
+fn flip_bit(path: &Path, find_offset: impl FnOnce(&[u8]) -> Option<usize>) {
+    let mut contents = fs::read(path).unwrap();
+    let offset = find_offset(&contents).unwrap();
     contents[offset] ^= 1;
     fs::write(path, contents).unwrap();
+}
 
-    cluster.start_node(1);
-    assert_override_refused(&cluster, "has no log");
-    cluster.start_node(0);
-    cluster.start_node(2);
-    writer.verify_replicas(0..3);
+#[test]
+fn an_override_refuses_a_log_with_a_damaged_batch_before_its_last() {
+    assert_damage_detected(|directory| {
+        // A power loss can revert this record to before the damaged batch.
+        fs::write(directory.join("append-end"), "").unwrap();
+        flip_bit(&directory.join(FIRST_APPEND_FILE), |contents| {
+            find_batch_footers(contents).nth_back(4)
+        })
+    });
+}
+
+#[test]
+fn an_override_refuses_a_log_with_a_damaged_last_batch() {
+    assert_damage_detected(|directory| {
+        flip_bit(&directory.join(FIRST_APPEND_FILE), |contents| {
+            find_batch_footers(contents).next_back()
+        })
+    });
+}
+
+#[test]
+fn an_override_refuses_a_log_with_a_shortened_file() {
+    assert_damage_detected(|directory| {
+        let path = directory.join(FIRST_APPEND_FILE);
+        let contents = fs::read(&path).unwrap();
+        let length = find_batch_footers(&contents).nth_back(4).unwrap();
+        fs::write(path, &contents[..length]).unwrap();
+    });
+}
+
+#[test]
+fn an_override_refuses_a_log_with_a_damaged_batch_in_its_rewrite_queue() {
+    assert_damage_detected_after_rewrite(|directory| {
+        flip_bit(&find_last_rewrite_file(directory), |contents| {
+            find_batch_footers(contents).next()
+        })
+    });
 }
 
 #[test]
