@@ -17,4 +17,4 @@ are not synced one by one, so a power loss can leave an intact batch behind a to
 **Tests.** `crates/pagestage-cli/tests/commands/log_recovery.rs`, and `an_override_refuses_a_log_with_a_damaged_batch_before_its_last`.
 
 **Cost.** A node with a permanently unreadable sector in its log now exits at each start, until it gets an empty disk. A node
-reads its last log file once more after a crash. Damage of the very last batch still looks like a torn tail.
+reads its last log file once more after a crash. Damage of the very last batch is [a separate case](shortened-log.md).

@@ -9,7 +9,7 @@ the replacement's reports ended the silence.
 **Fix.** Each node keeps the latest process start time of every node id, and drops the messages of earlier processes. Every link sends a changed
 table before its next message, so the quorum that admits a replacement has fenced its predecessor, and a restarted peer learns the order again. A new start
 time closes the connections to that node, and a replaced process that learns of it exits. A new process whose clock is behind takes
-the next higher value. Reports also name the peers that their sender does not hear, which reopens connections that a one-way fault left stale.
+a higher value. Reports also name the peers that their sender does not hear, which reopens connections that a one-way fault left stale.
 
 A second independent test found that clients and the extent audit kept their connections to the old machine: commits hung, and its extents counted as the replacement's. A client
 now replaces a connection whose node has known no leader for 5 s, bulk connections are reused for 10 s at most, and the audit closes them when a process changes. Telling the
@@ -25,5 +25,4 @@ Ordering by arrival was rejected, because a restarted peer could then fence the 
 
 A copy that the old machine accepts from a client is one holder's, and is lost like any disk of one node, so it breaks no promise.
 
-**Remaining.** The file is written in the background, because a node with a stalled or full disk must still admit its restarted peers. The order is lost if every peer crashes
-before that one write, which starts at the replacement's first message, and the replacement is then cut off while the old machine continues.
+A new process [waits until a peer has saved the table](unsaved-start-time.md), and two successors of one process [get different start times](equal-start-times.md).

@@ -48,7 +48,9 @@ def run_scenario(is_control):
         filler_path.unlink(missing_ok=True)
         cluster.start_store(1)
         is_readable = wait_until(lambda: cluster.verify_relation(0, 1, timeout_s=4)[0] == 0, 25)
-        return not is_readable, f"store-1 exited with {exit_code}; problems: {cluster.get_status().get('problems')}"
+        has_leader = wait_until(lambda: cluster.get_group("metadata").get("leader") is not None, 25)
+        problems = cluster.get_status().get("problems")
+        return not (is_readable and has_leader), f"store-1 exited with {exit_code}; problems: {problems}"
 
 
 run_main(run_scenario)

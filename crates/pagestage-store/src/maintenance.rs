@@ -356,7 +356,7 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     let now = Instant::now();
     // A full store keeps no history beyond the retention period (R12).
     let lease_limit_bytes =
-        match service.is_low_on_space(replica.id) || service.bulk.is_store_full() {
+        match service.is_quorum_low_on_space(replica.id) || service.bulk.is_store_full() {
             true => 0,
             false => groups.config.database.reader_lease_limit.as_u64(),
         };

@@ -10,7 +10,7 @@ use pagestage_transport::{Server, ServerConfig};
 use prometheus_client::registry::Registry;
 
 use crate::bulk::BulkStore;
-use crate::consensus::Context;
+use crate::consensus::{Context, abandon_pending_writes};
 use crate::groups::Groups;
 use crate::lifecycle::Lifecycle;
 use crate::service::Service;
@@ -172,9 +172,18 @@ impl StoreNode {
         let peer_timeout = 2 * timeout;
         let sync_deadline = Instant::now() + SHUTDOWN_SYNC_TIMEOUT;
         let mut deadline = Instant::now() + peer_timeout;
+        let mut has_abandoned_writes = false;
         while !groups.is_empty() && Instant::now() < deadline {
-            if groups.iter().any(|group| group.is_syncing_final_state()) {
-                deadline = Instant::now().min(sync_deadline) + peer_timeout;
+            if !has_abandoned_writes && groups.iter().any(|group| group.is_syncing_final_state()) {
+                has_abandoned_writes = Instant::now() >= sync_deadline;
+                let all_groups = &self.service.groups;
+                if has_abandoned_writes
+                    && let Err(error) =
+                        abandon_pending_writes(&all_groups.context, &all_groups.list_groups())
+                {
+                    tracing::warn!(%error, "cannot save the witnesses of the shutdown");
+                }
+                deadline = Instant::now() + peer_timeout;
             }
             groups.retain(|group| group.advance_shutdown());
             std::thread::sleep(SHUTDOWN_STEP_INTERVAL);

@@ -19,6 +19,10 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use crate::database::{Command, Reply, WriterInfo};
 use crate::database_replica::DatabaseReplica;
 
+/// The log and the checkpoints record a forced attach by these bits of its token. They are several,
+/// so that the random tokens of earlier releases count as unforced.
+const FORCED_TOKEN_BITS: u64 = 0xffff << 48;
+
 /// Soft state that is valid for one leader term and one writer epoch.
 pub(crate) struct WriterLease {
     term: u64,
@@ -136,12 +140,15 @@ impl DatabaseReplica {
                 lease_ms: (self.lease_duration.as_millis().try_into()).unwrap_or(u64::MAX),
             });
         }
+        let token = token & !FORCED_TOKEN_BITS | if force { FORCED_TOKEN_BITS } else { 0 };
         let is_repeat =
             current.is_some_and(|current| (current.writer, current.token) == (writer, token));
         // A writer's earlier processes have stopped. After an election, the last writer is known to
-        // be the only holder unless it is this attach that has made it the last writer.
+        // be the only holder unless its attach is this one, or was forced and so preceded its wait.
+        let last_holder = current
+            .filter(|current| !is_repeat && current.token & FORCED_TOKEN_BITS != FORCED_TOKEN_BITS);
         let check_read_lease = |lease: &WriterLease| {
-            let holder = lease.read_lease.holder.or(current.filter(|_| !is_repeat));
+            let holder = lease.read_lease.holder.or(last_holder);
             let is_own_lease = !force && holder.is_some_and(|holder| holder.writer == writer);
             if !is_own_lease && Instant::now() < lease.read_lease.end_time {
                 return Err(StoreError::ReadLeaseLive(self.id));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use harness::*;
 use pagestage_client::ClientError;
 use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
-use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
 use pagestage_proto::{DatabaseId, Record};
 use pagestage_store::StoreNode;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -222,6 +222,41 @@ fn check_shutdown_is_witnessed_after_a_slow_fsync(faults: &FaultController) {
     writer.verify_replicas(0..2);
 }
 
+fn check_shutdown_is_witnessed_on_a_full_disk(faults: &FaultController) {
+    for is_witness_lost in [false, true] {
+        let mut cluster = TestCluster::start(3);
+        let mut writer = Writer::attach(&cluster, DATABASE);
+        wait_for_full_replication(&cluster, &[0, 1, 2]);
+        cluster.stop_node(2);
+        writer.append_pages(1);
+        let last_index = wait_for_replica(&cluster, 1, GROUP, |_| true).last_index;
+        let rule = Rule::always(Action::Error(Errno::NOSPC.raw_os_error()));
+        let fault = faults.arm_point("store.log.write", rule).unwrap();
+        writer.submit_pages(1);
+        assert_unacknowledged(&mut writer);
+        wait_for_replica(&cluster, 1, GROUP, |replica| {
+            replica.last_index > last_index
+        });
+        cluster.take_node(1).shutdown();
+        drop(fault);
+        if is_witness_lost {
+            cluster.stop_node(0);
+            // The first start moves the witness to the log.
+            for _ in 0..2 {
+                cluster.start_node(1);
+                let result = send_admin_request(&cluster, 1, AdminRequest::OverrideQuarantine);
+                let refusal = get_refusal(result).to_string();
+                assert!(refusal.contains("store node 0 may still hold"), "{refusal}");
+                simulate_power_loss(&mut cluster, faults, 1);
+            }
+        } else {
+            cluster.start_node(1);
+            writer.append_pages(1);
+            writer.verify_replicas(0..2);
+        }
+    }
+}
+
 fn check_saturated_leader_proposes_the_horizon(faults: &FaultController) {
     const PAGE_COUNT: u32 = 12;
     let cluster = TestCluster::start_with_config(1, |config| {
@@ -255,5 +290,6 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_space_is_measured_while_the_log_compaction_waits(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
+    check_shutdown_is_witnessed_on_a_full_disk(&faults);
     check_saturated_leader_proposes_the_horizon(&faults);
 }

@@ -22,6 +22,7 @@ use super::message::LogSummary;
 use super::queue_bounds::QueueBounds;
 use super::recovery_guard::{BatchMarker, RecoveryGuard, load_batch_marker};
 use super::storage::{DurableState, LogPosition};
+use super::witness_file::WitnessFile;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::disk::{is_disk_full, sync_directory};
 use crate::lifecycle::Lifecycle;
@@ -95,6 +96,7 @@ pub(crate) struct LogStore {
     engine: Arc<Engine>,
     writes: Sender<LogWrite>,
     reads: Sender<Job>,
+    pub(super) witness_file: Arc<WitnessFile>,
     latency: Arc<Mutex<WriteLatency>>,
 }
 
@@ -184,6 +186,23 @@ impl LogStore {
             open_or_replace(&directory.get_log_path(), config.has_peers(), open)?;
         let engine = Arc::new(engine);
 
+        let path = directory.get_log_path();
+        let open_witness_file =
+            || WitnessFile::open(&path).and_then(|file| sync_directory(&path).map(|()| file));
+        let witness_file = (directory
+            .log_volume
+            .retry_while_full(is_disk_full, open_witness_file))
+        .map(Arc::new)
+        .map_err(NodeError::for_file("open the witnesses in", &path))?;
+        let mut batch = LogBatch::default();
+        for (group, witness) in witness_file.get_recovered_witnesses() {
+            batch.put(
+                to_region_id(group),
+                WITNESS_KEY.to_vec(),
+                encode(&Some(witness)),
+            )?;
+        }
+
         let (writes, write_receiver) = crossbeam_channel::unbounded();
         let writer = LogWriter {
             file_system,
@@ -192,7 +211,8 @@ impl LogStore {
             latency: Arc::default(),
             metrics: metrics.clone(),
             writes: write_receiver,
-            batch: LogBatch::default(),
+            batch,
+            witness_file: witness_file.clone(),
             batch_marker,
             has_foreground_entry: false,
             has_database_command: false,
@@ -211,6 +231,7 @@ impl LogStore {
             engine,
             writes,
             reads,
+            witness_file,
             latency,
         })
     }
@@ -238,6 +259,9 @@ impl LogStore {
 
     pub(crate) fn read_state(&self, group: GroupId) -> Result<Option<StoredReplica>, NodeError> {
         let region = to_region_id(group);
+        // The log has these once they are cleared, so they are read first.
+        let mut witnesses = self.witness_file.get_recovered_witnesses().into_iter();
+        let unlogged_witness = witnesses.find_map(|(id, witness)| (id == group).then_some(witness));
         let encoded = self.engine.get(region, STATE_KEY);
         let mut replica = encoded.map(|encoded| decode(&encoded)).transpose()?;
         if let Some(StoredReplica::Live(state)) = &mut replica {
@@ -247,6 +271,7 @@ impl LogStore {
             if let Some(encoded) = self.engine.get(region, WITNESS_KEY) {
                 state.witness = decode(&encoded)?;
             }
+            state.witness = unlogged_witness.or(state.witness);
         }
         Ok(replica)
     }
@@ -319,6 +344,7 @@ struct LogWriter {
     metrics: Metrics,
     writes: Receiver<LogWrite>,
     batch: LogBatch,
+    witness_file: Arc<WitnessFile>,
     batch_marker: BatchMarker,
     has_foreground_entry: bool,
     /// The mutation skips syncs only from then on. A cluster without any log would not start.
@@ -353,6 +379,9 @@ impl LogWriter {
             self.engine.write(&mut self.batch, must_sync)
         })?;
         self.file_system.check_syncs()?;
+        (self.file_system.directory.log_volume).retry_while_full(is_disk_full, || {
+            self.witness_file.clear_recovered_witnesses()
+        })?;
         self.record_write(written_bytes, start.elapsed());
 
         pagestage_fault::hit("store.log.after_fsync");

@@ -175,7 +175,13 @@ fn recycled_files_of_a_killed_node_are_deleted() {
     assert_eq!(copy.context.log.get_indexes(GROUP), Some(1..=3));
     let file_count = fs::read_dir(&copy_path).unwrap().count() as u64;
     let used_file_count = copy.context.log.get_used_bytes() / FILE_BYTES as u64;
-    let other_names = ["LOCK", "append-end", "rewrite-end", "batch-marker"];
+    let other_names = [
+        "LOCK",
+        "append-end",
+        "rewrite-end",
+        "batch-marker",
+        "witnesses",
+    ];
     for name in other_names {
         assert!(copy_path.join(name).exists(), "{name}");
     }

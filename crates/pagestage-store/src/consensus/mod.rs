@@ -32,6 +32,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod witness;
+mod witness_file;
 
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub(crate) use membership::Target;
 pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, PeerRequest};
 pub(crate) use recovery::Origin;
 pub(crate) use snapshot::receive_snapshot;
+pub(crate) use witness::abandon_pending_writes;
 
 use crate::data_directory::DataDirectory;
 use crate::database::CommandResult;

@@ -40,7 +40,7 @@ pub(super) struct PendingWrite {
     term: u64,
     /// The state machine has applied at least this index, by a snapshot if not by entries.
     compacted_index: u64,
-    messages: Vec<(StoreNodeId, GroupMessage)>,
+    pub(super) messages: Vec<(StoreNodeId, GroupMessage)>,
 }
 
 impl Replica {

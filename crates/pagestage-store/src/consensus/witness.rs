@@ -12,6 +12,8 @@
 //! An operator's override is the one way out that does not need the witness. A record therefore
 //! expires, the replica writes its witness to its log, and an override waits for one of the two.
 
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::StoreNodeId;
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use super::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
 use super::quarantine::Quarantine;
 use super::replica::Replica;
+use super::storage::LogPosition;
+use super::{Context, Group};
 
 /// With more voters, a majority can exclude both a replica and its witness.
 const MAX_WITNESSED_VOTERS: usize = 4;
@@ -77,8 +81,35 @@ pub(super) enum Shutdown {
     Storing {
         witness: StoreNodeId,
         nonce: u64,
+        /// The witness is in the witness file, and no pending write will be acknowledged.
+        has_abandoned_writes: bool,
     },
     Complete,
+}
+
+/// Lets the replicas that have a witness send their final state without their pending writes.
+pub(crate) fn abandon_pending_writes(context: &Context, groups: &[Arc<Group>]) -> io::Result<()> {
+    let (mut witnesses, mut storing_groups) = (Vec::new(), Vec::new());
+    for group in groups {
+        let replica = group.replica.lock();
+        witnesses.extend((replica.node.store().state.witness).map(|witness| (group.id, witness)));
+        if matches!(replica.shutdown, Shutdown::Storing { .. }) {
+            storing_groups.push(group);
+        }
+    }
+    context.log.witness_file.save_witnesses(&witnesses)?;
+    for group in storing_groups {
+        let replica = &mut *group.replica.lock();
+        if let Shutdown::Storing {
+            has_abandoned_writes,
+            ..
+        } = &mut replica.shutdown
+        {
+            *has_abandoned_writes = true;
+            (replica.pending_writes.iter_mut()).for_each(|write| write.messages.clear());
+        }
+    }
+    Ok(())
 }
 
 impl Replica {
@@ -99,10 +130,19 @@ impl Replica {
                     |voter| self.peers.get(voter).is_some_and(|peer| peer.is_stopping);
                 !voters.iter().all(is_stopping)
             }
-            Shutdown::Storing { witness, nonce } => {
+            Shutdown::Storing {
+                witness,
+                nonce,
+                has_abandoned_writes,
+            } => {
                 // A position that is not durable could be beyond every log that remains.
-                if self.pending_writes.is_empty() {
-                    let final_state = self.summarize_log();
+                if (has_abandoned_writes || self.pending_writes.is_empty())
+                    && let Some(last_position) = self.get_durable_position()
+                {
+                    let final_state = LogSummary {
+                        last_position,
+                        ..self.summarize_log()
+                    };
                     self.send_body(
                         witness,
                         Body::Witness(WitnessMessage::Store { nonce, final_state }),
@@ -114,6 +154,14 @@ impl Replica {
         }
     }
 
+    /// Returns the end of the log's durable prefix, unless the write of a snapshot is pending.
+    fn get_durable_position(&self) -> Option<LogPosition> {
+        let log = &self.node.raft.raft_log;
+        let index = log.persisted;
+        let term = log.term(index).ok()?;
+        (index + 1 >= log.first_index()).then_some(LogPosition { term, index })
+    }
+
     /// Handles a message that is addressed to this incarnation.
     pub(super) fn handle_witness_message(&mut self, sender: StoreNodeId, message: WitnessMessage) {
         match message {
@@ -123,6 +171,7 @@ impl Replica {
                     self.shutdown = Shutdown::Storing {
                         witness: sender,
                         nonce,
+                        has_abandoned_writes: false,
                     };
                     self.quarantine = Quarantine::Stopped;
                     let raft = &mut self.node.raft;

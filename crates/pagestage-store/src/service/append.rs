@@ -139,10 +139,14 @@ impl Service {
 
     /// Returns whether page images could use up the space that the group needs to log a drop (R5).
     pub(crate) fn is_low_on_space(&self, database: DatabaseId) -> bool {
+        self.groups.context.is_low_on_space() || self.is_quorum_low_on_space(database)
+    }
+
+    /// Returns whether the group would be low on space under any leader.
+    pub(crate) fn is_quorum_low_on_space(&self, database: DatabaseId) -> bool {
         let state = self.groups.metadata.get_state();
         let replicas = state.get_replicas(GroupId::Database(database));
-        self.groups.context.is_low_on_space()
-            || self.groups.liveness.is_quorum_low_on_space(replicas)
+        self.groups.liveness.is_quorum_low_on_space(replicas)
     }
 
     fn record_append_latency(&self, completion: &Completion) {

@@ -276,6 +276,8 @@ fn a_database_that_a_restarted_node_places_beside_a_dead_node_gets_a_leader() {
                 .then_some(())
                 .ok_or(result.err())
         });
+        // A request that has timed out could otherwise start its epoch during the next attach.
+        wait_until(|| client.send_request(Route::Leader(database), &request));
         Writer::attach(&cluster, database).append_pages(1);
     }
 }

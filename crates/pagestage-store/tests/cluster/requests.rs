@@ -445,3 +445,26 @@ fn attach_waits_for_the_read_lease_also_after_an_election() {
         assert!(send_time.elapsed() >= READ_LEASE_WAIT, "force = {force}");
     }
 }
+
+#[test]
+fn attach_after_an_interrupted_forced_attach_and_an_election_waits_for_the_read_lease() {
+    let mut cluster = TestCluster::start(3);
+    let mut client = create_client(&cluster);
+    let epoch = Writer::attach(&cluster, DATABASE).epoch;
+    let send_time = Instant::now();
+    client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+    let request = Request::Attach {
+        database: DATABASE,
+        writer: WriterId(2),
+        token: 1,
+        force: true,
+        expected_epoch: epoch,
+    };
+    // The answer is `ReadLeaseLive`, unless the machine has stalled for the whole lease.
+    let _ = client.send_request(Route::Leader(DATABASE), &request);
+    assert_eq!(client.get_epoch(DATABASE).unwrap(), Epoch(epoch.0 + 1));
+    (0..3).for_each(|index| cluster.stop_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    wait_until(|| client.attach_writer(DATABASE, WriterId(2), false));
+    assert!(send_time.elapsed() >= READ_LEASE_WAIT);
+}

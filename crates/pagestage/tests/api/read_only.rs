@@ -369,6 +369,39 @@ fn build_that_the_base_has_truncated_or_replaced_is_readable() {
 }
 
 #[test]
+fn late_record_of_a_commit_restores_no_truncated_page() {
+    for is_truncation_replayed in [true, false] {
+        let writer = TestNode::start(|_| {});
+        let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+        writer.manager.truncate(report.relation, MAIN, 2).unwrap();
+        writer.manager.flush_log().unwrap();
+        let mut standby = Standby::start(&writer, 16);
+        let local = standby.find_relation(report.relation).unwrap();
+        if is_truncation_replayed {
+            standby.replayer.set_position(5);
+            standby.replayer.truncate(local, MAIN, 2).unwrap();
+        }
+        standby.replay_write(10, 1, 7).unwrap();
+        // Without the truncation in the log, the stale size adds zero pages.
+        let expected = if is_truncation_replayed {
+            vec![1, 7]
+        } else {
+            vec![1, 7, 0, 0]
+        };
+        let sizes = [Some(4), None, None, None];
+        (standby.replayer)
+            .adopt_build(report.relation, report.commit_lsn, sizes)
+            .unwrap();
+        assert_eq!(standby.read_versions(), Ok(expected.clone()));
+
+        let _service = standby.start_service();
+        assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+        standby.node.drain_overlay().unwrap();
+        assert_eq!(writer.read_published(NUMBER, MAIN), Some(expected));
+    }
+}
+
+#[test]
 fn replay_finds_no_generation_that_the_base_has_replaced() {
     let (writer, replaced) = start_writer();
     let mut early = Standby::start(&writer, 16);
