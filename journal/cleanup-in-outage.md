@@ -13,5 +13,8 @@ Two cases were known from an audit, and an independent test by a model reproduce
 **Cost.** One more WAL flush per truncation. Autovacuum removes the temporary tables that an exit has left.
 
 **Open.** A truncation still waits in its critical section if its process is paused between its admission and its record, and other sessions write more WAL meanwhile than the
-log's headroom of 12 MB (`paused-truncation-ignores-termination`). The store must get the record before the truncation, and a logged truncation cannot be abandoned. Closing
-the gap needs a WAL insertion that is conditional on its position, in the server's hottest spinlock, and was not built.
+log's headroom of 12 MB (`paused-truncation-ignores-termination`). The store must get the record before the truncation, and a logged truncation cannot be abandoned.
+
+A prototype inserted the record only within 10 MB of the admission's position, under all WAL insertion locks, and otherwise repeated the admission. The scenario passed. But nothing bounds the repetitions while the
+store is healthy and the WAL is written quickly, and the table stays locked during them. Beside eight sessions that committed 8 MB each in a loop, on a loaded machine, a `VACUUM` repeated its admission 1, 7 and 9 times and took
+0.9, 3.6 and 3.9 s, against 1.2, 2.3 and 2.6 s without the prototype. A limit on the repetitions would reopen the gap. It was rejected, because it stalls a table without any fault.

@@ -1,23 +1,22 @@
 # A lost transaction was reported as committed
 
-Found by an independent test by a model. A client recorded `pg_current_xact_id()` and lost its connection during `COMMIT`. After the promotion and ten other commits,
+Found by an independent test by a model. A client recorded its transaction's ID and lost its connection during `COMMIT`. After the promotion and ten other commits,
 `pg_xact_status` said `committed`, although the row was missing. A synchronous standby without the extension does the same.
 
-**Cause.** A successor assigns the transaction IDs again that the store's WAL lacks.
+**Cause.** Recovery assigns the transaction IDs again that the remaining WAL lacks.
 
-**Fix.** `pg_current_xact_id`, `pg_current_xact_id_if_assigned` and their `txid_` forms log an empty record with the ID, and wait until the store has it. Redo skips
-past that ID. Reserving ranges of IDs, as for OIDs, was rejected: every start after a crash and every promotion would have to skip a range, and a local commit in an outage
-could wait for one.
+**Fix.** The server logs its next ID once per 32,768 IDs, and only when the store has the previous such record. No ID is therefore 65,536 or more beyond what the store's WAL proves, and
+the end of every recovery skips that many. It extends the commit log and the commit timestamps, and logs the skip, so that a standby does not count those IDs as running. The first ID after
+a skip waits until the store has that record, because a second successor would otherwise skip to the same ID. A clean restart skips none: the store has all WAL before its checkpoint.
 
-**Tests.** `transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore`, and the scenario `lost-transaction-reported-committed`.
+A crash recovery skips too. It also loses IDs, and cannot be told from the start of a disk's snapshot. On a full store, the wait has the node's log admitted if the ID is for an exclusive
+lock on a relation, or if the waiter blocks one, so a drop gets its ID.
 
-**Cost.** The first such call in a transaction takes as long as a commit, and waits through an outage or on a full store. With `synchronous_commit` at `local` or `off`
-it does not wait, and the ID can be reused.
+An earlier fix made `pg_current_xact_id()` wait for the store. It missed IDs from `xmin`, monitoring views and snapshots, and raised the median of single-row commits from 1.35 to 2.26 ms. It is removed.
 
-**Open.** The ID of a lost transaction that a client has read from `xmin`, `pg_locks`, `pg_stat_activity` or a snapshot can still be reused, as in PostgreSQL.
-The scenario `failover-reuses-transaction-id` shows it. Two fixes were designed against the server's source, and neither was built:
+**Tests.** The module `outages::transaction_ids`, and the scenario `lost-transaction-reported-committed`.
 
-- A successor skips a reserved range. The reservation must be in the store before its IDs are assigned. A full store accepts no WAL before a drop, and the drop needs an ID,
-  so a server that has used up its range could never free space. A standby also counts every skipped ID as running, and fails with "too many KnownAssignedXids"
-  beyond 65 per process.
-- Each of those sources waits like the functions. The monitoring views must answer during an outage, and `RETURNING xmin` would double the time of a short transaction.
+**Cost.** In an outage or on a full store, transactions that do not wait for their commit can use between 32,768 and 65,536 IDs, subtransactions included, and then wait. So does the first
+write after a promotion whose WAL has not reached the store. Each recovery brings the next vacuum against wraparound 65,536 IDs closer. The skip ends at the ID where PostgreSQL refuses writes.
+
+**Limit.** A primary of an earlier release does not bound its IDs. Its successor skips 65,536 too, and beyond them behaves as that release did.

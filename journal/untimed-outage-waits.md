@@ -10,7 +10,7 @@ for a missing prepared statement or an invalid encoding.
 **Fix.** The waits for the read lease and for WAL start the timer themselves if it is not running. Each gets the whole timeout, because a deferred trigger may
 run for longer than that without a fault.
 
-**Tests.** `statement_timeout_ends_the_lease_wait_of_a_deferred_trigger_and_an_early_error` and `statement_timeout_ends_the_wait_for_a_transaction_id_in_a_deferred_trigger`.
+**Tests.** `statement_timeout_ends_the_lease_wait_of_a_deferred_trigger_and_an_early_error` and `wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit`.
 
 **Cost.** None. A page read in a deferred trigger is part of the commit and has no timer, as in PostgreSQL; a cancel request ends it.
 

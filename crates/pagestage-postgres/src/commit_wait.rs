@@ -90,9 +90,7 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
     let node = node::get_node();
     // SAFETY: reads process-local state.
     let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
-    let is_dropping = is_writing
-        && (get_active_command().is_some_and(|command| DROP_COMMANDS.contains(&command))
-            || !transaction::list_pending_drops().is_empty());
+    let is_dropping = is_writing && is_dropping_relation();
     let wait = || match is_writing {
         true => wait_ahead_of_drops(end, is_dropping),
         false => wait_until_stored(end),
@@ -109,6 +107,29 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
             Err(error) => error.raise(),
         }
     }
+}
+
+/// Precedes the assignment of a transaction ID that a successor would not skip without the WAL up
+/// to `end`. The process may hold a buffer lock, or be exiting.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64) {
+    // SAFETY: reads process-local state.
+    let is_locking = unsafe {
+        pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK != 0
+            && pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId
+    };
+    // A drop needs an ID for its first exclusive lock on a relation.
+    let is_dropping = is_locking || is_dropping_relation();
+    let timeout = interrupt::is_backend_exiting().then_some(interrupt::CLEANUP_TIMEOUT);
+    interrupt::run_with_statement_timeout(|| {
+        interrupt::run_with_timeout(timeout, || wait_ahead_of_drops(end, is_dropping))
+    })
+    .or_raise();
+}
+
+fn is_dropping_relation() -> bool {
+    get_active_command().is_some_and(|command| DROP_COMMANDS.contains(&command))
+        || !transaction::list_pending_drops().is_empty()
 }
 
 /// Runs after the commit record has been flushed, so it cannot raise an error. Its return makes the

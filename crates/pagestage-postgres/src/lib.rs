@@ -99,6 +99,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     wal_written: Some(wal_shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
     wait_for_wal_copy: Some(commit_wait::wait_for_wal_copy),
+    wait_for_xid_copy: Some(commit_wait::wait_for_xid_copy),
     outcome_logged: Some(required_wal::record_outcome),
     require_wal: Some(required_wal::require_wal),
     has_read_lease: Some(read_lease::has_read_lease),

@@ -41,7 +41,7 @@ shared_struct! {
         required_end: AtomicU64,
         /// The end of the WAL in the node's log or the store.
         shipped_end: AtomicU64,
-        /// The end of the WAL that a wait has found in the store.
+        /// The end of the WAL that is known to be in the store.
         stored_end: AtomicU64,
         pub local_files: RequiredWal,
         has_work: Event,
@@ -173,7 +173,12 @@ pub fn ship_wal(node: &Node, mut files: WalFiles) -> Result<()> {
         pagestage_fault::hit("postgres.wal.read");
         manager.extend(relation, Fork::MAIN, block, &Vec::from_iter(&*pages))?;
         pages[0] = pages[pages.len() - 1];
-        batch.lsn.store(manager.get_last_lsn()?.0, SeqCst);
+        let last_lsn = manager.get_last_lsn()?.0;
+        // Otherwise a wait for the overwritten batch would need a later one, also in an outage.
+        if batch.lsn.load(SeqCst) + manager.count_pending_records() <= last_lsn {
+            (progress.stored_end).fetch_max(batch.end.load(SeqCst), SeqCst);
+        }
+        batch.lsn.store(last_lsn, SeqCst);
         batch.end.store(end, SeqCst);
         progress.shipped_end.store(end, SeqCst);
         progress.has_shipped.notify_all();

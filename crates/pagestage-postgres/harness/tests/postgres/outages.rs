@@ -1,5 +1,7 @@
 //! Statements wait through a store outage, and can be cancelled meanwhile.
 
+mod transaction_ids;
+
 use super::*;
 
 #[test]
@@ -300,54 +302,6 @@ fn restart_store_without_space(testbed: &Testbed) -> Result<()> {
         testbed.cluster.override_config(node, &overrides)?;
     }
     testbed.cluster.up()?;
-    Ok(())
-}
-
-#[test]
-fn full_store_accepts_a_transaction_id_whose_wait_blocks_a_drop() -> Result<()> {
-    let (testbed, mut session) = start_with_items("shared_buffers = 64MB\nautovacuum = off")?;
-    session.run_statement(
-        "CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql
-         AS 'BEGIN PERFORM txid_current(); END'",
-    )?;
-    session.run_script(
-        "CREATE TABLE events (id bigint); CREATE EVENT TRIGGER audit ON ddl_command_start
-         WHEN TAG IN ('DROP TABLE') EXECUTE FUNCTION audit_ddl(); CHECKPOINT",
-    )?;
-    restart_store_without_space(&testbed)?;
-    let writer = BackgroundScript::start(&testbed, "INSERT INTO events VALUES (txid_current())")?;
-    wait_for_event(&mut session, &format!("pid = {}", writer.pid), "SyncRep")?;
-    session.run_statement("SET statement_timeout = '60s'")?;
-    // Only the writer's wait precedes the first drop, and only the trigger's wait the second.
-    session.run_script("SET event_triggers = off; DROP TABLE events; RESET event_triggers")?;
-    writer.join()?;
-    let writer = BackgroundScript::start(&testbed, "SELECT txid_current()")?;
-    wait_for_event(&mut session, &format!("pid = {}", writer.pid), "SyncRep")?;
-    session.run_statement("DROP TABLE items")?;
-    writer.join()?;
-    Ok(())
-}
-
-#[test]
-fn statement_timeout_ends_the_wait_for_a_transaction_id_in_a_deferred_trigger() -> Result<()> {
-    let (testbed, mut session) = start_with_items("")?;
-    session.run_statement(
-        "CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql
-         AS 'BEGIN PERFORM txid_current(); RETURN NULL; END'",
-    )?;
-    session.run_script(
-        "CREATE TABLE events (id int) TABLESPACE pg_default;
-         CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON events INITIALLY DEFERRED
-         FOR EACH ROW EXECUTE FUNCTION audit_row()",
-    )?;
-    testbed.begin_outage()?;
-    let script = "BEGIN; INSERT INTO events VALUES (1); SET statement_timeout = '2s'; COMMIT";
-    let writer = BackgroundScript::start(&testbed, script)?;
-    retry_until_ok(|| {
-        ensure!(writer.thread.is_finished(), "COMMIT is still waiting");
-        Ok(())
-    })?;
-    assert_eq!(writer.join_error()?, SqlState::QUERY_CANCELED);
     Ok(())
 }
 

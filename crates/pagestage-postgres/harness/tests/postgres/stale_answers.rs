@@ -3,7 +3,7 @@
 use pagestage_fault::{Action, ArmedFault};
 use pagestage_postgres_harness::TIMEOUT;
 
-use super::outages::{cancel_script, wait_for_event};
+use super::outages::wait_for_event;
 use super::unstored_wal::pause_heartbeats;
 use super::*;
 
@@ -116,35 +116,6 @@ fn logins_wait_for_the_read_lease_except_those_of_operators() -> Result<()> {
     drop(pause);
     retry_until_ok(|| run_psql("dbname=postgres user=clerk"))?;
     assert_eq!(testbed.server.count_resets(), 0);
-    Ok(())
-}
-
-#[test]
-fn transaction_id_that_a_client_has_seen_is_not_reused_after_a_restore() -> Result<()> {
-    let mut testbed = Testbed::start("autovacuum = off")?;
-    let (mut session, mut client) = (testbed.connect()?, testbed.connect()?);
-    session.run_statement("CREATE TABLE payments (id int) TABLESPACE pg_default")?;
-    // The subtransaction has no ID, and the transaction has written no other record.
-    client.run_script("BEGIN; SAVEPOINT first")?;
-    let id: String = client.query_value("SELECT pg_current_xact_id()::text")?;
-    testbed.begin_outage()?;
-    client.run_statement("SELECT pg_current_xact_id()")?;
-    for function in ["pg_current_xact_id", "txid_current_if_assigned"] {
-        let script = format!("BEGIN; INSERT INTO payments VALUES (1); SELECT {function}()");
-        let script = BackgroundScript::start(&testbed, &script)?;
-        wait_for_event(&mut session, &format!("pid = {}", script.pid), "SyncRep")?;
-        cancel_script(&mut session, script)?;
-    }
-    testbed.server.kill()?;
-    testbed.cluster.up()?;
-    testbed.replace_files()?;
-    testbed.server.start()?;
-    let mut session = testbed.connect()?;
-    for _ in 0..5 {
-        session.run_statement("INSERT INTO payments VALUES (2)")?;
-    }
-    let status: String = session.query_value(&format!("SELECT pg_xact_status('{id}')"))?;
-    assert_eq!(status, "aborted");
     Ok(())
 }
 

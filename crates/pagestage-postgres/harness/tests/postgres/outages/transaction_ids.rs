@@ -1,0 +1,253 @@
+//! No transaction ID is assigned twice, although a crash or failover loses the newest WAL.
+
+use pagestage_fault::Action;
+use pagestage_postgres_harness::TIMEOUT;
+
+use super::super::unstored_wal::start_waiting;
+use super::*;
+
+/// The server's `XID_LOG_INTERVAL`.
+const LOG_INTERVAL: i64 = 32_768;
+
+const PAYMENTS_TABLE: &str = "CREATE TABLE payments (id int) TABLESPACE pg_default";
+
+/// Commits `count` transactions that have an ID, and do not wait for the store.
+fn consume_ids(session: &mut Session, count: i64) -> Result<()> {
+    session.run_statement("SET synchronous_commit = off")?;
+    let result = session.run_statement(&format!(
+        "DO 'BEGIN FOR i IN 1..{count} LOOP PERFORM txid_current(); COMMIT; END LOOP; END'"
+    ));
+    session.run_statement("RESET synchronous_commit")?;
+    result
+}
+
+/// Assigns IDs until the server waits for the store, and returns the last one.
+fn exhaust_ids(testbed: &Testbed, session: &mut Session) -> Result<i64> {
+    let mut consumer = testbed.connect()?;
+    let script = BackgroundScript {
+        pid: consumer.query_value("SELECT pg_backend_pid()")?,
+        thread: thread::spawn(move || consume_ids(&mut consumer, 3 * LOG_INTERVAL)),
+    };
+    let get_last_id = "SELECT txid_snapshot_xmax(txid_current_snapshot()) - 1";
+    // A wait for a record that the store has ends by itself.
+    let mut probe = testbed.connect()?;
+    probe.run_script("SET statement_timeout = '1s'; SET synchronous_commit = off")?;
+    retry_until_ok(|| {
+        ensure!(
+            script.thread.is_finished() || probe.run_statement("SELECT txid_current()").is_err()
+        );
+        Ok(())
+    })?;
+    wait_for_event(session, &format!("pid = {}", script.pid), "SyncRep")?;
+    cancel_script(session, script)?;
+    session.query_value(get_last_id)
+}
+
+/// Begins a transaction, and reads its ID from a row.
+fn begin_payment(session: &mut Session) -> Result<i64> {
+    session.run_statement("BEGIN")?;
+    session.query_value("INSERT INTO payments VALUES (1) RETURNING xmin::text::bigint")
+}
+
+/// Commits other transactions on `primary`, and fails if one of them can have `lost_id`.
+fn assert_aborted(primary: &mut Session, lost_id: i64) -> Result<()> {
+    let first_id: i64 = primary.query_value("SELECT txid_current()")?;
+    assert!(first_id > lost_id, "ID {first_id} follows ID {lost_id}");
+    primary.run_statement("INSERT INTO payments VALUES (2)")?;
+    assert_eq!(get_status(primary, lost_id)?, "aborted");
+    assert_eq!(primary.count_rows("payments WHERE id = 1")?, 0);
+    Ok(())
+}
+
+fn get_status(session: &mut Session, id: i64) -> Result<String> {
+    session.query_value(&format!("SELECT txid_status({id})"))
+}
+
+#[test]
+fn ids_of_an_outage_are_not_reused_after_a_restore() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off\ntrack_commit_timestamp = on")?;
+    let (mut session, mut client) = (testbed.connect()?, testbed.connect()?);
+    session.run_statement(PAYMENTS_TABLE)?;
+    let stored_id: i64 =
+        session.query_value("INSERT INTO payments VALUES (0) RETURNING xmin::text::bigint")?;
+    testbed.begin_outage()?;
+    let lost_id = begin_payment(&mut client)?;
+    let last_id = exhaust_ids(&testbed, &mut session)?;
+    assert!(last_id > stored_id + LOG_INTERVAL);
+    testbed.server.kill()?;
+    testbed.cluster.up()?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    assert_aborted(&mut session, last_id)?;
+    assert_aborted(&mut session, lost_id)?;
+    assert_eq!(
+        session.count_rows("payments WHERE pg_xact_commit_timestamp(xmin) IS NOT NULL")?,
+        3
+    );
+    let query = format!("SELECT pg_xact_commit_timestamp('{last_id}') IS NULL");
+    assert!(session.query_value::<bool>(&query)?);
+    Ok(())
+}
+
+#[test]
+fn id_without_wal_is_not_reused_after_a_crash() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let mut client = testbed.connect()?;
+    client.run_statement(PAYMENTS_TABLE)?;
+    client.run_script("SET synchronous_commit = off; BEGIN")?;
+    let lost_id = client.query_value("SELECT txid_current()")?;
+    testbed.server.kill_and_restart()?;
+    let mut session = testbed.connect()?;
+    assert_aborted(&mut session, lost_id)?;
+
+    // A clean restart skips none.
+    let last_id: i64 = session.query_value("SELECT txid_current()")?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    let next_id: i64 = testbed.connect()?.query_value("SELECT txid_current()")?;
+    assert_eq!(next_id, last_id + 1);
+    Ok(())
+}
+
+#[test]
+fn successive_promotions_skip_ids_on_standbys_and_in_logical_decoding() -> Result<()> {
+    let mut testbed =
+        Testbed::start("autovacuum = off\ntrack_commit_timestamp = on\nwal_level = logical")?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(&format!(
+        "{PAYMENTS_TABLE}; CREATE PUBLICATION changes FOR TABLE payments"
+    ))?;
+    let first = testbed.start_standby("first", "")?;
+    let second = testbed.start_standby("second", "")?;
+    let observer = testbed.start_standby("observer", "")?;
+    let slot = BackgroundScript::start_in(
+        observer.connect()?,
+        "SELECT pg_create_logical_replication_slot('changes', 'pgoutput')",
+    )?;
+    retry_until_ok(|| {
+        primary.run_script(
+            "SELECT pg_log_standby_snapshot(); SELECT pg_logical_emit_message(true, '', '')",
+        )?;
+        ensure!(slot.thread.is_finished(), "the slot is not consistent");
+        Ok(())
+    })?;
+    slot.join()?;
+    primary.run_script(
+        "BEGIN; SAVEPOINT first; INSERT INTO payments VALUES (3); PREPARE TRANSACTION 'pending'",
+    )?;
+    let mut lost_ids = Vec::new();
+    for successor in [first, second] {
+        let pause = testbed.arm_point("postgres.wal.read", Action::Pause)?;
+        primary.run_statement("SELECT pg_logical_emit_message(false, '', '', true)")?;
+        pause.wait_for_hit(TIMEOUT)?;
+        let lost_id = begin_payment(&mut primary)?;
+        lost_ids.push(lost_id);
+        testbed.server.kill()?;
+        successor.promote()?;
+        testbed.server = successor;
+        primary = testbed.connect()?;
+        assert_aborted(&mut primary, lost_id)?;
+    }
+    let mut session = observer.wait_for_replay(&mut primary)?;
+    for lost_id in lost_ids {
+        assert_eq!(get_status(&mut session, lost_id)?, "aborted");
+    }
+    assert_eq!(session.count_rows("payments")?, 2);
+    primary.run_statement("COMMIT PREPARED 'pending'")?;
+    let mut session = observer.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("payments")?, 3);
+    let insertions =
+        "pg_logical_slot_get_binary_changes('changes', NULL, NULL, 'proto_version', '1',
+                      'publication_names', 'changes') WHERE chr(get_byte(data, 0)) = 'I'";
+    assert_eq!(session.count_rows(insertions)?, 3);
+    assert_eq!(observer.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn successor_assigns_no_id_until_the_store_has_its_skip() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let standby = testbed.start_standby("standby", "")?;
+    testbed.server.kill()?;
+    testbed.server = standby;
+    let pause = testbed.arm_point("postgres.wal.read", Action::Pause)?;
+    testbed.server.promote()?;
+    let script = "SET synchronous_commit = off; SELECT txid_current()";
+    let writer = start_waiting(&testbed, &mut testbed.connect()?, script)?;
+    drop(pause);
+    writer.join()
+}
+
+#[test]
+fn full_store_gives_a_drop_an_id() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE SCHEMA old; CREATE TABLE old.events (id int); CREATE TABLE events (id int);
+         CREATE TABLE audited (id int); CREATE TABLE audit (id int) TABLESPACE pg_default",
+    )?;
+    session.run_statement(
+        "CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO audit VALUES (1); END'",
+    )?;
+    session.run_script(
+        "CREATE EVENT TRIGGER audit ON ddl_command_start WHEN TAG IN ('DROP TABLE')
+         EXECUTE FUNCTION audit_ddl(); CHECKPOINT",
+    )?;
+    restart_store_without_space(&testbed)?;
+    session.run_statement("SET statement_timeout = '60s'")?;
+    for statement in ["DROP SCHEMA old CASCADE", "DROP TABLE audited"] {
+        exhaust_ids(&testbed, &mut session)?;
+        session.run_statement(statement)?;
+    }
+
+    // The drop has its ID, and waits for the lock of a writer that has none.
+    session.run_script("SET event_triggers = off; BEGIN; SELECT txid_current()")?;
+    let mut monitor = testbed.connect()?;
+    exhaust_ids(&testbed, &mut monitor)?;
+    let writer = start_waiting(&testbed, &mut monitor, "INSERT INTO events VALUES (1)")?;
+    session.run_script("DROP TABLE events; COMMIT")?;
+    writer.join()
+}
+
+#[test]
+fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let [mut session, mut deferred, mut owner] = [(); 3].map(|()| testbed.connect().unwrap());
+    session.run_statement(
+        "CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO payments VALUES (1); RETURN NULL;
+             EXCEPTION WHEN unique_violation THEN RETURN NULL; END'",
+    )?;
+    session.run_script(&format!(
+        "{PAYMENTS_TABLE}; CREATE SEQUENCE numbers; SELECT setval('numbers', 1);
+         CREATE TABLE events (id int) TABLESPACE pg_default;
+         CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON events INITIALLY DEFERRED
+         FOR EACH ROW EXECUTE FUNCTION audit_row()"
+    ))?;
+    deferred.run_script("BEGIN; INSERT INTO events VALUES (1); SET statement_timeout = '1s'")?;
+    owner.run_statement("CREATE TEMPORARY TABLE scratch (id int)")?;
+    let owner_pid: i32 = owner.query_value("SELECT pg_backend_pid()")?;
+    testbed.begin_outage()?;
+    exhaust_ids(&testbed, &mut session)?;
+
+    // It requests the ID with a buffer lock.
+    let script = start_waiting(&testbed, &mut session, "SELECT nextval('numbers')")?;
+    cancel_script(&mut session, script)?;
+    let commit = BackgroundScript {
+        pid: 0,
+        thread: thread::spawn(move || deferred.run_statement("COMMIT")),
+    };
+    assert_eq!(commit.join_error()?, SqlState::QUERY_CANCELED);
+    drop(owner);
+    wait_until(
+        &mut session,
+        &format!("NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = {owner_pid})"),
+    )?;
+
+    testbed.cluster.up()?;
+    consume_ids(&mut session, 3 * LOG_INTERVAL)?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
