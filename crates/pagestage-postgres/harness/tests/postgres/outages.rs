@@ -455,7 +455,7 @@ fn server_that_waits_for_the_store_can_be_stopped() -> Result<()> {
         .connect()?
         .run_statement("CREATE UNLOGGED TABLE saved AS SELECT 1")?;
     testbed.server.stop()?;
-    testbed.begin_outage()?;
+    testbed.cluster.kill_all_nodes()?;
     testbed.server.spawn_postmaster()?;
     retry_until_ok(|| testbed.server.find_process("pagestage service"))?;
     testbed.server.stop()?;
