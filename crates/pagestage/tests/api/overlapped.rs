@@ -29,16 +29,15 @@ fn stage_uploaded_build(node: &TestNode) -> Build {
     let relation = build.relation();
     for first_block in (0..64).step_by(16) {
         // The extent is whole only after its last page, so its upload has at most that one to miss.
-        for end in [first_block + 15, first_block + 16] {
-            node.manager.zero_extend(relation, MAIN, end).unwrap();
-            write_pages(
-                &node.manager,
-                relation,
-                first_block..end.min(first_block + 15),
-                1,
-            )
+        // A second write of the others could follow the upload, and stop further early uploads.
+        let last_block = first_block + 15;
+        node.manager
+            .zero_extend(relation, MAIN, last_block)
             .unwrap();
-        }
+        write_pages(&node.manager, relation, first_block..last_block, 1).unwrap();
+        node.manager
+            .zero_extend(relation, MAIN, last_block + 1)
+            .unwrap();
         wait_for_early_pages(node, u64::from(first_block) + 16);
     }
     node.manager.zero_extend(relation, MAIN, 70).unwrap();
