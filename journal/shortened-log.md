@@ -2,6 +2,8 @@
 
 **Found by** a review by a model. Tests then showed an accepted override after a flipped bit in the last batch, and after a file was shortened.
 
+An independent test by a model also found that a node without peers started without its newest file, and deleted the files before a missing one.
+
 **Cause.** `raft-engine` takes a damaged end for a torn write, and a missing file for a purged one. Only the rewrite queue had a record of its length.
 Neither that record nor `batch-marker` was synced.
 

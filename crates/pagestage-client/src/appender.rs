@@ -18,8 +18,10 @@ const MIN_LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(15);
 const MAX_LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Bound on one leader lookup, so that [`LogAppender::wait_for_progress`] returns during an outage.
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Silence after which the connection to an unchanged leader is replaced.
-const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Silence after which the connection to an unchanged leader is replaced. It doubles, so that a
+/// batch on a slow link still arrives.
+const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 /// Delay after a connection that ended without an acknowledgement.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const FULL_STORE_DELAY: Duration = Duration::from_millis(100);
@@ -46,6 +48,7 @@ pub struct LogAppender {
     has_acknowledgement: bool,
     is_store_full: bool,
     admission_lsn: Lsn,
+    reconnect_timeout: Duration,
     last_progress_time: Instant,
     next_leader_check_time: Instant,
 }
@@ -68,6 +71,7 @@ impl LogAppender {
             has_acknowledgement: false,
             is_store_full: false,
             admission_lsn: Lsn(0),
+            reconnect_timeout: MIN_RECONNECT_TIMEOUT,
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
         }
@@ -285,6 +289,9 @@ impl LogAppender {
             self.in_flight_bytes -= batch.size_bytes;
             self.is_store_full = false;
         }
+        if self.last_progress_time.elapsed() < MIN_RECONNECT_TIMEOUT / 2 {
+            self.reconnect_timeout = MIN_RECONNECT_TIMEOUT;
+        }
         self.record_progress();
     }
 
@@ -312,10 +319,13 @@ impl LogAppender {
             .as_ref()
             .is_some_and(|(connected_node, _)| *connected_node == node);
         let silence = self.last_progress_time.elapsed();
-        if is_connected && silence < RECONNECT_TIMEOUT {
+        if is_connected && silence < self.reconnect_timeout {
             self.next_leader_check_time = Instant::now()
                 + (silence / 4).clamp(MIN_LEADER_CHECK_INTERVAL, MAX_LEADER_CHECK_INTERVAL);
             return Ok(());
+        }
+        if is_connected {
+            self.reconnect_timeout = (2 * self.reconnect_timeout).min(MAX_RECONNECT_TIMEOUT);
         }
         self.disconnect_leader();
         let Ok(mut connection) = self.client.pool.open_connection(node, Channel::Log) else {

@@ -218,13 +218,13 @@ impl<'a> Call<'a> {
             let received_bytes = self.pool.count_received_bytes(ticket.node);
             let result = match self.pool.poll_response(ticket).transpose() {
                 Some(result) => result,
-                None if now < deadline => {
-                    // A node whose response is arriving is not silent.
-                    if self.pool.count_received_bytes(ticket.node) != received_bytes {
-                        self.postpone_hedge();
-                    }
+                // A node whose response is arriving is not silent.
+                None if self.pool.count_received_bytes(ticket.node) != received_bytes => {
+                    self.postpone_hedge();
+                    self.attempts[index].deadline = Instant::now() + self.attempt_timeout;
                     continue;
                 }
+                None if now < deadline => continue,
                 None => {
                     self.attempt_timeout =
                         (2 * self.attempt_timeout).min(8 * INITIAL_ATTEMPT_TIMEOUT);

@@ -27,7 +27,10 @@ use crate::{NodeError, StoreConfig};
 /// Replicas that replay their logs at the same time during startup.
 const RECOVERY_THREAD_COUNT: usize = 8;
 
-const METADATA_READ_TIMEOUT: Duration = Duration::from_millis(200);
+/// The reconciliation's wait for current metadata. It doubles after a failure under a leader, up to
+/// the maximum, because a follower needs several round trips.
+const MIN_METADATA_READ_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_METADATA_READ_TIMEOUT: Duration = Duration::from_millis(3200);
 
 type DatabaseMap = BTreeMap<DatabaseId, Arc<DatabaseReplica>>;
 
@@ -46,6 +49,7 @@ pub(crate) struct Groups {
     databases: ArcSwap<DatabaseMap>,
     /// The metadata includes every change that was committed before this process started.
     has_current_metadata: AtomicBool,
+    metadata_read_timeout: Mutex<Duration>,
     /// Databases without a record in the log, for which a peer without a leader has recently probed.
     pub(crate) probed_databases: Mutex<BTreeSet<DatabaseId>>,
     /// Replicas whose files are not deleted yet.
@@ -123,6 +127,7 @@ impl Groups {
             removed_replicas: Mutex::default(),
             probed_databases: Mutex::default(),
             has_current_metadata: AtomicBool::new(false),
+            metadata_read_timeout: Mutex::new(MIN_METADATA_READ_TIMEOUT),
             replica_bytes: Mutex::default(),
             liveness: Liveness::new(&config.replication),
             peer_activities: PeerActivities::default(),
@@ -307,7 +312,7 @@ impl Groups {
         if !self.has_current_metadata.load(Ordering::Relaxed)
             && self.metadata_group.is_serving()
             && self.metadata_group.get_status().leader.is_some()
-            && (self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)).is_ok()
+            && self.confirm_current_metadata()
         {
             self.has_current_metadata.store(true, Ordering::Relaxed);
         }
@@ -362,6 +367,18 @@ impl Groups {
         }
     }
 
+    /// Returns whether [`Self::wait_for_current_metadata`] succeeds within `metadata_read_timeout`.
+    fn confirm_current_metadata(&self) -> bool {
+        let mut timeout = self.metadata_read_timeout.lock();
+        let is_current = (self.wait_for_current_metadata(Instant::now() + *timeout)).is_ok();
+        if self.metadata_group.get_status().leader.is_none() {
+            *timeout = MIN_METADATA_READ_TIMEOUT;
+        } else if !is_current {
+            *timeout = (2 * *timeout).min(MAX_METADATA_READ_TIMEOUT);
+        }
+        is_current
+    }
+
     fn build_target(&self, zones: &ZoneMap, replicas: &[StoreNodeId]) -> Target {
         Target {
             voters: replicas.to_vec(),
@@ -384,8 +401,7 @@ impl Groups {
         let is_new_group = incarnation == self.process_incarnation;
         if !is_new_group {
             // Nodes that the group has since left would otherwise found a second, empty group.
-            self.wait_for_current_metadata(Instant::now() + METADATA_READ_TIMEOUT)
-                .ok()?;
+            self.confirm_current_metadata().then_some(())?;
             let state = self.metadata.get_state();
             get_founder_incarnation(state.placements.get(&GroupId::Database(database))?)?;
         }

@@ -12,4 +12,5 @@ mod recovery;
 mod replaced_nodes;
 mod requests;
 mod rewrites;
+mod slow_links;
 mod unfinished_moves;

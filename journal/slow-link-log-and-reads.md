@@ -1,0 +1,13 @@
+# Three fixed timeouts were too short for a slow link
+
+**Found by** an independent test by a model. At 180 kB/s, a writer resent its first batch forever. Reads on a slow link discarded responses that were still
+arriving. With a round trip of 150 ms between store nodes, a node that was down at a database's creation never got its replica.
+
+**Cause.** The appender reconnected after 5 s without an acknowledgement, and an attempt of a request ended at its deadline, although bytes were moving. The read of current
+metadata before a replica's creation had 200 ms.
+
+**Fix.** The appender's timeout doubles up to 40 s, and a prompt acknowledgement resets it. An attempt ends only after silence. The metadata read's timeout doubles up to 3.2 s while the group has a leader.
+
+**Tests.** `crates/pagestage-store/tests/cluster/slow_links.rs`.
+
+**Cost.** After repeated silence of an unchanged leader, the appender replaces a dead connection after up to 40 s instead of 5 s. A batch of 1 MiB still needs about 27 kB/s.
