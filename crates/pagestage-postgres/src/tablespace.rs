@@ -379,11 +379,24 @@ pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -
     if link.is_symlink() {
         // The remaining files are those of a later tablespace. Without the link, they stay.
         let locators = list_local_relations(tablespace)?;
+        discard_local_buffers(&locators);
         state_file::remove_file(&link)?;
         discard_relations(locators);
     }
     pagestage_fault::hit("postgres.redo.tablespace_dropped");
     Ok(())
+}
+
+/// The server searches for the buffers of only those forks whose files it can reach.
+fn discard_local_buffers(locators: &[pg_sys::RelFileLocator]) {
+    // SAFETY: `smgropen` only creates an entry in a process-local table, and the array has that many handles.
+    unsafe {
+        let mut handles: Vec<_> = (locators.iter())
+            .filter(|locator| !is_owned(locator.spcOid))
+            .map(|locator| pg_sys::smgropen(*locator, pg_sys::INVALID_PROC_NUMBER))
+            .collect();
+        pg_sys::DropRelationsAllBuffers(handles.as_mut_ptr(), handles.len() as i32);
+    }
 }
 
 /// Discards the buffers, the pending syncs and the local files of `locators` during redo.

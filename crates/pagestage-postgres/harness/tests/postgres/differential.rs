@@ -110,6 +110,24 @@ fn standby_reuses_the_location_of_a_tablespace_that_left_orphaned_files() -> Res
 }
 
 #[test]
+fn repeated_redo_of_a_tablespace_drop_discards_the_buffers_of_orphaned_files() -> Result<()> {
+    replay_script(
+        r"0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: BEGIN
+          0@postgres: CREATE TABLE table_1 TABLESPACE local_a AS SELECT 1
+          \verify-standby 0
+          \crash
+          0@postgres: DROP TABLESPACE local_a
+          0@postgres: CREATE TABLESPACE local_a LOCATION '{tablespaces}/local_a'
+          0@postgres: CREATE TABLE table_2 TABLESPACE local_a AS SELECT 1
+          \verify-standby 0
+          \crash-standby 0
+          \failover 0
+          0@postgres: CHECKPOINT",
+    )
+}
+
+#[test]
 fn redo_without_full_pages_passes_the_insertion_into_a_dropped_brin_index() -> Result<()> {
     replay_script(
         r"\set full_page_writes = off
