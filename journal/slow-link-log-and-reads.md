@@ -6,8 +6,11 @@ arriving. With a round trip of 150 ms between store nodes, a node that was down 
 **Cause.** The appender reconnected after 5 s without an acknowledgement, and an attempt of a request ended at its deadline, although bytes were moving. The read of current
 metadata before a replica's creation had 200 ms.
 
-**Fix.** The appender's timeout doubles up to 40 s, and a prompt acknowledgement resets it. An attempt ends only after silence. The metadata read's timeout doubles up to 3.2 s while the group has a leader.
+**Fix.** The appender's timeout doubles up to 40 s, and a prompt acknowledgement resets it. An attempt ends only after silence, and a read that is receiving pages outlasts the timeout of its call. The metadata read's timeout doubles up to 3.2 s while the group has a leader.
 
 **Tests.** `crates/pagestage-store/tests/cluster/slow_links.rs`.
 
 **Cost.** After repeated silence of an unchanged leader, the appender replaces a dead connection after up to 40 s instead of 5 s. A batch of 1 MiB still needs about 27 kB/s.
+
+**Open.** One reader at 500 kB/s now succeeds. Eight readers that share 3 MB/s still fail (`reads-fail-on-slow-link`): their attempts end after silence, and the link carries
+183 to 189 MiB for 128 MiB of pages. Scaling the hedge delay by the recent read latency was not tried.

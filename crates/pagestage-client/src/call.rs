@@ -48,6 +48,7 @@ struct Attempt {
     ticket: Ticket,
     start_time: Instant,
     deadline: Instant,
+    has_received_bytes: bool,
 }
 
 pub(crate) struct Call<'a> {
@@ -117,13 +118,23 @@ impl<'a> Call<'a> {
             if interrupt_check.is_some_and(|check| check()) {
                 return Err(ClientError::Interrupted);
             }
-            if let Some(timeout) = timeout.filter(|timeout| self.start_time.elapsed() >= *timeout) {
+            if let Some(timeout) = timeout.filter(|timeout| self.has_timed_out(*timeout)) {
                 return Err(ClientError::Timeout {
                     timeout,
                     last_error: self.last_error.take().map(Box::new),
                 });
             }
         }
+    }
+
+    /// A read outlasts `timeout` while an attempt that started within it is receiving pages.
+    fn has_timed_out(&self, timeout: Duration) -> bool {
+        let is_receiving = |attempt: &Attempt| {
+            attempt.has_received_bytes && attempt.start_time - self.start_time < timeout
+        };
+        self.start_time.elapsed() >= timeout
+            && (count_requested_blocks(self.request) == 0
+                || !self.attempts.iter().any(is_receiving))
     }
 
     fn postpone_hedge(&mut self) {
@@ -148,6 +159,7 @@ impl<'a> Call<'a> {
             ticket,
             start_time: now,
             deadline: now + self.attempt_timeout,
+            has_received_bytes: false,
         });
     }
 
@@ -214,6 +226,7 @@ impl<'a> Call<'a> {
                 ticket,
                 start_time,
                 deadline,
+                ..
             } = self.attempts[index];
             let received_bytes = self.pool.count_received_bytes(ticket.node);
             let result = match self.pool.poll_response(ticket).transpose() {
@@ -222,6 +235,7 @@ impl<'a> Call<'a> {
                 None if self.pool.count_received_bytes(ticket.node) != received_bytes => {
                     self.postpone_hedge();
                     self.attempts[index].deadline = Instant::now() + self.attempt_timeout;
+                    self.attempts[index].has_received_bytes = true;
                     continue;
                 }
                 None if now < deadline => continue,

@@ -89,6 +89,7 @@ fn transfers_that_outlast_their_silence_timeouts_complete() {
 
     // A response that is still arriving is not requested again.
     let mut client = writer.client.clone();
+    client.set_timeout(Some(Duration::from_secs(5)));
     let range = PageRange {
         database: DATABASE,
         relation: writer.relation,
