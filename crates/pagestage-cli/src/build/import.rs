@@ -72,7 +72,10 @@ pub fn import_files(arguments: &ImportArguments) -> Result<Report> {
         move || interrupt.is_set()
     });
 
-    let build = begin_build(&node, arguments, declared_size)?;
+    let build = begin_build(&node, arguments, declared_size).or_else(|error| {
+        interrupt.check_signal()?;
+        Err(error)
+    })?;
     let (build_id, relation) = (build.id(), build.relation());
     print_message(&format!("Started build {build_id}"));
     let progress_bar = create_progress_bar("staging", declared_size);

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ const STRIPE_PAGE_COUNT: u32 = 2048;
 #[derive(Clone)]
 pub struct InputFile {
     path: PathBuf,
-    /// `None` for a pipe or a device, which is read once, in order.
+    /// `None` for standard input, a pipe or a device, which is read once, in order.
     page_count: Option<u32>,
     /// That of a regular file at the start of the import.
     version: Option<FileVersion>,
@@ -58,7 +59,13 @@ impl InputFile {
     /// Checks that `path`, or standard input for `-`, is readable and holds whole pages.
     pub fn inspect(path: &Path) -> Result<Self> {
         let (mut page_count, mut version) = (None, None);
-        if path != Path::new("-") {
+        if path == Path::new("-") {
+            // It is read in order from its current offset, even if it is a regular file.
+            let metadata = open_file(path)?
+                .metadata()
+                .with_context(|| describe_read(path))?;
+            version = metadata.is_file().then(|| metadata.into());
+        } else {
             let metadata = fs::metadata(path).with_context(|| describe_read(path))?;
             ensure!(
                 !metadata.is_dir(),
@@ -101,9 +108,6 @@ impl InputFile {
         let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
         let input = self.clone();
         let reader = std::thread::spawn(move || {
-            if input.path == Path::new("-") {
-                return send_chunks(&input.path, io::stdin(), &sender);
-            }
             let file = open_file(&input.path)?;
             send_chunks(&input.path, &file, &sender)?;
             input.check_version(&file)
@@ -218,7 +222,12 @@ fn count_pages(path: &Path, byte_count: u64) -> Result<u32> {
 }
 
 fn open_file(path: &Path) -> Result<File> {
-    File::open(path).with_context(|| describe_read(path))
+    let file = if path == Path::new("-") {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
+    } else {
+        File::open(path)
+    };
+    file.with_context(|| describe_read(path))
 }
 
 fn describe_read(path: &Path) -> String {

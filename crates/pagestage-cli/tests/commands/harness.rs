@@ -117,8 +117,12 @@ pub struct BackgroundCommand {
 
 impl BackgroundCommand {
     pub fn spawn(command: &mut Command) -> Self {
+        Self::spawn_with_stdin(command, Stdio::piped())
+    }
+
+    pub fn spawn_with_stdin(command: &mut Command, stdin: Stdio) -> Self {
         let mut child = command
-            .stdin(Stdio::piped())
+            .stdin(stdin)
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
