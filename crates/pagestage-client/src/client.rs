@@ -5,8 +5,8 @@ use std::time::Duration;
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
     BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch,
-    Generation, Lsn, Manifest, ReadPoint, RelationInfo, RelationNumber, Request, Response,
-    StoreNodeId,
+    Generation, GenerationInfo, Lsn, Manifest, ReadPoint, RelationId, RelationInfo, RelationNumber,
+    Request, Response, StoreNodeId,
 };
 use pagestage_transport::{Connector, NameResolver};
 
@@ -239,6 +239,17 @@ impl StoreClient {
             at,
         };
         call_expecting!(self, Route::for_read(database, at), request, Response::Relation { lsn, info } => (lsn, info))
+    }
+
+    /// Returns the oldest generation of `relation.number` from `relation.generation` on that is live
+    /// or was dropped after the horizon. Linearizable.
+    pub fn find_generation(
+        &mut self,
+        database: DatabaseId,
+        relation: RelationId,
+    ) -> Result<Option<GenerationInfo>, ClientError> {
+        let request = Request::FindGeneration { database, relation };
+        call_expecting!(self, Route::Leader(database), request, Response::Generation(info) => info)
     }
 
     /// Returns an LSN at or after every acknowledged record of `database`.

@@ -111,6 +111,16 @@ pub struct RelationInfo {
     pub created_lsn: Lsn,
 }
 
+/// The latest state of one generation of a relation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationInfo {
+    pub generation: Generation,
+    /// LSN of the last record that changed its pages or sizes.
+    pub modified_lsn: Lsn,
+    /// LSN of the record that dropped or replaced it.
+    pub dropped_lsn: Option<Lsn>,
+}
+
 /// A store node and where it listens.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -265,6 +275,12 @@ pub enum Request {
         database: DatabaseId,
         unreachable_leader: StoreNodeId,
     },
+    /// Linearizable; answers [`Response::Generation`] with the oldest generation of `relation.number`
+    /// from `relation.generation` on that is live or was dropped after the horizon.
+    FindGeneration {
+        database: DatabaseId,
+        relation: RelationId,
+    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -298,6 +314,7 @@ pub enum Response {
     Extents(Vec<ExtentDescriptor>),
     Lsn(Lsn),
     Epoch(Epoch),
+    Generation(Option<GenerationInfo>),
 }
 
 /// What a server sends for each [`Request`].

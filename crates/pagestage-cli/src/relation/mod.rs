@@ -111,10 +111,23 @@ impl SnapshotSelector {
             print_message("warning: the store logs nothing; reading without a reader lease");
         }
         let info = info.ok_or_else(|| build_error(format!(" at LSN {lsn}")))?;
-        // Behind the horizon, the lookup succeeds only at the commit LSN, which stays readable, or
-        // if nothing has changed the relation since.
+        // Behind the horizon, the commit LSN stays readable. Any other is read at the leased LSN.
         let leased_lsn = lease.as_ref().filter(|_| lsn != info.created_lsn);
-        let at = ReadPoint::At(leased_lsn.map_or(lsn, LeaseKeeper::get_lsn));
+        let read_lsn = leased_lsn.map_or(lsn, LeaseKeeper::get_lsn);
+        // A lagging replica may have answered the lookup, so the leader must rule out a change.
+        if read_lsn != lsn
+            && !client
+                .find_generation(database, info.relation)?
+                .is_some_and(|latest| {
+                    latest.generation == info.relation.generation && latest.modified_lsn <= lsn
+                })
+        {
+            let horizon_lsn = read_lsn;
+            return Err(
+                ClientError::Store(StoreError::HistoryReclaimed { lsn, horizon_lsn }).into(),
+            );
+        }
+        let at = ReadPoint::At(read_lsn);
         Ok((
             client,
             RelationSnapshot {

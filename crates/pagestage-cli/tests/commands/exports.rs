@@ -3,8 +3,13 @@
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use pagestage_client::Route;
 use pagestage_cluster::Node;
-use pagestage_proto::{DatabaseId, Lsn};
+use pagestage_fault::{Action, FaultController, Rule};
+use pagestage_proto::{
+    BlockNumber, DatabaseId, Fork, Lsn, PAGE_SIZE, ReadPoint, RelationNumber, Request,
+};
+use pagestage_transport::{Direction, get_partition_point};
 
 use crate::harness::{TestCluster, create_command, generate_pages, wait_until};
 
@@ -109,4 +114,65 @@ fn leader_at_its_quota_keeps_the_leases_of_a_store_with_space() {
     wait_for_export_lease(&cluster);
     cluster.import_pages(7, &generate_pages(2, 1));
     assert_export_completes(export, &pages);
+}
+
+#[test]
+fn export_behind_the_horizon_fails_if_a_lagging_replica_lacks_a_change() {
+    let cluster = TestCluster::start_with(|options| {
+        options.fault_injection = true;
+        options.store_overrides = toml::toml! { database.retention = "0s" };
+    });
+    cluster.import_pages(7, &generate_pages(1, 2));
+    cluster.import_pages(8, &generate_pages(2, 1));
+    let mut client = cluster.create_client().unwrap();
+    let number = RelationNumber(7);
+    let (lsn, info) = client
+        .lookup_relation(DATABASE, number, ReadPoint::Latest)
+        .unwrap();
+    // A new client asks the first replica first. It must have applied `lsn`.
+    let replicas = client.get_cluster_map().unwrap().placements[&DATABASE].clone();
+    let request = Request::LookupRelation {
+        database: DATABASE,
+        number,
+        at: ReadPoint::At(lsn),
+    };
+    client
+        .send_request(Route::Nodes(&replicas[..1]), &request)
+        .unwrap();
+    let faults =
+        FaultController::new(cluster.get_fault_directory(Node::Store(replicas[0].0 as usize)))
+            .unwrap();
+    let _partitions = [Direction::Send, Direction::Receive].map(|direction| {
+        [replicas[1], replicas[2]].map(|peer| {
+            let point = get_partition_point(direction, Some(peer));
+            faults
+                .arm_point(&point, Rule::always(Action::Trigger))
+                .unwrap()
+        })
+    });
+
+    let node = pagestage_compute::attach(cluster.get_node_directory(Node::Compute(0))).unwrap();
+    let (storage, relation) = (node.storage(), info.unwrap().relation);
+    storage
+        .write(relation, Fork::MAIN, BlockNumber(0), &[&[9; PAGE_SIZE]])
+        .unwrap();
+    let previous_lsn = Lsn(storage.flush_log().unwrap().0 - 1);
+    wait_until("the horizon has reached the write", || {
+        let result = client.acquire_reader_lease(
+            DATABASE,
+            Some(previous_lsn),
+            "test",
+            Duration::from_hours(1),
+        );
+        result
+            .map(|lease| client.release_reader_lease(lease).unwrap())
+            .is_err()
+    });
+    for command in ["export --output pages", "verify"] {
+        cluster
+            .run_command(&format!(
+                "relation {command} --database 0 --relation 7 --lsn {lsn}"
+            ))
+            .assert_error(1, &format!("history at LSN {lsn} was reclaimed"));
+    }
 }

@@ -149,6 +149,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::TakeOverLeadership { database, unreachable_leader: absent_node }, CLIENTS),
         (Request::ReadExtent { extent, digest, first_block, block_count }, CLIENTS),
         (Request::ListExtents { database, relation, fork, block: first_block }, CLIENTS),
+        (Request::FindGeneration { database, relation }, CLIENTS),
         (Request::GetBuildStatus { build }, CLIENTS),
         (Request::ListBuilds { database }, CLIENTS),
         (Request::SetReadPacing(true), CLIENTS),

@@ -49,7 +49,7 @@ pub(super) struct Relation {
     #[serde(skip)]
     pub cold: ColdExtents,
     is_built: bool,
-    modified_lsn: Lsn,
+    pub modified_lsn: Lsn,
     fork_sizes: ForkSizes,
     /// The size that a fork had before the record at an LSN changed it.
     #[serde(deserialize_with = "super::map_format::deserialize_map")]

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagestage_proto::{
-    BlockNumber, ExtentDescriptor, Fork, Generation, Lsn, MAX_LISTED_RELATIONS, MAX_READ_BLOCKS,
-    PageImage, PageRange, PageRun, ReadPoint, RelationId, RelationInfo, RelationNumber, StoreError,
+    BlockNumber, ExtentDescriptor, Fork, Generation, GenerationInfo, Lsn, MAX_LISTED_RELATIONS,
+    MAX_READ_BLOCKS, PageImage, PageRange, PageRun, ReadPoint, RelationId, RelationInfo,
+    RelationNumber, StoreError, Visibility,
 };
 
 use super::relation::{PageSource, Relation};
@@ -99,6 +100,27 @@ impl<'a> View<'a> {
             .find(|(_, relation)| self.is_visible(relation));
         self.check_history(found.map(|(_, relation)| relation))?;
         Ok(found.map(|(id, relation)| self.describe_relation(id, relation)))
+    }
+
+    /// Returns the oldest generation of `first.number` from `first.generation` on that is live or
+    /// was dropped after the horizon.
+    pub fn find_generation(
+        &self,
+        first: RelationId,
+        includes_provisional: bool,
+    ) -> Option<GenerationInfo> {
+        let state = &self.version.state;
+        (state.relations.range(first..))
+            .take_while(|(id, _)| id.number == first.number)
+            .filter(|(_, relation)| {
+                includes_provisional || relation.visibility == Visibility::Public
+            })
+            .find(|(_, relation)| !relation.is_dropped_at(state.horizon_lsn))
+            .map(|(id, relation)| GenerationInfo {
+                generation: id.generation,
+                modified_lsn: relation.modified_lsn,
+                dropped_lsn: relation.dropped_lsn,
+            })
     }
 
     /// Returns up to [`MAX_LISTED_RELATIONS`] relations with numbers above `after`, in order, and

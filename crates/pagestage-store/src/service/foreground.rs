@@ -239,6 +239,12 @@ impl Service {
                     has_more,
                 })
             }
+            Request::FindGeneration { database, relation } => {
+                let replica = find_replica(database)?;
+                let view = replica.open_view(ReadPoint::Latest, deadline)?;
+                let info = view.find_generation(relation, role.can_read_provisional(database));
+                Ok(Response::Generation(info))
+            }
             Request::GetBuildStatus { build } => find_replica(build.database)?
                 .get_build_status(build, deadline)
                 .map(Response::Build),
