@@ -536,6 +536,95 @@ fn promotion_replaces_a_predecessor_that_was_created_after_the_base() {
 }
 
 #[test]
+fn unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_base() {
+    let numbers = [1, 2, 3, 4].map(RelationNumber);
+    let [dropped, replaced, recreated, anonymous] = numbers;
+    for is_advanced in [false, true] {
+        let writer = TestNode::start(|_| {});
+        let mut standby = Standby::start(&writer, 16);
+        let create = |number| {
+            writer
+                .manager
+                .create(number, RelationKind::Permanent)
+                .unwrap()
+        };
+        standby.replayer.set_position(10);
+        for number in numbers {
+            let relation = create(number);
+            let local = if number == anonymous {
+                standby.replayer.create(number).unwrap()
+            } else {
+                standby
+                    .replay_creation(relation, Visibility::Public)
+                    .unwrap()
+            };
+            standby.replayer.zero_extend(local, MAIN, 1).unwrap();
+            (standby
+                .node
+                .write(local, MAIN, BlockNumber(0), &[&create_page(0, 1)]))
+            .unwrap();
+            writer.manager.drop_relation(relation).unwrap();
+        }
+        // The host's log has only this drop, and neither of the following creations.
+        standby.replayer.set_position(20);
+        standby.replayer.drop_relation(recreated);
+        for number in [replaced, recreated] {
+            let relation = create(number);
+            writer.manager.zero_extend(relation, MAIN, 2).unwrap();
+            write_pages(&writer.manager, relation, 0..2, 2).unwrap();
+        }
+        let lsn = writer.manager.flush_log().unwrap();
+
+        let mut removed_numbers = Vec::new();
+        if is_advanced {
+            removed_numbers = standby.replayer.advance_base(lsn, 10).unwrap();
+        }
+        let _service = standby.start_service();
+        removed_numbers.extend(standby.replayer.promote(0).unwrap());
+        removed_numbers.sort();
+        assert_eq!(removed_numbers, [dropped, replaced, anonymous]);
+        standby.node.drain_overlay().unwrap();
+        assert_eq!(
+            numbers.map(|number| writer.read_published(number, MAIN)),
+            [None, Some(vec![2, 2]), Some(vec![2, 2]), None]
+        );
+    }
+}
+
+#[test]
+fn second_promotion_keeps_the_generation_that_the_first_one_created() {
+    let writer = TestNode::start(|_| {});
+    let other = writer
+        .manager
+        .create(RelationNumber(1), RelationKind::Permanent)
+        .unwrap();
+    writer.manager.flush_log().unwrap();
+    // The store lacks this creation.
+    let created = RelationId {
+        number: NUMBER,
+        generation: Generation(other.generation.0 + 1),
+    };
+    let [mut first, mut second] = [(); 2].map(|()| {
+        let mut standby = Standby::start(&writer, 16);
+        standby.replayer.set_position(10);
+        standby
+            .replay_creation(created, Visibility::Public)
+            .unwrap();
+        standby.replay_write(11, 0, 7).unwrap();
+        standby
+    });
+    let first_service = first.start_service();
+    assert_eq!(first.replayer.promote(0), Ok(vec![]));
+    first.node.get_manager().flush_log().unwrap();
+    drop(first_service);
+
+    let _service = second.start_service();
+    assert_eq!(second.replayer.promote(0), Ok(vec![]));
+    second.node.drain_overlay().unwrap();
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
+}
+
+#[test]
 fn attachment_that_outlives_its_service_is_stopped() {
     let (writer, _) = start_writer();
     let old = Standby::start(&writer, 16);

@@ -27,13 +27,17 @@ impl Replayer {
     /// is true. An older version in the overlay could replace a newer one in the store.
     pub fn promote(mut self, position: u64) -> Result<Vec<RelationNumber>> {
         let position = position.max(self.node.memory.header.base_position.load(SeqCst));
-        self.forget_stored_changes(position);
-        let (manager, memory) = (&self.node.manager, &self.node.memory);
-        let builds = self.list_possible_replacements(|number| {
+        let node = self.node.clone();
+        let (manager, memory) = (&node.manager, &node.memory);
+        let find_stored = |number| {
             Ok(manager
                 .lookup_relation(number)?
                 .map(|stored| stored.relation))
-        })?;
+        };
+        // It needs all drops after the base, also those up to `position`.
+        self.resolve_created_generations(|_| true, find_stored)?;
+        self.forget_stored_changes(position);
+        let builds = self.list_possible_replacements(find_stored)?;
         for (number, replayed) in &self.drops {
             if !self.relations.contains_key(number)
                 && let Some(stored) = manager.lookup_relation(*number)?

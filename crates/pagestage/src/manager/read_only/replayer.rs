@@ -31,12 +31,17 @@ pub(super) enum StoredGeneration {
     Exact(Generation),
     /// The relation was created after the base, and every generation up to this one precedes it.
     After(Generation),
+    /// The host's log has the creation of this generation. If the store never had it, a promotion
+    /// may have created the relation again, in a later epoch.
+    Logged(Generation),
 }
 
 impl StoredGeneration {
     fn get_newest_known(self) -> Generation {
-        let (Self::Exact(generation) | Self::After(generation)) = self;
-        generation
+        match self {
+            Self::Exact(generation) | Self::After(generation) => generation,
+            Self::Logged(generation) => Generation(generation.0.saturating_sub(1)),
+        }
     }
 
     /// Returns whether the store's relation with `generation` has replaced the replayed one. A
@@ -68,7 +73,8 @@ pub(super) struct ReplayedRelation {
 impl ReplayedRelation {
     /// Returns whether the store may lack the relation, or have its predecessor.
     pub fn is_creation_pending(&self) -> bool {
-        (self.truncations.iter()).any(|truncation| truncation.is_creation)
+        !matches!(self.generation, StoredGeneration::Exact(_))
+            && (self.truncations.iter()).any(|truncation| truncation.is_creation)
     }
 
     /// Returns whether the store's relation with `generation` is one that the creation has replaced.
@@ -146,6 +152,14 @@ impl Replayer {
             StoredGeneration::After(predecessor) => {
                 relation.generation > predecessor && !is_new_build
             }
+            StoredGeneration::Logged(generation) => {
+                let is_recreated =
+                    relation.generation.epoch() > generation.epoch() && !is_new_build;
+                if is_recreated {
+                    replayed.generation = StoredGeneration::Logged(relation.generation);
+                }
+                is_recreated || generation == relation.generation
+            }
         };
         replayed.has_replayed_change |= is_current;
         let descriptor = self.node.lookup_relation(relation.number);
@@ -211,8 +225,7 @@ impl Replayer {
         self.relations
             .entry(relation.number)
             .and_modify(|replayed| {
-                let predecessor = Generation(relation.generation.0.saturating_sub(1));
-                replayed.generation = StoredGeneration::After(predecessor);
+                replayed.generation = StoredGeneration::Logged(relation.generation);
                 if visibility == Visibility::Provisional {
                     replayed.kind = RelationKind::Provisional;
                 }
@@ -283,6 +296,11 @@ impl Replayer {
             self.node.memory.catalog.unlink_entry(index);
             self.free_indexes.push(index);
             let position = self.get_position();
+            // No promotion creates a dropped relation again.
+            let generation = match generation {
+                StoredGeneration::Logged(generation) => StoredGeneration::Exact(generation),
+                generation => generation,
+            };
             self.drops.insert(
                 number,
                 ReplayedDrop {
@@ -344,9 +362,9 @@ impl Replayer {
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         self.forget_stored_changes(position);
         self.queried_generations.clear();
-        let builds = self.list_possible_replacements(|number| {
-            Ok(infos.get(&number).map(|info| info.relation))
-        })?;
+        let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
+        self.resolve_created_generations(|replayed| !replayed.is_creation_pending(), find_stored)?;
+        let builds = self.list_possible_replacements(find_stored)?;
         let mut removed_numbers = Vec::new();
         for (&number, replayed) in &mut self.relations {
             let shared = &self.node.memory.bases[replayed.index.0 as usize];
@@ -379,6 +397,53 @@ impl Replayer {
         Ok(removed_numbers)
     }
 
+    /// Sets the exact generation of each created relation that `is_selected` accepts, if the store
+    /// has had it and `find_stored` returns another one or none.
+    ///
+    /// The catalog alone does not distinguish a creation that the store lacks from a drop that the
+    /// host's log lacks. The base's lease retains every generation that was dropped after it.
+    pub(super) fn resolve_created_generations(
+        &mut self,
+        is_selected: impl Fn(&ReplayedRelation) -> bool,
+        find_stored: impl Fn(RelationNumber) -> Result<Option<RelationId>>,
+    ) -> Result<()> {
+        let (attachment, base_lsn) = (
+            &self.node.manager.inner,
+            self.node.get_statistics().base_lsn,
+        );
+        for (&number, replayed) in &mut self.relations {
+            let find_from =
+                |generation| attachment.find_generation(RelationId { number, generation });
+            let resolved = match replayed.generation {
+                _ if !is_selected(replayed) => None,
+                StoredGeneration::Logged(generation)
+                    if find_stored(number)? != Some(RelationId { number, generation }) =>
+                {
+                    match find_from(generation)?.map(|info| info.generation) {
+                        Some(first)
+                            if first.epoch() > generation.epoch()
+                                && attachment.wait_for_build_outcome(first)?.is_none() =>
+                        {
+                            Some(first)
+                        }
+                        first => first.map(|_| generation),
+                    }
+                }
+                // After a replayed drop of `number`, a dropped generation can be a predecessor.
+                StoredGeneration::After(predecessor)
+                    if !self.drops.contains_key(&number) && find_stored(number)?.is_none() =>
+                {
+                    find_from(Generation(predecessor.0 + 1))?
+                        .filter(|info| info.dropped_lsn > Some(base_lsn))
+                        .map(|info| info.generation)
+                }
+                _ => None,
+            };
+            replayed.generation = resolved.map_or(replayed.generation, StoredGeneration::Exact);
+        }
+        Ok(())
+    }
+
     /// Returns the `builds` of [`StoredGeneration::is_replaced_by`]. `find_stored` returns the store's
     /// relation with a number.
     pub(super) fn list_possible_replacements(
@@ -391,9 +456,9 @@ impl Replayer {
         let attachment = &self.node.manager.inner;
         let mut builds = HashSet::new();
         for (number, generation) in generations {
-            if let StoredGeneration::After(predecessor) = generation
+            if !matches!(generation, StoredGeneration::Exact(_))
                 && let Some(stored) = find_stored(number)?
-                && stored.generation > predecessor
+                && stored.generation > generation.get_newest_known()
                 && let Some(BuildOutcome::Committed { .. }) =
                     attachment.wait_for_build_outcome(stored.generation)?
             {
