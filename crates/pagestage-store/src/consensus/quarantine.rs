@@ -292,7 +292,7 @@ impl Replica {
 
     /// Proceeds without the missing peers, and returns whether it did. The operator vouches for this
     /// replica's log, so one that has none, as after damage, still needs an answer from every voter
-    /// and a log from one of them.
+    /// and a log from one of them or from a learner.
     pub(super) fn override_quarantine(&mut self) -> bool {
         let missing_peers = self.list_missing_peers();
         let has_log = !self.is_empty_node(self.context.node_id) && !self.is_founding_cluster();
@@ -325,12 +325,32 @@ impl Replica {
 
     fn find_reported_position(&self) -> LogPosition {
         // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
-        // voter from campaigning.
-        self.list_required_peers()
-            .into_iter()
-            .filter_map(|peer| Some(self.get_summary(peer)?.last_position))
+        // voter from campaigning, so it counts only if the learner campaigns instead.
+        let mut peers = self.list_required_peers();
+        if self.has_empty_majority() {
+            peers.extend(&self.find_newest_configuration().learners);
+        }
+        self.find_greatest_position(&peers)
+    }
+
+    fn find_greatest_position(&self, peers: &[StoreNodeId]) -> LogPosition {
+        (peers.iter())
+            .filter_map(|peer| Some(self.get_summary(*peer)?.last_position))
             .max()
             .unwrap_or_default()
+    }
+
+    pub(super) fn is_released_learner(&self) -> bool {
+        self.is_released() && (self.get_configuration().learners).contains(&self.context.node_id)
+    }
+
+    /// Returns whether this learner may have the only copy of a committed entry, and so must lead.
+    /// Its own vote does not count, and the empty voters stay isolated until an override.
+    pub(super) fn must_campaign_as_learner(&self) -> bool {
+        self.is_released_learner()
+            && self.has_applied_snapshot()
+            && self.has_empty_majority()
+            && self.get_last_position() > self.find_greatest_position(&self.list_required_peers())
     }
 
     pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {

@@ -183,18 +183,20 @@ impl Replica {
         }
     }
 
+    pub(super) fn can_campaign(&self) -> bool {
+        self.is_released() && self.node.raft.promotable() && self.has_applied_snapshot()
+    }
+
     /// `raft` reads the entries after the applied index when it campaigns, and they do not exist
     /// while the write that records a snapshot is pending.
-    pub(super) fn can_campaign(&self) -> bool {
-        self.is_released()
-            && self.node.raft.promotable()
-            && self.get_applied_index() >= self.node.store().state.compacted.index
+    pub(super) fn has_applied_snapshot(&self) -> bool {
+        self.get_applied_index() >= self.node.store().state.compacted.index
     }
 
     pub(super) fn tick(&mut self) {
         self.tick_count += 1;
         self.observe_preferred_leader();
-        if self.can_campaign() {
+        if self.can_campaign() || (self.is_leader() && self.is_released_learner()) {
             if self.is_leader() || !pagestage_fault::is_triggered("store.election.skip_tick") {
                 self.node.tick();
             }
@@ -222,8 +224,9 @@ impl Replica {
         self.evaluate_summaries();
         let is_preferred = self.target.voters.first() == Some(&self.context.node_id);
         let is_first_candidate = is_preferred && self.last_leader_term == 0;
-        if (is_first_candidate || self.get_suspected_leader().is_some())
-            && self.can_campaign()
+        let is_early_candidate =
+            (is_first_candidate || self.get_suspected_leader().is_some()) && self.can_campaign();
+        if (is_early_candidate || self.must_campaign_as_learner())
             && self.node.raft.state != StateRole::Candidate
         {
             // A campaign that cannot start is repeated at the next tick.
