@@ -26,6 +26,37 @@ const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const FULL_STORE_DELAY: Duration = Duration::from_millis(100);
 
+impl StoreClient {
+    /// A store cannot lose acknowledged writes during a shorter silence, because that takes restarts,
+    /// an override and an election. After a longer one, call [`Self::check_log_end`].
+    pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
+
+    /// Fails with [`ClientError::LogLost`] if the log of `database` ends before `durable_lsn`, which
+    /// the store has returned before this call.
+    pub fn check_log_end(
+        &mut self,
+        database: DatabaseId,
+        durable_lsn: Lsn,
+    ) -> Result<(), ClientError> {
+        check_last_lsn(database, self.get_latest_lsn(database)?, durable_lsn)
+    }
+}
+
+fn check_last_lsn(
+    database: DatabaseId,
+    last_lsn: Lsn,
+    durable_lsn: Lsn,
+) -> Result<(), ClientError> {
+    if last_lsn < durable_lsn {
+        return Err(ClientError::LogLost {
+            database,
+            last_lsn,
+            durable_lsn,
+        });
+    }
+    Ok(())
+}
+
 struct Batch {
     request: AppendRequest,
     last_lsn: Lsn,
@@ -33,7 +64,7 @@ struct Batch {
 }
 
 /// Sends one epoch's records to the leader in order, and resends the unacknowledged ones after a
-/// failover. It retries until the store refuses the epoch.
+/// failover. It retries until the store refuses the epoch, or lacks an acknowledged record.
 pub struct LogAppender {
     client: StoreClient,
     compressor: LogCompressor,
@@ -206,6 +237,12 @@ impl LogAppender {
                 }
                 Ok(Some(Ok(lsn))) => self.acknowledge_lsn(lsn),
                 Ok(Some(Err(StoreError::StoreFull))) => self.handle_full_store(),
+                // The append was applied after every one that has been acknowledged.
+                Ok(Some(Err(StoreError::LogGap { expected_lsn }))) => {
+                    let last_lsn = Lsn(expected_lsn.0.saturating_sub(1));
+                    check_last_lsn(self.database, last_lsn, self.durable_lsn)?;
+                    self.disconnect_leader();
+                }
                 Ok(Some(Err(error))) if !error.is_retryable() => {
                     return Err(error.into());
                 }

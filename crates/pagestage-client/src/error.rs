@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestage_proto::{StoreError, StoreNodeId};
+use pagestage_proto::{DatabaseId, Lsn, StoreError, StoreNodeId};
 use pagestage_transport::TransportError;
 
 /// Failure of a request after all applicable retries.
@@ -32,6 +32,16 @@ pub enum ClientError {
     NoStoreNodes,
     #[error("the store's response does not fit the request")]
     UnexpectedResponse,
+    /// Follows only an override of the quarantine. What the caller knows of the database is void.
+    #[error(
+        "the store has lost acknowledged writes: the log of database {database} ends at LSN {last_lsn}, \
+         but had reached LSN {durable_lsn}"
+    )]
+    LogLost {
+        database: DatabaseId,
+        last_lsn: Lsn,
+        durable_lsn: Lsn,
+    },
 }
 
 fn describe_last_error(last_error: &Option<Box<ClientError>>) -> String {

@@ -404,3 +404,79 @@ fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk()
     writer.append_pages(10);
     writer.verify_replicas(0..2);
 }
+
+/// Overrides the quarantine on `nodes` until all of them are ready.
+fn recover_with_overrides(cluster: &TestCluster, nodes: &[usize]) {
+    wait_until(|| {
+        let statuses = Vec::from_iter(
+            nodes
+                .iter()
+                .map(|node| cluster.get_node(*node).get_status()),
+        );
+        if statuses
+            .iter()
+            .all(|status| status.unready_reason.is_none())
+        {
+            return Ok(());
+        }
+        for node in nodes {
+            // It is refused on a node that has not yet heard from all voters.
+            let _ = send_admin_request(cluster, *node as u32, AdminRequest::OverrideQuarantine);
+        }
+        Err(statuses)
+    });
+}
+
+#[test]
+fn an_override_keeps_the_database_that_only_a_metadata_learner_knows() {
+    const NODES: [usize; 4] = [0, 1, 2, 3];
+    for is_learner_restarted in [false, true] {
+        let mut cluster = TestCluster::start(4);
+        wait_for_full_replication(&cluster, &NODES);
+        cluster.stop_node(2);
+        for node in [0, 1, 3] {
+            wait_until(|| {
+                let member = cluster.get_node(node).get_status().members.remove(2);
+                (!member.is_reachable).then_some(()).ok_or(member)
+            });
+        }
+        let mut writer = Writer::attach(&cluster, DATABASE);
+        writer.append_pages(10);
+        writer.verify_replicas([0, 1, 3]);
+        let status = wait_for_replica(&cluster, 3, GroupId::Metadata, |_| true);
+        assert_eq!(status.voters, [0, 1, 2].map(StoreNodeId));
+
+        restart_with_empty_disks(&mut cluster, &[0, 1]);
+        if is_learner_restarted {
+            cluster.stop_node(3);
+            cluster.start_node(3);
+        }
+        cluster.start_node(2);
+        assert_quarantined(&cluster, &[0, 1, 2], GroupId::Metadata);
+        recover_with_overrides(&cluster, &NODES);
+        writer.append_pages(10);
+        writer.verify_replicas([3]);
+    }
+}
+
+#[test]
+fn an_appender_fails_after_an_override_has_lost_its_records() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    writer.verify_replicas(0..3);
+    let expected_last_lsn = writer.appender.get_durable_lsn();
+    cluster.stop_node(2);
+    let expected_durable_lsn = writer.append_pages(1);
+    restart_with_empty_disks(&mut cluster, &[0, 1]);
+    cluster.start_node(2);
+    assert_stalled(&cluster);
+    recover_with_overrides(&cluster, &[0, 1, 2]);
+
+    writer.submit_pages(1);
+    let result = writer.appender.append_records(Vec::new(), TIMEOUT);
+    assert!(
+        matches!(result, Err(ClientError::LogLost { last_lsn, durable_lsn, .. })
+            if (last_lsn, durable_lsn) == (expected_last_lsn, expected_durable_lsn)),
+        "{result:?}"
+    );
+}
