@@ -22,7 +22,9 @@ pub use control::{Archive, BaseCopy, Control, Fallback, LegacyControl, RunId, St
 pub use error::{Error, PathContext, Result};
 pub use mount_points::MountPoints;
 pub use refresh::{clear_directory, refresh_data_directory};
-pub use restore::{RestoreOptions, RestoreReport, format_setting, restore_data_directory};
+pub use restore::{
+    RestoreOptions, RestoreReport, check_store_space, format_setting, restore_data_directory,
+};
 pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,

@@ -9,7 +9,8 @@ use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
 use pagestage::ClientConfig;
-use pagestage_client::{LeaseKeeper, StoreClient};
+use pagestage_client::{ClientError, LeaseKeeper, Route, StoreClient};
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{DatabaseId, RelationId, WriterId};
 use serde::Serialize;
 
@@ -80,6 +81,19 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
     })
 }
 
+/// Precedes the fence of a primary.
+///
+/// A full store would refuse the control page, and only the running primary can drop a relation.
+pub fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<()> {
+    match client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus)? {
+        AdminResponse::NodeStatus(status) if status.full_databases.contains(&database) => {
+            Err(Error::StoreFull(database))
+        }
+        AdminResponse::NodeStatus(_) => Ok(()),
+        _ => Err(ClientError::UnexpectedResponse.into()),
+    }
+}
+
 fn check_empty(directory: &Path) -> Result<()> {
     // Another server may have taken over a location since, so only the operator can empty them.
     if get_pending_path(&directory.join(VERSION_FILE)).exists() {
@@ -135,6 +149,7 @@ fn restore_files(
         snapshot.read_tablespace_changes(client, &mut history)?;
         prepare_new_locations(options, locations.clone(), &history)?;
         pagestage_fault::hit("postgres.restore.files_written");
+        check_store_space(client, options.database)?;
         let written_relations = get_archive_relations(snapshot, archives);
         let request = client.prepare_attach(options.database, writer_id, true)?;
         attachment = Attachment::attach(client, &request)?;

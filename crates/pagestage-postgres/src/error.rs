@@ -45,8 +45,6 @@ pub enum Error {
     ReadOnly,
     #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
     IncompleteReplay,
-    #[error("the store has no space for new pages of database {0}")]
-    StoreFull(DatabaseId),
     #[error("{name} = {value} is lower than the primary's value, {required}")]
     SettingTooLow {
         name: &'static str,
@@ -183,7 +181,7 @@ impl Error {
     fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
             _ if self.is_disk_full() => ERRCODE_DISK_FULL,
-            Self::StoreFull(_) => ERRCODE_DISK_FULL,
+            Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_)) => {
                 ERRCODE_DATA_CORRUPTED

@@ -131,6 +131,16 @@ impl Testbed {
         Ok(self.cluster.kill_all_nodes()?)
     }
 
+    /// Kills all store nodes, and starts them with `size` as `replication.min_free_space`.
+    pub fn restart_store_with_min_free_space(&self, size: &str) -> Result<()> {
+        self.cluster.kill_all_nodes()?;
+        let overrides = format!("replication.min_free_space = '{size}'").parse()?;
+        for node in self.cluster.list_store_nodes() {
+            self.cluster.override_config(node, &overrides)?;
+        }
+        Ok(self.cluster.up()?)
+    }
+
     /// Returns the main fork's block count for each relation number that other nodes see.
     pub fn list_visible_relations(&self) -> Result<BTreeMap<u64, u32>> {
         let (_, relations) = self

@@ -6,13 +6,13 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagestage_client::{ClientError, Route, StoreClient};
+use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{
-    Attachment, Control, RunId, Snapshot, TablespaceMapping, create_private_directory,
+    Attachment, Control, RunId, Snapshot, TablespaceMapping, check_store_space,
+    create_private_directory,
 };
-use pagestage_proto::admin::{AdminRequest, AdminResponse};
-use pagestage_proto::{DatabaseId, ReaderLease};
+use pagestage_proto::ReaderLease;
 use pgrx::prelude::*;
 
 use super::startup::get_control;
@@ -68,17 +68,6 @@ fn get_restorable_control(snapshot: &Snapshot, system_id: u64) -> Result<Control
     let control = get_control(snapshot, system_id)?;
     (control.base_copy.map(|_| control))
         .ok_or(pagestage_pgdata::Error::NoBaseCopy(snapshot.database).into())
-}
-
-/// A full store would refuse the control page, and only the running primary can drop a relation.
-fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<()> {
-    match client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus)? {
-        AdminResponse::NodeStatus(status) if status.full_databases.contains(&database) => {
-            Err(Error::StoreFull(database))
-        }
-        AdminResponse::NodeStatus(_) => Ok(()),
-        _ => Err(ClientError::UnexpectedResponse.into()),
-    }
 }
 
 /// Fails if the redo of the remaining WAL would also fail in [`recover_as_primary`].
@@ -157,7 +146,7 @@ fn fence_primary() -> Result<Fence> {
     wait_for_received_wal(retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?);
     let wal = check_remaining_wal(None)?;
     pagestage_fault::hit("postgres.promotion.checked");
-    retry_on_timeout(|| check_store_space(&mut client, database))?;
+    retry_on_timeout(|| Ok(check_store_space(&mut client, database)?))?;
     // The service may not have noticed yet that its lease has expired.
     let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
     LEASE.set(Some(retry_on_timeout(|| {

@@ -81,18 +81,10 @@ fn promotion_on_a_full_store_leaves_the_primary_running() -> Result<()> {
     let (testbed, mut primary) = start_with_items("")?;
     primary.run_statement("CHECKPOINT")?;
     let standby = testbed.start_standby("standby", "")?;
-    let set_min_free_space = |size: &str| -> Result<()> {
-        testbed.cluster.kill_all_nodes()?;
-        for node in testbed.cluster.list_store_nodes() {
-            let overrides = format!("replication.min_free_space = '{size}'").parse()?;
-            testbed.cluster.override_config(node, &overrides)?;
-        }
-        Ok(testbed.cluster.up()?)
-    };
-    set_min_free_space("1 PiB")?;
+    testbed.restart_store_with_min_free_space("1 PiB")?;
     expect_refused_promotion(&standby)?;
     assert!(standby.read_log().contains("has no space"));
-    set_min_free_space("1 MiB")?;
+    testbed.restart_store_with_min_free_space("1 MiB")?;
     primary.run_statement("DELETE FROM items WHERE id > 10")?;
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
