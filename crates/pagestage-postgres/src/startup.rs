@@ -75,7 +75,7 @@ pub fn handle_interrupts() {
     unsafe { ffi::HandleStartupProcInterrupts() };
 }
 
-fn open_wal_files(control_file: &ControlFileData) -> WalFiles {
+pub fn open_wal_files(control_file: &ControlFileData) -> WalFiles {
     WalFiles::new(
         control_file.checkPointCopy.ThisTimeLineID,
         control_file.xlog_seg_size.into(),
@@ -193,7 +193,8 @@ impl<'a> DataDirectory<'a> {
         if !is_same_run && state.is_standby {
             return Err(Error::NotPromoted);
         }
-        if !is_same_run || snapshot.lsn < state.checkpoint_lsn {
+        // Redo can repeat every other change that the store has lost, but not a publication.
+        if !is_same_run || snapshot.lsn < state.checkpoint_lsn.max(self.wal.required_lsn) {
             return Err(Error::RunMismatch(database));
         }
         let store_wal_end = snapshot.find_wal_end(client)?;

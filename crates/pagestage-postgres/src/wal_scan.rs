@@ -5,14 +5,15 @@ mod pending;
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::c_char;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::PathBuf;
 
-use pagestage_proto::RelationNumber;
+use pagestage_proto::{Lsn, RelationNumber};
 use pgrx::pg_sys::{Oid, XLOG_BLCKSZ, XLogReaderState};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
-use crate::wal::Record;
+use crate::wal::{Publication, Record};
 use crate::wal_files::{self, WalFiles};
 use crate::{node, redo, relation};
 
@@ -35,6 +36,10 @@ pub struct WalSummary {
     pub end: u64,
     /// The end of the last complete record.
     pub last_record_end: u64,
+    /// The positions of the last complete record, without the padding of a segment switch.
+    pub last_record: Range<u64>,
+    /// The highest LSN of the store that a record names. The store had acknowledged it.
+    pub required_lsn: Lsn,
     /// The store has every change before this position.
     pub stored_position: u64,
     pub relations: HashMap<RelationNumber, RelationHistory>,
@@ -81,6 +86,7 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
         pg_sys::XLogBeginRead(reader, summary.last_record_end);
         while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null() {
             summary.last_record_end = (*reader).EndRecPtr;
+            summary.last_record = get_record_positions(reader);
             if let Some(change) = decode_parameter_change(reader) {
                 summary.max_prepared_transactions =
                     (summary.max_prepared_transactions).max(change.max_prepared_xacts);
@@ -96,6 +102,20 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
         pg_sys::XLogReaderFree(reader);
     }
     Ok(summary)
+}
+
+/// # Safety
+///
+/// `reader` must be positioned on a record.
+unsafe fn get_record_positions(reader: *mut XLogReaderState) -> Range<u64> {
+    // SAFETY: the record has been decoded.
+    let record = unsafe { &*(*reader).record };
+    let is_switch = record.header.xl_rmid == pg_sys::RmgrIds::RM_XLOG_ID as u8
+        && u32::from(record.header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_SWITCH;
+    match is_switch {
+        true => record.lsn..record.lsn + u64::from(record.header.xl_tot_len),
+        false => record.lsn..record.next_lsn,
+    }
 }
 
 /// # Safety
@@ -168,6 +188,10 @@ impl WalSummary {
                         .creation_position = position;
                 }
             }
+            Record::Publication(Publication {
+                commit_lsn: lsn, ..
+            })
+            | Record::StoreCheckpoint { lsn, .. } => self.required_lsn = self.required_lsn.max(lsn),
             Record::StoreTablespace(tablespace) => {
                 (*store_tablespace, self.has_store_tablespace) = (tablespace, true)
             }

@@ -107,6 +107,10 @@ fn receive_round(
 ) -> pagestage_pgdata::Result<Lsn> {
     let (database, progress) = (node.config.database, &node.header.receiver);
     let lsn = client.wait_for_lsn(database, known_lsn, POLL_TIMEOUT)?;
+    let silence_ms = super::get_time_ms().abs_diff(progress.contact_time_ms.load(SeqCst));
+    if Duration::from_millis(silence_ms) >= StoreClient::MIN_OUTAGE_DURATION {
+        client.check_log_end(database, known_lsn)?;
+    }
     progress.contact_time_ms.store(super::get_time_ms(), SeqCst);
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
     let mut has_more = lsn > known_lsn;

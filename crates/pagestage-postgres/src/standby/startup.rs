@@ -1,6 +1,7 @@
 //! Starts a standby as a crash recovery from the leased LSN. It admits queries at the end of that.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -9,13 +10,17 @@ use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Control, MountPoints, Snapshot, StoredControl, layout};
+use pagestage_proto::PAGE_SIZE;
 use pgrx::pg_sys::ControlFileData;
 use pgrx::prelude::*;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag};
-use crate::startup::{DataDirectory, create_client, handle_interrupts, retry_on_timeout};
-use crate::{base_copy, ffi, redo, tablespace};
+use crate::startup::{
+    DataDirectory, create_client, handle_interrupts, open_wal_files, retry_on_timeout,
+};
+use crate::wal_scan::WalSummary;
+use crate::{base_copy, ffi, redo, tablespace, wal_files};
 
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -48,8 +53,19 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     let has_mixed_files =
         pagestage_pgdata::is_incomplete(state_directory) || mount_points.find_new_disk().is_some();
     let mut wal = DataDirectory::open(control_file)?.wal;
+    let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
+    let stored_positions = control.wal_start..store_wal_end;
     if has_mixed_files
         || wal.end < control.wal_start
+        || !retry_on_timeout(|| {
+            is_wal_stored(
+                &mut client,
+                &snapshot,
+                &stored_positions,
+                control_file,
+                &wal,
+            )
+        })?
         || (control.base_copy).is_some_and(|copy| copy.has_checksums != has_checksums)
     {
         if control.base_copy.is_none() {
@@ -73,7 +89,6 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
     }
-    let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
     let mut directory = DataDirectory {
         control_file,
         state,
@@ -106,6 +121,43 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         .store(store_wal_end, SeqCst);
     node.set_flag(Flag::WalFetched);
     redo::prepare_redo(wal)
+}
+
+/// Returns whether the store has the standby's last record, and so the earlier ones. After an override
+/// of the quarantine, its WAL can be shorter, or be that of a primary that was restored from less.
+fn is_wal_stored(
+    client: &mut StoreClient,
+    snapshot: &Snapshot,
+    stored_positions: &Range<u64>,
+    control_file: &ControlFileData,
+    wal: &WalSummary,
+) -> Result<bool> {
+    if wal.last_record.is_empty() {
+        return Ok(true);
+    }
+    let positions = wal.last_record.start.max(stored_positions.start)..wal.last_record.end;
+    if positions.is_empty() {
+        // The store has reclaimed that record, so nothing shows that its WAL continues it.
+        return Ok(false);
+    }
+    let mut is_stored = positions.end <= stored_positions.end && wal.required_lsn <= snapshot.lsn;
+    if is_stored {
+        let (mut files, mut local_page) = (open_wal_files(control_file), [0; PAGE_SIZE]);
+        snapshot.read_wal(client, positions.clone(), |position, bytes| {
+            for (start, page) in (position..).step_by(PAGE_SIZE).zip(bytes.chunks(PAGE_SIZE)) {
+                (files.read_at(start, &mut local_page))
+                    .with_path("read a segment in", wal_files::DIRECTORY)?;
+                let offsets = positions.start.saturating_sub(start) as usize
+                    ..PAGE_SIZE.min((positions.end - start) as usize);
+                is_stored &= page[offsets.clone()] == local_page[offsets];
+            }
+            Ok(())
+        })?;
+    }
+    if !is_stored {
+        log!("pagestage: the store has lost WAL that the standby has received");
+    }
+    Ok(is_stored)
 }
 
 /// Waits until the store has a base copy, and resets the server, so that it leases that state.

@@ -2,6 +2,7 @@
 
 pub mod base_copies;
 mod lost_disks;
+mod lost_writes;
 mod occupied_directories;
 mod restored_settings;
 mod start_checks;

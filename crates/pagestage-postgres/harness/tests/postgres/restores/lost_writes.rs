@@ -1,0 +1,154 @@
+//! Servers after an override of the quarantine has lost acknowledged writes, and on a full store.
+
+use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
+
+use super::*;
+
+const MOVE_ROWS: &str = "WITH moved AS (DELETE FROM pending WHERE id <= 100 RETURNING id)
+                         INSERT INTO completed SELECT id FROM moved";
+
+/// Returns a testbed whose third store node has stopped, with all writes so far.
+fn start_without_third_node() -> Result<(Testbed, Session)> {
+    let (testbed, mut session) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    session.run_script(
+        "CREATE TABLE pending TABLESPACE pg_default AS SELECT generate_series(1, 1000) id;
+         CREATE TABLE completed (id int); CHECKPOINT; SELECT pg_logical_emit_message(true, '', '')",
+    )?;
+    // With the first node stopped, the third must acknowledge the commit.
+    let nodes = testbed.cluster.list_store_nodes();
+    testbed.cluster.stop_node(nodes[0])?;
+    session.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+    testbed.cluster.start_node(nodes[0])?;
+    testbed.cluster.stop_node(nodes[2])?;
+    Ok((testbed, session))
+}
+
+/// Replaces the disks of the two running store nodes, and recovers from that of the third.
+fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
+    let (cluster, nodes) = (&testbed.cluster, testbed.cluster.list_store_nodes());
+    cluster.kill_all_nodes()?;
+    for &node in &nodes[..2] {
+        fs::remove_dir_all(cluster.get_node_directory(node).join("data"))?;
+    }
+    for &node in &nodes {
+        cluster.spawn_node(node, &[])?;
+    }
+    let mut client = cluster.create_client()?;
+    retry_until_ok(|| {
+        let mut reasons = Vec::new();
+        for node in [0, 1, 2].map(StoreNodeId) {
+            let route = Route::Nodes(&[node]);
+            // It is refused on a node that has not yet heard from all voters.
+            let _ = client.send_admin_request(route, AdminRequest::OverrideQuarantine);
+            if let AdminResponse::NodeStatus(status) =
+                client.send_admin_request(route, AdminRequest::GetNodeStatus)?
+            {
+                reasons.extend(status.unready_reason);
+            }
+        }
+        ensure!(reasons.is_empty(), "{reasons:?}");
+        Ok(())
+    })
+}
+
+fn count_moved_rows(session: &mut Session) -> Result<(i64, i64)> {
+    Ok((
+        session.count_rows("pending")?,
+        session.count_rows("completed")?,
+    ))
+}
+
+#[test]
+fn standby_ahead_of_the_store_continues_from_the_base_copy() -> Result<()> {
+    let (mut testbed, mut primary) = start_without_third_node()?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    primary.run_statement(MOVE_ROWS)?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(count_moved_rows(&mut session)?, (900, 100));
+    standby.stop()?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    // The new WAL becomes longer than the standby's.
+    primary.run_statement("SELECT pg_logical_emit_message(true, '', repeat('x', 1000000))")?;
+    standby.start()?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(count_moved_rows(&mut session)?, (1000, 0));
+    assert!(standby.read_log().contains("the store has lost WAL"));
+    Ok(())
+}
+
+#[test]
+fn running_standby_ahead_of_the_store_resets() -> Result<()> {
+    let (mut testbed, mut primary) = start_without_third_node()?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    primary.run_statement(MOVE_ROWS)?;
+    standby.wait_for_replay(&mut primary)?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+    standby.wait_for_reset(1)?;
+    assert_eq!(count_moved_rows(&mut standby.connect()?)?, (1000, 0));
+    Ok(())
+}
+
+#[test]
+fn running_primary_ahead_of_the_store_resets_and_stores_its_wal_again() -> Result<()> {
+    let (mut testbed, mut session) = start_without_third_node()?;
+    session.run_statement(MOVE_ROWS)?;
+    lose_recent_writes(&testbed)?;
+    testbed.server.wait_for_reset(1)?;
+    assert!(
+        testbed
+            .server
+            .read_log()
+            .contains("has lost acknowledged writes")
+    );
+    testbed
+        .connect()?
+        .run_statement("INSERT INTO completed VALUES (0)")?;
+    testbed.destroy_and_restore()?;
+    assert_eq!(count_moved_rows(&mut testbed.connect()?)?, (900, 101));
+    testbed.check_consistency()
+}
+
+#[test]
+fn primary_whose_publication_is_lost_is_refused() -> Result<()> {
+    let (mut testbed, mut session) = start_without_third_node()?;
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+    assert_fails_with(testbed.server.start(), "from different points in time");
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    testbed.check_consistency()
+}
+
+#[test]
+fn restore_on_a_full_store_leaves_the_primary_running() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_statement("CHECKPOINT")?;
+    testbed.restart_store_with_min_free_space("1 PiB")?;
+    let successor = Server::new(testbed.directory.get_path().join("successor"))?;
+    let [old_location, new_location] =
+        [&testbed.server, &successor].map(|server| server.get_directory().join("tablespace"));
+    let result = run_command(testbed.create_restore_command(&successor).arg(format!(
+        "--tablespace-mapping={}={}",
+        old_location.display(),
+        new_location.display()
+    )));
+    assert_fails_with(result, "lower replication.min_free_space");
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    assert_eq!(testbed.server.count_resets(), 0);
+
+    // The remedy that needs no primary.
+    testbed.server.kill()?;
+    testbed.restart_store_with_min_free_space("1 MiB")?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    testbed.connect()?.run_statement("DROP TABLE items")
+}

@@ -1,0 +1,16 @@
+# A standby that was ahead of the store showed half of a transaction
+
+**Found by** an independent test by a model. An override after the loss of two disks lost a transaction that a standby had replayed. The standby then followed the
+restored primary, and showed the transaction's changes to a local table without those in the store. Its promotion made that permanent.
+
+**Cause.** The start compared only the store's LSN with that of the standby's creation, and then overwrote the last segment with the other history.
+
+**Fix.** The start compares the standby's last complete record, which has a CRC and the position of its predecessor, with the store's WAL. If the store lacks it, the standby
+continues from the base copy. It does so too if the store has reclaimed exactly that record. A running standby resets if the store's log is shorter after an outage.
+
+**Tests.** `standby_ahead_of_the_store_continues_from_the_base_copy`, `running_standby_ahead_of_the_store_resets`.
+
+**Cost.** A start reads one more record from the store, and a running standby sends one more request after a silence of 1 s.
+
+**Limit.** A power loss can remove the standby's unsynced last records, and a standby that is cut off can miss the time in which the log is shorter. Both take a further fault
+after the loss of two disks, which is outside the fault model. The procedure in docs/operations.md covers them: stop the standbys first, and create one again after a power loss.
