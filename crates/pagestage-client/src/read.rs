@@ -37,7 +37,8 @@ fn intersect_extent(range: PageRange, extent: &ExtentDescriptor) -> PageRange {
 
 impl StoreClient {
     /// Reads `range`, of any length, into `output`, and returns the observed LSN. Every page has
-    /// been checked against its writer's hash (R4).
+    /// been checked against its writer's hash (R4). At [`ReadPoint::Writer`], replicas can answer
+    /// at different LSNs, and the result is the lowest.
     ///
     /// # Panics
     /// If `output` is not `range.block_count` pages long.
@@ -54,7 +55,7 @@ impl StoreClient {
         );
         let mut parts = split_range(range);
         let mut outputs = output.chunks_mut(MAX_READ_BLOCKS as usize * PAGE_SIZE);
-        let mut lsn = Lsn(0);
+        let mut lowest_lsn = None;
         while let Some(part) = parts.next() {
             if parts.clone().next().is_some() {
                 for upcoming_part in [part]
@@ -65,7 +66,7 @@ impl StoreClient {
                 }
             }
             let output = outputs.next().unwrap_or_default();
-            lsn = match self.read_part(Route::for_read(range.database, at), part, at, output) {
+            let lsn = match self.read_part(Route::for_read(range.database, at), part, at, output) {
                 Err(ClientError::Store(StoreError::Corrupt { .. })) => {
                     self.read_single_pages(part, at, output)?
                 }
@@ -74,8 +75,9 @@ impl StoreClient {
             if at == ReadPoint::Latest {
                 at = ReadPoint::At(lsn);
             }
+            lowest_lsn = Some(lsn.min(lowest_lsn.unwrap_or(lsn)));
         }
-        Ok(lsn)
+        Ok(lowest_lsn.unwrap_or(Lsn(0)))
     }
 
     /// Reads each page from any replica or holder that has a good copy of it (R4). One corrupt page
@@ -96,12 +98,13 @@ impl StoreClient {
                 }
             }
         }
-        let mut lsn = Lsn(0);
+        let mut lowest_lsn = None;
         for (block, page) in (range.first_block.0..).zip(output.chunks_exact_mut(PAGE_SIZE)) {
             let part = range.intersect(block..block + 1);
-            lsn = lsn.max(self.read_part(Route::Replica(range.database), part, at, page)?);
+            let lsn = self.read_part(Route::Replica(range.database), part, at, page)?;
+            lowest_lsn = Some(lsn.min(lowest_lsn.unwrap_or(lsn)));
         }
-        Ok(lsn)
+        Ok(lowest_lsn.unwrap_or(Lsn(0)))
     }
 
     /// Reads at most [`MAX_READ_BLOCKS`] blocks as one given replica resolves them.

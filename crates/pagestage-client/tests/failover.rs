@@ -146,6 +146,35 @@ fn read_skips_a_silent_node_and_a_corrupt_copy() {
 }
 
 #[test]
+fn read_returns_the_lowest_lsn_of_its_responses() {
+    // The first range is read page by page after a corrupt response. The second has two parts.
+    const CORRUPT_BLOCK_COUNT: u32 = 3;
+    let (_servers, mut client) = start_nodes(|_, _, connection| {
+        serve_requests(connection, |request| match request {
+            Request::ReadPages { range, .. } if range.block_count == CORRUPT_BLOCK_COUNT => {
+                answer_corrupt_read(request)
+            }
+            Request::ReadPages { range, .. } => Ok(Response::Pages {
+                lsn: Lsn(if range.first_block.0 == 0 { 5 } else { 9 }),
+                runs: create_images(range.first_block, range.block_count)
+                    .map(PageRun::Image)
+                    .collect(),
+            }),
+            _ => panic!("unexpected {request:?}"),
+        })
+    });
+    let at = ReadPoint::Writer {
+        epoch: Epoch(1),
+        min_lsn: Lsn(5),
+    };
+    for block_count in [CORRUPT_BLOCK_COUNT, MAX_READ_BLOCKS + 1] {
+        let mut output = vec![0; block_count as usize * PAGE_SIZE];
+        let result = client.read_pages(create_range(0, block_count), at, &mut output);
+        assert_eq!(result.unwrap(), Lsn(5), "{block_count} blocks");
+    }
+}
+
+#[test]
 fn read_decompresses_pages_and_skips_a_wrong_page_with_a_valid_checksum() {
     let (_servers, mut client) = start_nodes(|node, _, connection| {
         serve_requests(connection, |request| {
