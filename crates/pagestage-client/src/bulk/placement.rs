@@ -115,11 +115,15 @@ impl NodeSelector {
         state.zones.count_domains(holders) >= get_min_copy_count(state.nodes.len())
     }
 
-    /// Returns whether the last attempt on some node found its disk full.
-    pub(super) fn has_full_node(&self) -> bool {
-        let state = self.0.lock();
-        let mut failures = state.nodes.iter().filter_map(|node| node.failure);
-        failures.any(|failure| failure.is_full)
+    /// Returns whether the last attempt found a full disk on some node that could add a copy to
+    /// those on `holders`. Other nodes are not tried again, so their failures can be outdated.
+    pub(super) fn has_full_node(&self, holders: &[StoreNodeId]) -> bool {
+        let State { nodes, zones, .. } = &*self.0.lock();
+        nodes.iter().any(|node| {
+            node.failure.is_some_and(|failure| failure.is_full)
+                && !node.member.is_draining
+                && !zones.shares_domain(holders, node.member.id)
+        })
     }
 
     /// Returns how many more copies [`Self::select_node`] could place.
@@ -184,5 +188,32 @@ impl Drop for NodeLease<'_> {
     fn drop(&mut self) {
         // The count restarts at zero if the node left and rejoined during the lease.
         self.update_node(|node| node.in_flight_count = node.in_flight_count.saturating_sub(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_node_counts_only_while_it_could_add_a_copy() {
+        let mut members = Vec::from_iter((0..).zip("aabc".chars()).map(|(id, zone)| StoreMember {
+            id: StoreNodeId(id),
+            address: String::new(),
+            is_draining: false,
+            zone: Some(zone.to_string()),
+        }));
+        let selector = NodeSelector::new(0);
+        selector.set_members(members.clone(), &[]);
+        let lease = selector.select_node(&Exclusions::default()).unwrap();
+        assert_eq!(lease.member.id, StoreNodeId(0));
+        lease.record_failure(true);
+        assert!(selector.has_full_node(&[]));
+        assert!(selector.has_full_node(&[StoreNodeId(2)]));
+        assert!(!selector.has_full_node(&[StoreNodeId(1)]));
+
+        members[0].is_draining = true;
+        selector.set_members(members, &[]);
+        assert!(!selector.has_full_node(&[]));
     }
 }

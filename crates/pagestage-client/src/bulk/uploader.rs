@@ -252,10 +252,11 @@ impl Uploader {
         let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
         loop {
             self.refresh_membership();
-            if self.selector.are_sufficient(transfer.send_copies()?) {
+            let holders = transfer.send_copies()?;
+            if self.selector.are_sufficient(holders) {
                 return transfer.finish();
             }
-            backoff.wait(&self.control, self.selector.has_full_node())?;
+            backoff.wait(&self.control, self.selector.has_full_node(holders))?;
         }
     }
 
