@@ -59,7 +59,7 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 13] = [
+const OMITTED_PATHS: [&str; 15] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/mount-points",
@@ -73,6 +73,8 @@ const OMITTED_PATHS: [&str; 13] = [
     "pagestage/writer-id",
     "postmaster.opts",
     "postmaster.pid",
+    "recovery.signal",
+    state_file::STANDBY_SIGNAL_FILE,
 ];
 
 /// Locations that the server's settings select. All are absolute.
