@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
@@ -38,21 +38,30 @@ impl OutputFile {
                 io::stdout().as_fd().try_clone_to_owned()?.into(),
             )));
         }
-        let (path, permissions) = match fs::metadata(path) {
+        let (path, replaced_file) = match fs::metadata(path) {
             // Replaces the target of a symbolic link, not the link.
-            Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, metadata.permissions()),
+            Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, Some(metadata)),
             Ok(_) => {
                 return Ok(Self::Stream(OrderedStream::new(
                     File::options().write(true).open(path)?,
                 )));
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                (std::path::absolute(path)?, Permissions::from_mode(0o600))
+                (std::path::absolute(path)?, None)
             }
             Err(error) => return Err(error),
         };
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let (file, temporary_path) = create_temporary_file(directory, permissions)?;
+        let mode = (replaced_file.as_ref()).map_or(0o600, |metadata| metadata.mode() & 0o777);
+        let permissions = Permissions::from_mode(mode);
+        let (file, temporary_path) = create_temporary_file(directory, permissions.clone())?;
+        // The umask has reduced `mode`. It stays so if the group's bits would apply to another group.
+        if let Some(metadata) = replaced_file
+            && fchown(&file, None, Some(metadata.gid())).is_ok()
+        {
+            // Some file systems, such as FAT, refuse a change of the mode.
+            let _ = file.set_permissions(permissions);
+        }
         // Preallocation reports a full disk at once, and lets direct writes run concurrently.
         if let Err(errno @ (Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) =
             fallocate(&file, FallocateFlags::empty(), 0, byte_count)
@@ -180,5 +189,24 @@ impl OrderedStream {
             self.offset_changed.notify_all();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_mode() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        // Every umask except 0 clears a bit of the second mode.
+        for mode in [0o640, 0o777] {
+            fs::write(&path, "old").unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            OutputFile::create(&path, 0).unwrap().commit().unwrap();
+            let metadata = fs::metadata(&path).unwrap();
+            assert_eq!((metadata.len(), metadata.mode() & 0o777), (0, mode));
+        }
     }
 }
