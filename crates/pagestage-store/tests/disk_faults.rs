@@ -42,13 +42,12 @@ fn check_acknowledged_pages_survive_power_loss(faults: &FaultController) {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(50);
-    let marker_path = cluster
-        .get_config_mut(0)
-        .data_directory
-        .join("log/batch-marker");
-    let marker = fs::read(&marker_path).unwrap();
+    let directory = cluster.get_config_mut(0).data_directory.join("log");
+    let read_records =
+        || ["batch-marker", "rewrite-end"].map(|name| fs::read(directory.join(name)).unwrap());
+    let records = read_records();
     (0..3).for_each(|node| simulate_power_loss(&mut cluster, faults, node));
-    assert_eq!(fs::read(&marker_path).unwrap(), marker);
+    assert_eq!(read_records(), records);
     (0..3).for_each(|node| cluster.start_node(node));
     writer.verify_replicas(0..3);
 }
