@@ -1,7 +1,9 @@
 //! Hot standbys share the primary's pages (W4).
 
 mod crashed_locks;
+mod decoded_catalogs;
 mod inspection;
+mod late_snapshots;
 mod old_snapshots;
 mod resets;
 

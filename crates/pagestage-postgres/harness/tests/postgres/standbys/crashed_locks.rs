@@ -2,9 +2,10 @@
 
 use super::*;
 
+const LOCKED_TABLES: &str = "SELECT relation::regclass::text FROM pg_locks
+    WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' ORDER BY 1";
+
 fn check_locks_after(replace_primary: impl FnOnce(&mut Testbed) -> Result<()>) -> Result<()> {
-    const LOCKED_TABLES: &str = "SELECT relation::regclass::text FROM pg_locks
-         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' ORDER BY 1";
     let mut testbed = Testbed::start("autovacuum = off")?;
     let mut primary = testbed.connect()?;
     primary
@@ -43,4 +44,30 @@ fn promotion_releases_locks_behind_a_prepared_transaction() -> Result<()> {
         testbed.server = successor;
         Ok(())
     })
+}
+
+#[test]
+fn start_at_a_shutdown_checkpoint_acquires_the_locks_of_prepared_transactions() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let mut primary = testbed.connect()?;
+    primary.run_script("CREATE TABLE nested (); CREATE TABLE prepared ()")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    primary.run_script(
+        "BEGIN; LOCK prepared; SAVEPOINT inner_lock; LOCK nested; PREPARE TRANSACTION 'locker'",
+    )?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    standby.wait_for_replay(&mut primary)?;
+    standby.stop()?;
+    standby.start()?;
+    let mut session = standby.connect()?;
+    assert_eq!(
+        session.query_column::<String>(LOCKED_TABLES)?,
+        ["nested", "prepared"]
+    );
+    primary.run_statement("COMMIT PREPARED 'locker'")?;
+    standby.wait_for_replay(&mut primary)?;
+    assert!(session.query_column::<String>(LOCKED_TABLES)?.is_empty());
+    Ok(())
 }

@@ -1,0 +1,13 @@
+# The pruning of a catalog row that its creator had deleted left a standby's slot valid
+
+**Found by** an independent test by a model.
+
+**Symptom.** One transaction added a table to a publication, inserted a row, and removed the table again. After `VACUUM`, the valid slot omitted the row. With a dropped table, decoding failed.
+
+**Cause.** The conflict horizon ignored a row version whose `xmin` equals its `xmax`. No MVCC snapshot sees it, but the decoding of that transaction does.
+
+**Fix.** Patch 0223: in a relation that logical decoding reads, such a version advances the horizon of pruning, index deletion and `REINDEX`.
+
+**Test.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot`.
+
+**Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts like that of any other, also with older queries, because a record has one horizon.
