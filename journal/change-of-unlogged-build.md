@@ -15,6 +15,4 @@ And a late record of a predecessor applied to the replayed creation that followe
 
 **Cost.** One request for the first change of each new generation. The call can now wait and fail.
 
-**A late record's sizes.** `adopt_build` does not undo a replayed truncation. If a host logs sizes that a truncation before the start of the replay has outdated, the fork ends with zero pages,
-as after the host's own `zero_extend`. No page is lost or restored (`late_record_of_a_commit_restores_no_truncated_page`). PostgreSQL logs the current sizes under the relation's lock.
-Shrinking the fork at the first advance was rejected: the host may already have written those blocks in its buffers.
+**A late record's sizes** [undo no truncation](late-commit-record-undid-truncation.md).

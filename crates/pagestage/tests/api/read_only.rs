@@ -364,8 +364,37 @@ fn build_that_the_base_has_truncated_or_replaced_is_readable() {
             )
             .unwrap();
         let version = u32::from(!is_replaced);
-        assert_eq!(standby.read_versions(), Ok(vec![version, version, 0, 0]));
+        let versions = decode_pages(0..4, |pages| {
+            (standby.node).read(standby.get_relation(), MAIN, BlockNumber(0), pages)
+        });
+        assert_eq!(versions, Ok(vec![version, version, 0, 0]));
     }
+}
+
+#[test]
+fn blocks_that_the_base_has_truncated_are_writable_until_the_truncation_is_replayed() {
+    let writer = TestNode::start(|_| {});
+    let report = writer.stage_build(NUMBER, 5).finish(|_| Ok(())).unwrap();
+    writer.manager.truncate(report.relation, MAIN, 2).unwrap();
+    writer.manager.flush_log().unwrap();
+    let mut standby = Standby::start(&writer, 16);
+    let local = standby.find_relation(report.relation).unwrap();
+    let sizes = [Some(5), None, None, None];
+    (standby.replayer)
+        .adopt_build(report.relation, report.commit_lsn, sizes)
+        .unwrap();
+    let node = standby.node.clone();
+    let write_block =
+        |block| node.write(local, MAIN, BlockNumber(block), &[&create_page(block, 7)]);
+    assert_error!(write_block(5), Error::BlockOutOfRange { .. });
+    write_block(3).unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![1, 1, 0, 7]));
+
+    standby.replayer.set_position(5);
+    standby.replayer.truncate(local, MAIN, 2).unwrap();
+    assert_error!(write_block(3), Error::BlockOutOfRange { .. });
+    standby.replayer.zero_extend(local, MAIN, 4).unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![1, 1, 0, 0]));
 }
 
 #[test]
@@ -382,12 +411,7 @@ fn late_record_of_a_commit_restores_no_truncated_page() {
             standby.replayer.truncate(local, MAIN, 2).unwrap();
         }
         standby.replay_write(10, 1, 7).unwrap();
-        // Without the truncation in the log, the stale size adds zero pages.
-        let expected = if is_truncation_replayed {
-            vec![1, 7]
-        } else {
-            vec![1, 7, 0, 0]
-        };
+        let expected = vec![1, 7];
         let sizes = [Some(4), None, None, None];
         (standby.replayer)
             .adopt_build(report.relation, report.commit_lsn, sizes)

@@ -52,6 +52,7 @@ shared_struct! {
     pub(super) struct SharedBase {
         pub lock: RobustLock,
         block_counts: [AtomicU32; FORK_COUNT],
+        commit_block_counts: [AtomicU32; FORK_COUNT],
         generation: AtomicU64,
         lsn: AtomicU64,
         /// The local generation of an adopted build that the cache has not been warmed with.
@@ -68,6 +69,9 @@ pub(super) struct Base {
     pub lsn: Lsn,
     /// Later blocks are zeros.
     pub block_counts: [u32; FORK_COUNT],
+    /// The sizes in the host's record of a build that the base may have truncated. The replay can
+    /// access these blocks even beyond the fork's size.
+    pub commit_block_counts: [u32; FORK_COUNT],
 }
 
 impl Base {
@@ -75,6 +79,7 @@ impl Base {
         generation: Generation(0),
         lsn: Lsn(0),
         block_counts: [0; FORK_COUNT],
+        commit_block_counts: [0; FORK_COUNT],
     };
 }
 
@@ -85,6 +90,8 @@ impl SharedBase {
             generation: Generation(self.generation.load(SeqCst)),
             lsn: Lsn(self.lsn.load(SeqCst)),
             block_counts: self.block_counts.each_ref().map(|count| count.load(SeqCst)),
+            commit_block_counts: (self.commit_block_counts.each_ref())
+                .map(|count| count.load(SeqCst)),
         }
     }
 
@@ -92,6 +99,13 @@ impl SharedBase {
         self.generation.store(base.generation.0, SeqCst);
         self.lsn.store(base.lsn.0, SeqCst);
         for (count, value) in self.block_counts.iter().zip(base.block_counts) {
+            count.store(value, SeqCst);
+        }
+        for (count, value) in self
+            .commit_block_counts
+            .iter()
+            .zip(base.commit_block_counts)
+        {
             count.store(value, SeqCst);
         }
     }

@@ -195,7 +195,7 @@ impl ReadOnlyNode {
         first_block: BlockNumber,
         pages: &[&Page],
     ) -> Result<()> {
-        match self.check_range(relation, fork, first_block, pages.len()) {
+        match self.extend_for_write(relation, fork, first_block, pages.len()) {
             Err(Error::RelationNotFound(_)) => return Ok(()),
             result => result?,
         };
@@ -279,6 +279,27 @@ impl ReadOnlyNode {
         Ok(shared.load())
     }
 
+    /// Like [`Self::check_range`], and extends the fork over those of the blocks that are only
+    /// within [`Base::commit_block_counts`], so that the overlay has no page beyond a fork's size.
+    fn extend_for_write(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        page_count: usize,
+    ) -> Result<()> {
+        let index = self.check_range(relation, fork, first_block, page_count)?;
+        let entry = self.memory.catalog.get_entry(index);
+        let end_block = first_block.0 + page_count as u32;
+        if end_block > entry.get_size(fork).unwrap_or(0) {
+            // The lock keeps the entry from being reused, as in `load_base`.
+            let _guard = self.acquire_lock(&self.memory.bases[index.0 as usize].lock)?;
+            (self.manager.inner.node).check_live(relation, entry.get_state_of(relation))?;
+            entry.raise_size(fork, end_block);
+        }
+        Ok(())
+    }
+
     fn check_range(
         &self,
         relation: RelationId,
@@ -292,7 +313,11 @@ impl ReadOnlyNode {
         let catalog = &self.memory.catalog;
         let index = (catalog.find_relation(relation)).ok_or(Error::RelationNotFound(relation))?;
         let block_count = catalog.get_entry(index).get_size(fork).unwrap_or(0);
-        if u64::from(first_block.0) + page_count as u64 > block_count.into() {
+        let end_block = u64::from(first_block.0) + page_count as u64;
+        if end_block > block_count.into()
+            && end_block
+                > self.load_base(index, relation)?.commit_block_counts[usize::from(fork.0)].into()
+        {
             return Err(Error::BlockOutOfRange {
                 relation,
                 fork,

@@ -254,16 +254,19 @@ impl Replayer {
             && replayed.generation == StoredGeneration::Exact(relation.generation)
         {
             let entry = self.node.memory.catalog.get_entry(replayed.index);
-            // Only the first base can have a truncation that the host has yet to replay.
+            // Only the first base can have a truncation that the host has yet to replay. It can
+            // also have one that precedes the replay, so `fork_sizes` must not raise the sizes.
             if self.node.get_statistics().base_lsn == self.start_lsn {
+                let mut base = self.get_base(replayed.index);
                 for (fork, size) in Fork::ALL.into_iter().zip(fork_sizes) {
                     let mut truncations = replayed.truncations.iter();
                     if let Some(size) = size
                         && !truncations.any(|truncation| truncation.fork == fork)
                     {
-                        entry.raise_size(fork, size);
+                        base.commit_block_counts[usize::from(fork.0)] = size;
                     }
                 }
+                self.store_base(replayed.index, base)?;
             }
             return Ok(entry.get_relation());
         }
@@ -566,13 +569,16 @@ fn describe_base(relation: RelationId, fork_sizes: ForkSizes, lsn: Lsn) -> Base 
         generation: relation.generation,
         lsn,
         block_counts: fork_sizes.map(|size| size.unwrap_or(0)),
+        commit_block_counts: [0; FORK_COUNT],
     }
 }
 
 fn limit_base(mut base: Base, truncations: &[Truncation]) -> Base {
     for truncation in truncations {
-        let count = &mut base.block_counts[usize::from(truncation.fork.0)];
-        *count = truncation.block_count.min(*count);
+        for counts in [&mut base.block_counts, &mut base.commit_block_counts] {
+            let count = &mut counts[usize::from(truncation.fork.0)];
+            *count = truncation.block_count.min(*count);
+        }
     }
     base
 }
