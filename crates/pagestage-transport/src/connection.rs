@@ -8,6 +8,7 @@ use pagestage_proto::{decode, encode_into};
 use rustix::event::{PollFd, PollFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 
 use crate::TransportError;
 use crate::handshake::HelloReply;
@@ -83,6 +84,12 @@ impl Connection {
             output: Vec::new(),
             sent_bytes: 0,
         }
+    }
+
+    /// Makes the connection fail once sent data has been unacknowledged for `timeout`, or the peer's
+    /// receive window has been closed for that long (`TCP_USER_TIMEOUT`).
+    pub fn set_user_timeout(&self, timeout: Duration) -> Result<(), TransportError> {
+        Ok(SockRef::from(&*self.stream.socket).set_tcp_user_timeout(Some(timeout))?)
     }
 
     /// Queues `message` without sending it. The caller bounds the queue.

@@ -19,6 +19,9 @@ use super::process_registry::ProcessRegistry;
 use crate::lifecycle::Lifecycle;
 
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// Ends a connection whose packets the network drops, which neither fills the socket nor triggers
+/// keepalive. Reports have another connection, so they do not reveal it.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_QUEUED_MESSAGES: usize = 4096;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -172,8 +175,10 @@ impl PeerLink {
         let mut slot = self.connection.lock();
         let mut send_messages = || {
             if refresh_connection(&mut slot).is_none() && self.has_queued_message() {
+                let connection = open_connection()?;
+                connection.set_user_timeout(TCP_USER_TIMEOUT)?;
                 *slot = Some(OpenConnection {
-                    connection: open_connection()?,
+                    connection,
                     last_send_time: Instant::now(),
                     registry_version: 0,
                 });
