@@ -31,6 +31,7 @@ use crate::{NodeError, StoreConfig};
 
 const STATE_KEY: &[u8] = b"state";
 const REMOVAL_POSITION_KEY: &[u8] = b"removal";
+const REBUILD_POSITION_KEY: &[u8] = b"rebuild";
 const WITNESS_KEY: &[u8] = b"witness";
 const BATCH_MARKER_KEY: &[u8] = b"marker";
 
@@ -268,6 +269,9 @@ impl LogStore {
             if let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY) {
                 state.removal_position = decode(&encoded)?;
             }
+            if let Some(encoded) = self.engine.get(region, REBUILD_POSITION_KEY) {
+                state.rebuild_position = decode(&encoded)?;
+            }
             if let Some(encoded) = self.engine.get(region, WITNESS_KEY) {
                 state.witness = decode(&encoded)?;
             }
@@ -407,9 +411,13 @@ impl LogWriter {
         self.batch
             .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
         if let StoredReplica::Live(state) = &write.state {
-            if state.removal_position != LogPosition::default() {
-                let position = encode(&state.removal_position);
-                (self.batch).put(region, REMOVAL_POSITION_KEY.to_vec(), position)?;
+            for (key, position) in [
+                (REMOVAL_POSITION_KEY, state.removal_position),
+                (REBUILD_POSITION_KEY, state.rebuild_position),
+            ] {
+                if position != LogPosition::default() {
+                    (self.batch).put(region, key.to_vec(), encode(&position))?;
+                }
             }
             (self.batch).put(region, WITNESS_KEY.to_vec(), encode(&state.witness))?;
         }

@@ -293,14 +293,17 @@ impl Replica {
     /// Proceeds without the missing peers, and returns whether it did. The operator vouches for this
     /// replica's log, so one that has none, as after damage, still needs an answer from every voter
     /// and a log from one of them or from a learner.
+    /// A partly rebuilt log also needs those answers.
     pub(super) fn override_quarantine(&mut self) -> bool {
         let missing_peers = self.list_missing_peers();
         let has_log = !self.is_empty_node(self.context.node_id) && !self.is_founding_cluster();
+        let is_rebuilding = self.get_last_position() < self.node.store().state.rebuild_position;
         let has_all_answers = (self.find_newest_configuration().voters.iter())
             .all(|voter| *voter == self.context.node_id || self.get_summary(*voter).is_some());
         let is_overridden = !missing_peers.is_empty()
             && self.get_witness_wait().is_none()
             && !self.needs_bootstrap()
+            && (has_all_answers || !is_rebuilding)
             && (has_log || (has_all_answers && !self.is_empty_log(self.find_reported_position())));
         if is_overridden {
             tracing::warn!(group = %self.id, ?missing_peers, "an operator overrode the quarantine");
@@ -354,6 +357,10 @@ impl Replica {
     }
 
     pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {
+        if self.quarantine == Quarantine::Isolated && self.is_empty_node(self.context.node_id) {
+            // It is written with the first entries.
+            self.node.mut_store().state.rebuild_position = position;
+        }
         let raft = &mut self.node.raft;
         match &mut self.quarantine {
             Quarantine::Isolated => {

@@ -341,7 +341,7 @@ mod tests {
     use crate::consensus::storage::ReplicaStorage;
     use crate::consensus::{Context, Target, to_raft_id};
     use crate::lifecycle::Lifecycle;
-    use crate::testing::TestCluster;
+    use crate::testing::{TestCluster, wait_until};
 
     /// Returns a replica on the stopped node 0. Without a `Group`, its writes remain pending.
     fn create_replica(
@@ -545,6 +545,53 @@ mod tests {
             }
             lifecycle.join_threads();
             assert_eq!(replica.node.raft.term, expected_term);
+        }
+    }
+
+    #[test]
+    fn an_override_refuses_a_partly_rebuilt_log() {
+        const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+        const TERM: u64 = 2;
+        const REQUIRED_INDEX: u64 = 5;
+        for last_index in [REQUIRED_INDEX - 1, REQUIRED_INDEX] {
+            let (mut cluster, lifecycle) = (TestCluster::start(1), Lifecycle::new());
+            let mut replica = create_replica(&mut cluster, &lifecycle, &PEERS);
+            replica.quarantine = Quarantine::Isolated;
+            let position = LogPosition {
+                term: TERM,
+                index: REQUIRED_INDEX,
+            };
+            replica.handle_admission(TERM, position);
+            let entries = (1..=last_index).map(|index| Entry {
+                term: TERM,
+                index,
+                ..Entry::default()
+            });
+            let append = Message {
+                msg_type: MessageType::MsgAppend,
+                from: to_raft_id(PEERS[0]),
+                term: TERM,
+                entries: entries.collect(),
+                ..Message::default()
+            };
+            deliver_body(&mut replica, PEERS[0], append.into());
+            assert_eq!(replica.get_last_position().index, last_index);
+            let log = &replica.context.log;
+            wait_until(|| match log.get_indexes(replica.id) {
+                Some(indexes) if *indexes.end() == last_index => Ok(()),
+                indexes => Err(indexes),
+            });
+            let Some(StoredReplica::Live(state)) = log.read_state(replica.id).unwrap() else {
+                panic!("the log has no state of the replica");
+            };
+
+            // A restart has only the stored state, and both peers are silent.
+            replica.node.mut_store().state = state;
+            replica.node.raft.become_follower(TERM, raft::INVALID_ID);
+            replica.quarantine = Quarantine::Isolated;
+            let is_overridden = replica.override_quarantine();
+            lifecycle.join_threads();
+            assert_eq!(is_overridden, last_index == REQUIRED_INDEX, "{last_index}");
         }
     }
 

@@ -79,6 +79,10 @@ pub(crate) struct DurableState {
     /// Set from a clean shutdown until the end of the next isolation. It also has its own key.
     #[serde(skip)]
     pub(super) witness: Option<Witness>,
+    /// The position that the replica had to reach when it last started without a log. A log that
+    /// ends before it can lack acknowledged entries. It also has its own key.
+    #[serde(skip)]
+    pub(super) rebuild_position: LogPosition,
 }
 
 impl DurableState {

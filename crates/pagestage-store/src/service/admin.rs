@@ -67,7 +67,7 @@ impl Service {
                             duration.as_secs() + 1
                         ),
                         None => format!(
-                            "store node {node_id} has no log of {group_id}; an override needs all other voters to run, and one of them to have the log"
+                            "store node {node_id} has no log of {group_id}, or has rebuilt only a part of it; an override needs all other voters to run, and one of them to have the log"
                         ),
                     };
                     return Err(StoreError::InvalidRequest { detail });
