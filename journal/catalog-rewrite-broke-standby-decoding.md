@@ -9,6 +9,6 @@
 **Fix.** Patch 0224: the rewrite logs the mappings of all transactions from its `OldestXmin` on. Its conflict invalidates the older slots. A checkpoint keeps the mapping files of a running rewrite,
 which no slot may protect now. Rejected: invalidating every slot of the database.
 
-**Test.** `slot_decodes_a_transaction_whose_catalog_was_rewritten`.
+**Tests.** `slot_decodes_a_transaction_whose_catalog_was_rewritten` and `checkpoint_keeps_the_mappings_of_a_rewrite_until_its_transaction_ends`.
 
 **Cost.** With `wal_level = logical`, a catalog's rewrite writes and syncs one file for each recent transaction that has changed that catalog.

@@ -8,6 +8,6 @@
 
 **Fix.** Patch 0223: in a relation that logical decoding reads, such a version advances the horizon of pruning, index deletion and `REINDEX`.
 
-**Test.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot`.
+**Tests.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot` and `reindex_without_a_catalog_row_that_its_creator_deleted_invalidates_the_slot`.
 
 **Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts like that of any other, also with older queries, because a record has one horizon.

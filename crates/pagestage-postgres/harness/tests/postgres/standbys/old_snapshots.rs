@@ -1,5 +1,7 @@
 //! An old snapshot or logical slot of a standby gets the right answer or a recovery conflict.
 
+mod logical_slots;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
