@@ -15,7 +15,7 @@ A second independent test found that clients and the extent audit kept their con
 now replaces a connection whose node has known no leader for 5 s, bulk connections are reused for 10 s at most, and the audit closes them when a process changes. Telling the
 old process to exit on its own connection was rejected, because two supervised machines would then restart each other forever.
 
-A review by a model found that the table was only in memory: once all peers had restarted while the replacement was cut off, the old process was heard again. Each node now keeps it in the file `start-times`.
+A review by a model found that the table was only in memory: once all peers had restarted while the replacement was cut off, the old process was heard again. Each node now keeps it on its disk.
 
 Ordering by arrival was rejected, because a restarted peer could then fence the replacement. A counter in the metadata group is circular.
 

@@ -11,4 +11,4 @@ running node that knows the time. The save now uses the disk's reserve. Waiting 
 
 **Test.** `a_new_process_stays_quarantined_until_a_peer_has_saved_its_start_time`.
 
-**Cost.** One more field in a peer message, and usually one more probe per start. While no peer of a group can write to its data directory, a crashed replica stays quarantined and names them.
+**Cost.** One more field in a peer message, and usually one more probe per start. While no peer of a group can [overwrite its table](full-store-could-not-restart.md), a crashed replica stays quarantined and names them.

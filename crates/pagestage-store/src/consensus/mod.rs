@@ -28,6 +28,7 @@ mod recovery;
 mod recovery_guard;
 mod replica;
 mod snapshot;
+mod start_time_files;
 mod storage;
 #[cfg(test)]
 mod tests;

@@ -91,9 +91,9 @@ impl Network {
             directory.get_start_times_path(),
             directory.data_volume.clone(),
         );
-        self.registry.load_file(&path)?;
+        let files = self.registry.load_files(&path, &volume)?;
         let (registry, lifecycle) = (self.registry.clone(), self.lifecycle.clone());
-        let save_changes = move || registry.save_changes(&path, &volume, &lifecycle);
+        let save_changes = move || registry.save_changes(files, &volume, &lifecycle);
         Ok(self.lifecycle.spawn_thread("start-times", save_changes)?)
     }
 

@@ -16,10 +16,11 @@ use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
 
+use super::start_time_files::StartTimeFiles;
 use crate::NodeError;
-use crate::disk::Volume;
+use crate::disk::{Volume, is_disk_full};
 use crate::lifecycle::Lifecycle;
-use crate::versioned_file::{read_versioned_file, write_versioned_file};
+use crate::versioned_file::read_versioned_file;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -58,34 +59,38 @@ impl ProcessRegistry {
         }
     }
 
-    /// Merges the table that [`Self::save_changes`] wrote to `path`, before any peer's table.
-    pub(super) fn load_file(&self, path: &Path) -> Result<(), NodeError> {
-        let stored_times: StartTimes = match read_versioned_file(path) {
-            Ok(Some((_, body))) => decode(&body)?,
-            Ok(None) => return Ok(()),
-            Err(error @ (NodeError::CorruptFile(_) | NodeError::UnsupportedVersion { .. })) => {
-                tracing::warn!(%error, "ignoring the damaged file; the peers have its start times");
-                return Ok(());
-            }
-            Err(error) => return Err(error),
-        };
-        self.merge_start_times(&stored_times)
-            .expect("no peer's table has been merged");
-        self.has_merged.store(false, Ordering::Relaxed);
-        Ok(())
+    /// Merges the tables that earlier processes saved at `path`, before any peer's table.
+    pub(super) fn load_files(
+        &self,
+        path: &Path,
+        volume: &Volume,
+    ) -> Result<StartTimeFiles, NodeError> {
+        let (files, saved_times) = volume
+            .retry_while_full(is_disk_full, || StartTimeFiles::open(path))
+            .map_err(NodeError::for_file("open", path))?;
+        for start_times in [saved_times, read_legacy_file(path)?] {
+            self.merge_start_times(&start_times)
+                .expect("no peer's table has been merged");
+            self.has_merged.store(false, Ordering::Relaxed);
+        }
+        Ok(files)
     }
 
-    /// Writes the table to `path` after each change, until the node stops. The threads that merge
+    /// Writes the table to `files` after each change, until the node stops. The threads that merge
     /// tables must not wait for a disk: a node with a stalled one still answers its restarted peers.
-    pub(super) fn save_changes(&self, path: &Path, volume: &Volume, lifecycle: &Lifecycle) {
-        let save_table = || {
+    pub(super) fn save_changes(
+        &self,
+        mut files: StartTimeFiles,
+        volume: &Volume,
+        lifecycle: &Lifecycle,
+    ) {
+        let mut save_table = || {
             let start_times = self.get_start_times();
-            write_versioned_file(path, &start_times)
-                .map(|()| *self.saved_times.write() = start_times)
+            (files.save_table(&start_times)).map(|()| *self.saved_times.write() = start_times)
         };
         let changes = &self.changes.1;
         while lifecycle.receive_item(changes).is_some() || changes.try_recv().is_ok() {
-            while let Err(error) = volume.retry_while_full(NodeError::is_disk_full, save_table) {
+            while let Err(error) = volume.retry_while_full(is_disk_full, &mut save_table) {
                 tracing::warn!(%error, "cannot save the start times of the store nodes");
                 if !lifecycle.sleep(SAVE_RETRY_DELAY) {
                     return;
@@ -146,6 +151,19 @@ impl ProcessRegistry {
     }
 }
 
+/// Returns the table that versions before [`StartTimeFiles`] wrote to `path`.
+fn read_legacy_file(path: &Path) -> Result<StartTimes, NodeError> {
+    match read_versioned_file(path) {
+        Ok(Some((_, body))) => Ok(decode(&body)?),
+        Ok(None) => Ok(StartTimes::new()),
+        Err(error @ (NodeError::CorruptFile(_) | NodeError::UnsupportedVersion { .. })) => {
+            tracing::warn!(%error, "ignoring the damaged file; the peers have its start times");
+            Ok(StartTimes::new())
+        }
+        Err(error) => Err(error),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -172,6 +190,7 @@ mod tests {
         assert_eq!(merge_time(future_time), Ok(Vec::new()));
         let start_time = registry.get_start_times()[&NODE];
         assert!(start_time > future_time);
+        assert!(start_time <= future_time + MAX_START_TIME_INCREMENT);
         assert_eq!(merge_time(start_time), Ok(Vec::new()));
         assert_eq!(merge_time(start_time + 1), Err(NodeReplaced));
     }

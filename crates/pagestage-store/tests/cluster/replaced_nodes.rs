@@ -163,11 +163,13 @@ fn a_replaced_process_stops_even_if_all_peers_restart_without_the_replacement() 
 #[test]
 fn a_new_process_stays_quarantined_until_a_peer_has_saved_its_start_time() {
     let mut cluster = TestCluster::start(3);
-    // A directory in place of the temporary file fails each save.
-    let paths =
-        [0, 2].map(|node| (cluster.get_config_mut(node).data_directory).join("start-times.new"));
-    for path in &paths {
-        wait_until(|| std::fs::create_dir(path));
+    // Directories in place of both files fail each save.
+    let paths = [0, 2].map(|node| {
+        let directory = &cluster.get_config_mut(node).data_directory;
+        ["start-times.0", "start-times.1"].map(|name| directory.join(name))
+    });
+    for path in paths.as_flattened() {
+        wait_until(|| std::fs::remove_file(path).and_then(|()| std::fs::create_dir(path)));
     }
     cluster.stop_node(1);
     cluster.start_node(1);
@@ -179,7 +181,9 @@ fn a_new_process_stays_quarantined_until_a_peer_has_saved_its_start_time() {
     let status = wait_for_replica(&cluster, 1, GroupId::Metadata, |_| true);
     assert_eq!(status.role, ReplicaRole::Quarantined);
 
-    std::fs::remove_dir(&paths[1]).unwrap();
+    for path in &paths[1] {
+        std::fs::remove_dir(path).unwrap();
+    }
     cluster.wait_until_ready();
 }
 
