@@ -13,7 +13,9 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::queue_bounds::QueueBounds;
-use super::recovery_guard::{FILE_MAGIC, REWRITE_EXTENSION, RecoveryGuard, parse_sequence};
+use super::recovery_guard::{
+    FILE_HEADER_BYTES, FILE_MAGIC, REWRITE_EXTENSION, RecoveryGuard, parse_sequence,
+};
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
 use crate::disk::{free_deleted_file, is_disk_full, sync_directory, write_in_small_folios};
@@ -38,7 +40,7 @@ pub(super) fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
 pub(super) fn check_file_headers(directory: &Path) -> Result<(), NodeError> {
     let prefix = [FILE_MAGIC, &2_u64.to_be_bytes()].concat();
     for entry in fs::read_dir(directory).map_err(NodeError::for_file("list", directory))? {
-        let (path, mut header) = (entry?.path(), [0; FILE_MAGIC.len() + 2 * size_of::<u64>()]);
+        let (path, mut header) = (entry?.path(), [0; FILE_HEADER_BYTES]);
         File::open(&path)
             .and_then(|file| file.read_at(&mut header, 0))
             .map_err(NodeError::for_file("read", &path))?;

@@ -229,3 +229,35 @@ fn a_log_without_any_one_of_its_files_is_corrupt() {
     log = TestLog::open(directory.path());
     assert_eq!(log.context.log.get_indexes(GROUP), Some(1..=6));
 }
+
+#[test]
+fn a_log_that_was_continued_and_purged_without_its_record_is_intact() {
+    let directory = tempfile::tempdir().unwrap();
+    let record_path = directory.path().join("log/append-end");
+    let mut log = TestLog::open(directory.path());
+    log.append_entries(1..=3, 1);
+    let outdated_record = fs::read(&record_path).unwrap();
+    log.fill_and_purge_files();
+    log.append_entries(4..=5, 1);
+    drop(log);
+    assert!(!(directory.path().join("log/0000000000000001.raftlog")).exists());
+
+    fs::write(&record_path, outdated_record).unwrap();
+    let log = TestLog::open(directory.path());
+    assert_eq!(log.context.log.get_indexes(GROUP), Some(1..=5));
+}
+
+#[test]
+fn an_unrecorded_file_without_a_batch_does_not_hide_a_missing_file() {
+    let directory = tempfile::tempdir().unwrap();
+    TestLog::open(directory.path()).append_entries(1..=3, 1);
+    // A crash during a rotation leaves a recycled file, with the batches of another sequence number.
+    let get_path = |sequence| (directory.path()).join(format!("log/{sequence:016}.raftlog"));
+    fs::rename(get_path(1), get_path(2)).unwrap();
+    let error = TestLog::try_open(directory.path()).err().unwrap();
+    assert!(error.is_corrupt(), "{error}");
+    assert!(
+        error.to_string().contains("1.raftlog is missing"),
+        "{error}"
+    );
+}

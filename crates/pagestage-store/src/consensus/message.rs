@@ -207,3 +207,34 @@ impl<'de> Deserialize<'de> for RaftMessage {
         Ok(Self(Box::new(message.map_err(serde::de::Error::custom)?)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagestage_proto::{decode, encode};
+
+    use super::*;
+
+    /// `has_saved_start_time` was added within protocol version 3.
+    #[test]
+    fn a_summary_with_one_field_fewer_or_more_is_not_decoded() {
+        for has_saved_start_time in [false, true] {
+            let bytes = encode(&PeerMessage::Group(GroupMessage {
+                group: GroupId::Metadata,
+                sender_incarnation: 1,
+                receiver_incarnation: 2,
+                is_sender_eligible: true,
+                body: Body::Summary {
+                    summary: LogSummary::default(),
+                    is_established: true,
+                    removal_position: INITIAL_POSITION,
+                    has_saved_start_time,
+                },
+            }));
+            let (last_byte, earlier_fields) = bytes.split_last().unwrap();
+            assert_eq!(*last_byte, u8::from(has_saved_start_time));
+            assert!(decode::<PeerMessage>(&bytes).is_ok());
+            assert!(decode::<PeerMessage>(earlier_fields).is_err());
+            assert!(decode::<PeerMessage>(&[&bytes[..], &[0]].concat()).is_err());
+        }
+    }
+}

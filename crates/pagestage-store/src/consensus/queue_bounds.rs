@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::record_file::RecordFile;
-use super::recovery_guard::{APPEND_EXTENSION, REWRITE_EXTENSION, list_paths, parse_sequence};
+use super::recovery_guard::{
+    APPEND_EXTENSION, REWRITE_EXTENSION, has_first_batch, list_paths, parse_sequence,
+};
 
 /// The extension of each queue's files, and the name of its record.
 const QUEUES: [(&str, &str); 2] = [
@@ -74,12 +76,32 @@ impl QueueBounds {
             .map_or(0, |bounds| bounds.last_length)
     }
 
+    /// Returns whether a version without `append-end` has continued the log, and so may have purged
+    /// recorded files. This version syncs the record of a new file before that gets its first batch.
+    fn is_outdated(&self, bounds: Bounds, files: &BTreeMap<u64, PathBuf>) -> io::Result<bool> {
+        if self.extension == APPEND_EXTENSION {
+            for (&sequence, path) in files.range(bounds.last_sequence + 1..) {
+                if has_first_batch(path, sequence)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Describes a recorded file that is missing or too short, if there is one.
     pub(super) fn find_missing_data(&self) -> io::Result<Option<String>> {
         let Some(bounds) = *self.bounds.lock() else {
             return Ok(None);
         };
         let files = self.list_files()?;
+        if self.is_outdated(bounds, &files)? {
+            tracing::warn!(
+                last_sequence = bounds.last_sequence,
+                "ignoring append-end, because the log has batches in a later file"
+            );
+            return Ok(None);
+        }
         for sequence in bounds.first_sequence..=bounds.last_sequence {
             let Some(path) = files.get(&sequence) else {
                 let name = format!("{sequence:016}.{}", self.extension);

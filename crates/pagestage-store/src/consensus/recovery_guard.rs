@@ -17,6 +17,9 @@ pub(super) const REWRITE_EXTENSION: &str = "rewrite";
 /// Each file starts with this, and then has its format version as `u64` BE.
 pub(super) const FILE_MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
 
+/// [`FILE_MAGIC`], the format version and the batch alignment.
+pub(super) const FILE_HEADER_BYTES: usize = FILE_MAGIC.len() + 2 * size_of::<u64>();
+
 const SEQUENCE_DIGIT_COUNT: usize = 16;
 const BATCH_HEADER_BYTES: usize = 16;
 
@@ -137,6 +140,13 @@ impl RecoveryGuard {
             )),
         }
     }
+}
+
+/// Returns whether the append queue's file at `path`, with `sequence`, starts with an intact batch.
+pub(super) fn has_first_batch(path: &Path, sequence: u64) -> io::Result<bool> {
+    let contents = fs::read(path)?;
+    let batch = contents.get(FILE_HEADER_BYTES..).unwrap_or_default();
+    Ok(is_intact_batch(batch, sequence, &[]) == Some(true))
 }
 
 /// Checks the footer of the batch at the start of `bytes`. Its checksum includes the file's
