@@ -10,6 +10,7 @@ use raft_engine::env::FileSystem;
 use super::file_system::LogFileSystem;
 use super::log_store::LogWrite;
 use super::*;
+use crate::metadata::MetadataCommand;
 use crate::testing::{TestCluster, wait_until};
 
 /// Appends `entries` to the metadata log of a stopped node.
@@ -208,4 +209,41 @@ fn the_position_of_a_removed_voter_survives_restarts() {
     get_group(&cluster).update_replica(|replica| replica.record_removal_position(position));
     stop_after_writes(&mut cluster);
     assert_position(&mut cluster, position);
+}
+
+#[test]
+fn the_position_of_a_drained_voter_survives_restarts() {
+    let mut cluster = TestCluster::start(4);
+    let groups = cluster.get_node(0).get_groups();
+    let drain_index = groups.metadata_group.get_status().last_index + 1;
+    let command = MetadataCommand::DrainNode(StoreNodeId(2));
+    wait_until(|| groups.change_metadata(&command, Instant::now() + Duration::from_secs(1)));
+    wait_until(|| match groups.metadata_group.get_status().voters {
+        voters if voters == [0, 1, 3].map(StoreNodeId) => Ok(()),
+        voters => Err(voters),
+    });
+    // The drained node returns as a learner, so the latest configuration follows the removal.
+    wait_until(|| {
+        let replica = groups.metadata_group.replica.lock();
+        let learners = replica.get_configuration().learners.clone();
+        (learners == [StoreNodeId(2)]).then_some(()).ok_or(learners)
+    });
+    let replica = groups.metadata_group.replica.lock();
+    let expected = replica.node.store().state.removal_position;
+    drop(replica);
+    assert!(expected.index > drain_index, "{expected:?}");
+    wait_until(|| {
+        let replica = groups.metadata_group.replica.lock();
+        (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
+    });
+    drop(groups);
+    (0..4).for_each(|node| cluster.stop_node(node));
+    for _ in 0..2 {
+        cluster.start_node(0);
+        let group = cluster.get_node(0).get_groups().metadata_group.clone();
+        let position = group.replica.lock().node.store().state.removal_position;
+        assert!(position >= expected, "{position:?}");
+        drop(group);
+        cluster.stop_node(0);
+    }
 }
