@@ -12,5 +12,5 @@ metadata before a replica's creation had 200 ms.
 
 **Cost.** After repeated silence of an unchanged leader, the appender replaces a dead connection after up to 40 s instead of 5 s. A batch of 1 MiB still needs about 27 kB/s.
 
-**Open.** One reader at 500 kB/s now succeeds. Eight readers that share 3 MB/s still fail (`reads-fail-on-slow-link`): their attempts end after silence, and the link carries
+**Open.** One reader of 16 MiB at 500 kB/s failed in six later runs, when a frame took more than 30 s. Eight readers that share 3 MB/s also fail (`reads-fail-on-slow-link`): their attempts end after silence, and the link carries
 183 to 189 MiB for 128 MiB of pages. Scaling the hedge delay by the recent read latency was not tried.

@@ -18,6 +18,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(40);
 /// Added to [`HEDGE_DELAY`] for each block of a read. A duplicate of a long read takes bandwidth
 /// from the original when the client's link is the bottleneck.
 const HEDGE_DELAY_PER_BLOCK: Duration = Duration::from_micros(400);
+/// Age of an attempt at which the request also goes to the next node, although bytes are arriving.
+const SLOW_RESPONSE_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// Silence after which a connection is replaced. It doubles, so a slow answer still arrives.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Age of a call from which it also asks nodes outside the known placement for a newer map.
@@ -59,6 +61,8 @@ pub(crate) struct Call<'a> {
     next_hedge_time: Instant,
     attempt_timeout: Duration,
     attempts: Vec<Attempt>,
+    /// Only one slow response is hedged, because the bottleneck can be the client's own link.
+    has_hedged_slow_response: bool,
     /// When a node that failed may be asked again; `None` if asking again cannot help.
     retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
     /// Nodes that answered with a corrupt copy. They are asked again, because they repair it.
@@ -86,6 +90,7 @@ impl<'a> Call<'a> {
             next_hedge_time: start_time,
             attempt_timeout: INITIAL_ATTEMPT_TIMEOUT,
             attempts: Vec::new(),
+            has_hedged_slow_response: false,
             retry_times: BTreeMap::new(),
             corrupt_nodes: BTreeSet::new(),
             redirect_target: None,
@@ -150,6 +155,17 @@ impl<'a> Call<'a> {
         };
         let pacing_delay = MAX_READ_PACING_DELAY * self.pool.is_paced.into();
         self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration + pacing_delay;
+    }
+
+    /// Asks another node if the only attempt, from `start_time`, is still receiving its response.
+    fn hedge_slow_response(&mut self, start_time: Instant) {
+        if !self.has_hedged_slow_response
+            && self.attempts.len() == 1
+            && start_time.elapsed() >= SLOW_RESPONSE_HEDGE_DELAY
+        {
+            self.has_hedged_slow_response = true;
+            self.next_hedge_time = self.start_time;
+        }
     }
 
     fn track_attempt(&mut self, ticket: Ticket) {
@@ -234,6 +250,7 @@ impl<'a> Call<'a> {
                 // A node whose response is arriving is not silent.
                 None if self.pool.count_received_bytes(ticket.node) != received_bytes => {
                     self.postpone_hedge();
+                    self.hedge_slow_response(start_time);
                     self.attempts[index].deadline = Instant::now() + self.attempt_timeout;
                     self.attempts[index].has_received_bytes = true;
                     continue;

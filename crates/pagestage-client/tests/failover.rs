@@ -1,7 +1,10 @@
 //! The client against scripted store nodes that stall, corrupt, redirect and disconnect.
 
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientConfig, ClientError, LogAppender, StoreClient};
@@ -543,4 +546,37 @@ fn connection_to_a_replaced_machine_that_knows_no_leader_is_reopened() {
         });
     });
     check_read(&mut client, 0, 1).unwrap();
+}
+
+#[test]
+fn read_asks_another_replica_while_a_slow_response_is_arriving() {
+    const BLOCK_COUNT: u32 = 64;
+    let (servers, _) = start_nodes(|_, _, connection| serve_requests(connection, answer_read));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (slow_address, destination) = (listener.local_addr().unwrap(), servers[0].local_address());
+    let forwarded_bytes = Arc::new(AtomicU32::new(0));
+    let counter = forwarded_bytes.clone();
+    // Node 0's response takes more than 32 s, without a pause that would start a hedge.
+    thread::spawn(move || -> io::Result<()> {
+        let (mut client, mut server) = (listener.accept()?.0, TcpStream::connect(destination)?);
+        client.set_nodelay(true)?;
+        let (mut input, mut output) = (client.try_clone()?, server.try_clone()?);
+        thread::spawn(move || io::copy(&mut input, &mut output));
+        let mut buffer = [0; 16];
+        while let byte_count @ 1.. = server.read(&mut buffer)? {
+            counter.fetch_add(byte_count as u32, SeqCst);
+            client.write_all(&buffer[..byte_count])?;
+            thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    });
+    let addresses =
+        [(0, slow_address), (1, servers[1].local_address())].map(|(id, address)| StoreAddress {
+            id: StoreNodeId(id),
+            address: address.to_string(),
+        });
+    let mut client = StoreClient::new(&ClientConfig::new(ClusterId(1), addresses.into())).unwrap();
+    check_read(&mut client, 0, BLOCK_COUNT).unwrap();
+    let byte_count = forwarded_bytes.load(SeqCst);
+    assert!(byte_count < BLOCK_COUNT * PAGE_SIZE as u32, "{byte_count}");
 }
