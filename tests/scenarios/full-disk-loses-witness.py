@@ -4,30 +4,16 @@ Another program fills the disk of node 1 during an import, and node 2 dies. The 
 disk, and starts it. Nodes 0 and 1 must then serve again. --control does not fill the disk. Requires root.
 """
 
-import contextlib
-import os
 import signal
 import time
 
-from store_harness import HarnessError, create_cluster, run_main, wait_until, write_random_pages
+from store_harness import HarnessError, create_cluster, fill_disks, run_main, wait_until, write_random_pages
 
 SETTINGS = {
     "replication.disk_reserve": "4 MiB",
     "replication.min_free_space": "16 MiB",
     "bulk.min_free_space": "16 MiB",
 }
-
-
-def fill_disk(path):
-    """Allocates the free space for 2 s, which includes the reserve that the node releases."""
-    deadline = time.monotonic() + 2
-    with path.open("ab") as file:
-        while time.monotonic() < deadline:
-            for byte_count in (8 << 20, 256 << 10, 4096, 1024):
-                with contextlib.suppress(OSError):
-                    while True:
-                        os.posix_fallocate(file.fileno(), path.stat().st_size, byte_count)
-            time.sleep(0.02)
 
 
 def run_scenario(is_control):
@@ -40,7 +26,7 @@ def run_scenario(is_control):
             if cluster.import_relation(0, relation, pages, "--publish-mode", "fenced", timeout_s=15)[0] != 0:
                 raise HarnessError(f"the import of relation {relation} failed")
             if not is_control:
-                fill_disk(filler_path)
+                fill_disks([filler_path])
         cluster.stop_store(2)
         time.sleep(2)
         exit_code = cluster.stop_store(1, signal.SIGTERM)

@@ -51,6 +51,19 @@ def write_random_pages(path, page_count, seed):
     return path
 
 
+def fill_disks(paths):
+    """Grows the files at `paths` for 2 s, so that they also take the reserve that a node releases."""
+    deadline = time.monotonic() + 2
+    while time.monotonic() < deadline:
+        for path in paths:
+            with path.open("ab") as file:
+                for byte_count in (8 << 20, 256 << 10, 4096, 1024):
+                    with contextlib.suppress(OSError):
+                        while True:
+                            os.posix_fallocate(file.fileno(), path.stat().st_size, byte_count)
+        time.sleep(0.02)
+
+
 class Cluster:
     def __init__(self, root, node_count, settings=None, zones=None, has_log_directory=False):
         self.root = Path(root)
