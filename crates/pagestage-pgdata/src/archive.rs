@@ -59,7 +59,7 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 15] = [
+const OMITTED_PATHS: [&str; 16] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/mount-points",
@@ -68,6 +68,7 @@ const OMITTED_PATHS: [&str; 15] = [
     "pagestage/run",
     "pagestage/running",
     "pagestage/sequence",
+    "pagestage/tablespace-disks",
     "pagestage/tablespace-mapping",
     "pagestage/unlogged",
     "pagestage/writer-id",

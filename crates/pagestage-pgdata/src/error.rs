@@ -67,6 +67,12 @@ pub enum Error {
     )]
     DiskUnmounted(PathBuf),
     #[error(
+        "mount point {0:?} has another disk than at the previous start, as when a container's host \
+         lacks a disk; mount the previous one, or use `pagestage postgres restore`; if the current \
+         files were copied to this one, delete pagestage/mount-points"
+    )]
+    DiskReplaced(PathBuf),
+    #[error(
         "the server has run without the disk at {0:?}, whose files may be outdated; unmount it, or \
          use `pagestage postgres restore`; if the current files were moved there, delete \
          pagestage/mount-points"

@@ -20,7 +20,7 @@ mod wal_reader;
 pub use configuration::Configuration;
 pub use control::{Archive, BaseCopy, Control, Fallback, LegacyControl, RunId, StoredControl};
 pub use error::{Error, PathContext, Result};
-pub use mount_points::MountPoints;
+pub use mount_points::{MountPoints, check_tablespace_disks, save_tablespace_disks};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
     RestoreOptions, RestoreReport, check_store_space, format_setting, restore_data_directory,

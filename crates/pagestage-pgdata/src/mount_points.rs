@@ -1,37 +1,80 @@
-//! Notices a disk that has been mounted or unmounted below a server's directories.
+//! Notices a disk that has been mounted, unmounted or replaced below a server's directories.
 //!
 //! The files on such a disk and those in its mount point hide each other, and redo, a refresh or a
-//! session changes only the visible ones. Both can look complete, so each start compares the mount
-//! points with those that the server has used.
+//! session changes only the visible ones. Both can look complete, so each start compares the mounts
+//! with those that the server has used.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::archive::{TABLESPACE_DIRECTORY, WAL_DIRECTORY, ignore_inaccessible};
+use crate::archive::{TABLESPACE_DIRECTORY, WAL_DIRECTORY, ignore_inaccessible, list_accessible};
 use crate::refresh::REPLAYED_DIRECTORIES;
 use crate::restore::list_tablespaces;
-use crate::{Error, PathContext, Result, state_file};
+use crate::{Error, PathContext, Result, is_incomplete, state_file};
 
-const FILE_PATH: &str = "pagestage/mount-points";
+const MOUNTS_FILE_NAME: &str = "mount-points";
+const TABLESPACE_DISKS_FILE_NAME: &str = "tablespace-disks";
 const FORMAT_VERSION: u8 = 1;
 
-/// The mount points of the working directory's server, as canonical paths.
+/// Identifies a directory across reboots and renames. A device number can change at a reboot, and
+/// so can the `f_fsid` of XFS.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct DirectoryId {
+    inode: u64,
+    /// Distinguishes the roots of two file systems, which can have the same `inode`.
+    birth_time: Option<Duration>,
+}
+
+impl DirectoryId {
+    fn read(path: &Path) -> Result<Self> {
+        let metadata = path.metadata().with_path("stat", path)?;
+        let birth_time = metadata.created().ok();
+        Ok(Self {
+            inode: metadata.ino(),
+            birth_time: birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()),
+        })
+    }
+
+    /// Only some kernels report the `birth_time` of a file system.
+    fn matches_id(self, other: Self) -> bool {
+        let times = self.birth_time.zip(other.birth_time);
+        self.inode == other.inode && times.is_none_or(|(time, other)| time == other)
+    }
+
+    fn matches_path(self, path: &Path) -> bool {
+        Self::read(path).is_ok_and(|other| self.matches_id(other))
+    }
+}
+
+/// The root directory of the mount at each canonical path, which is relative in the data directory.
+///
+/// A container's volume is a mount point with and without the host's disk, but its root differs.
+type Mounts = BTreeMap<OsString, DirectoryId>;
+
+/// The mount points of the working directory's server.
 pub struct MountPoints {
-    current: BTreeSet<OsString>,
-    /// `None` before the first start of this release, and after the removal of the file.
-    saved: Option<BTreeSet<OsString>>,
+    current: Mounts,
+    /// `None` before the first start of this release or of a copy, and after the removal of the file.
+    saved: Option<Mounts>,
+    /// The entries of `saved` that are outside the visible directories, but may be used again.
+    retained: Mounts,
 }
 
 impl MountPoints {
-    /// Fails if a saved mount point has no disk. `version_name` is the subdirectory of each tablespace.
+    /// Fails if a saved mount point has no disk or another one. `version_name` is the subdirectory
+    /// of each tablespace.
     ///
     /// Omits the WAL, which shows its own age, and the tablespaces' locations, which lack
-    /// `version_name` without their disk.
+    /// `version_name` without their disk: see [`check_tablespace_disks`].
     pub fn read(version_name: &str) -> Result<Self> {
         let mut directories = BTreeMap::new();
         for name in REPLAYED_DIRECTORIES {
@@ -39,34 +82,47 @@ impl MountPoints {
                 scan_directory(Path::new(name), true, &mut directories)?;
             }
         }
+        let mut lacks_tablespace = false;
         for link in list_tablespaces(Path::new(""))? {
+            lacks_tablespace |= !link.join(version_name).exists();
             scan_directory(&link.join(version_name), true, &mut directories)?;
         }
-        let bytes = state_file::read_file(Path::new(FILE_PATH))?;
-        let saved: Option<BTreeSet<_>> = match bytes.map(|bytes| postcard::from_bytes(&bytes)) {
-            None => None,
-            Some(Ok((FORMAT_VERSION, paths))) => Some(paths),
-            Some(_) => return Err(Error::UnknownFormat(format!("file {FILE_PATH:?}"))),
-        };
-        for path in saved.iter().flatten().map(Path::new) {
-            let is_unmounted = match directories.get(path) {
-                Some(is_mount_point) => !is_mount_point,
-                // ZFS and the automounter remove a mount point. Other paths are no longer in use.
-                None => (path.parent()).is_some_and(|parent| directories.contains_key(parent)),
-            };
-            if is_unmounted {
-                return Err(Error::DiskUnmounted(path.to_owned()));
+        let data_directory = std::env::current_dir().with_path("resolve", ".")?;
+        let (saved, mut retained) = (read_mounts(&data_directory)?, Mounts::new());
+        for (name, &root) in saved.iter().flatten() {
+            let path = data_directory.join(name);
+            match directories.get(&path) {
+                Some(true) if root.matches_path(&path) => {}
+                Some(true) => return Err(Error::DiskReplaced(path)),
+                Some(false) => return Err(Error::DiskUnmounted(path)),
+                // ZFS and the automounter remove a mount point.
+                None if (path.parent()).is_some_and(|parent| directories.contains_key(parent)) => {
+                    return Err(Error::DiskUnmounted(path));
+                }
+                // It can be below a location whose own disk is missing, or whose link is dropped.
+                None if lacks_tablespace || root.matches_path(&path) => {
+                    retained.insert(name.clone(), root);
+                }
+                None => {}
             }
         }
-        directories.retain(|_, is_mount_point| *is_mount_point);
-        let current = directories.into_keys().map(OsString::from).collect();
-        Ok(Self { current, saved })
+        let mut current = Mounts::new();
+        for (path, _) in (directories.iter()).filter(|(_, is_mount_point)| **is_mount_point) {
+            let name = path.strip_prefix(&data_directory).unwrap_or(path);
+            current.insert(name.into(), DirectoryId::read(path)?);
+        }
+        Ok(Self {
+            current,
+            saved,
+            retained,
+        })
     }
 
     /// Returns a mount point whose disk was missing at the previous start.
     pub fn find_new_disk(&self) -> Option<&Path> {
-        let mut paths = self.current.difference(self.saved.as_ref()?);
-        paths.next().map(Path::new)
+        let saved = self.saved.as_ref()?;
+        let mut names = self.current.keys();
+        names.find(|name| !saved.contains_key(*name)).map(Path::new)
     }
 
     /// Fails if [`Self::find_new_disk`] finds one.
@@ -76,15 +132,112 @@ impl MountPoints {
 
     /// Records durably that the visible files are the current ones.
     pub fn save(&mut self) -> Result<()> {
-        if self.saved.is_some() && self.find_new_disk().is_none() {
-            return Ok(());
+        let mut mounts = self.retained.clone();
+        mounts.extend(self.current.clone());
+        if self.saved.as_ref() != Some(&mounts) {
+            let owner = DirectoryId::read(Path::new(state_file::DIRECTORY))?;
+            write_state(Path::new(""), MOUNTS_FILE_NAME, &(owner, &mounts))?;
+            self.saved = Some(mounts);
         }
-        // A saved mount point can be below a tablespace's location whose own disk is missing.
-        let paths = self.saved.get_or_insert_default();
-        paths.extend(self.current.iter().cloned());
-        let bytes = pagestage_proto::encode(&(FORMAT_VERSION, paths));
-        state_file::replace_file(Path::new(FILE_PATH), &bytes)
+        Ok(())
     }
+}
+
+/// Ignores the file in a copy of a data directory, such as a backup, which has other disks.
+fn read_mounts(data_directory: &Path) -> Result<Option<Mounts>> {
+    let state: Option<(DirectoryId, Mounts)> = read_state(data_directory, MOUNTS_FILE_NAME)?;
+    let path = data_directory.join(state_file::DIRECTORY);
+    Ok(state.and_then(|(owner, mounts)| owner.matches_path(&path).then_some(mounts)))
+}
+
+/// Returns whether `path` has no files, and is or contains a mount of the server in
+/// `data_directory`. The redo of DROP TABLESPACE cannot remove such a directory.
+pub(crate) fn is_own_empty_mount(data_directory: &Path, path: &Path) -> Result<bool> {
+    let Ok(path) = path.canonicalize() else {
+        return Ok(false);
+    };
+    let is_below_path = |(name, root): (&OsString, &DirectoryId)| {
+        let mount_point = data_directory.join(name).canonicalize();
+        mount_point.is_ok_and(|other| other.starts_with(&path) && root.matches_path(&other))
+    };
+    let mounts = read_mounts(data_directory)?.unwrap_or_default();
+    Ok(mounts.iter().any(is_below_path) && !has_files(&path)?)
+}
+
+fn has_files(directory: &Path) -> Result<bool> {
+    for name in list_accessible(directory)? {
+        let path = directory.join(name);
+        if path.is_symlink() || !path.is_dir() || has_files(&path)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The mount point and the root of the disk that has the location of each link in `pg_tblspc`.
+type TablespaceDisks = BTreeMap<OsString, (OsString, DirectoryId)>;
+
+/// A location that does not exist counts as being on the disk of its nearest ancestor.
+fn read_tablespace_disks(data_directory: &Path) -> Result<TablespaceDisks> {
+    let mut disks = TablespaceDisks::new();
+    for link in list_tablespaces(data_directory)? {
+        let (Some(name), Ok(target)) = (link.file_name(), link.read_link()) else {
+            continue;
+        };
+        let location = link.with_file_name("").join(target);
+        let ancestor = (location.ancestors()).find_map(|path| path.canonicalize().ok());
+        let mut path = ancestor.unwrap_or_else(|| "/".into());
+        while !is_mount_point(&path).with_path("stat", &path)? && path.pop() {}
+        let root = DirectoryId::read(&path)?;
+        disks.insert(name.into(), (path.into(), root));
+    }
+    Ok(disks)
+}
+
+/// Records the disk of each tablespace for [`check_tablespace_disks`].
+pub fn save_tablespace_disks(data_directory: &Path) -> Result<()> {
+    let current = read_tablespace_disks(data_directory)?;
+    let saved: TablespaceDisks =
+        read_state(data_directory, TABLESPACE_DISKS_FILE_NAME)?.unwrap_or_default();
+    // A start on a full disk must not need a write because of a dropped tablespace.
+    if (current.iter()).all(|(name, disk)| saved.get(name) == Some(disk)) {
+        return Ok(());
+    }
+    write_state(data_directory, TABLESPACE_DISKS_FILE_NAME, &current)
+}
+
+/// Fails if a tablespace lacks both its subdirectory `version_name` and its recorded disk, even if
+/// redo or a refresh drops it. That disk keeps the subdirectory, which would pass for that of a
+/// later tablespace at the same location.
+pub fn check_tablespace_disks(version_name: &str) -> Result<()> {
+    let data_directory = Path::new("");
+    let saved: TablespaceDisks =
+        read_state(data_directory, TABLESPACE_DISKS_FILE_NAME)?.unwrap_or_default();
+    for (name, (mount_point, root)) in read_tablespace_disks(data_directory)? {
+        let link = Path::new(TABLESPACE_DIRECTORY).join(&name);
+        if let Some((saved_mount_point, saved_root)) = saved.get(&name)
+            && (mount_point != *saved_mount_point || !root.matches_id(*saved_root))
+            && !link.join(version_name).exists()
+            && !is_incomplete(&link)
+        {
+            return Err(Error::TablespaceMissing(link.join(version_name)));
+        }
+    }
+    Ok(())
+}
+
+fn read_state<T: DeserializeOwned>(data_directory: &Path, name: &str) -> Result<Option<T>> {
+    let path = state_file::get_path(data_directory, name);
+    match state_file::read_file(&path)?.map(|bytes| postcard::from_bytes(&bytes)) {
+        None => Ok(None),
+        Some(Ok((FORMAT_VERSION, state))) => Ok(Some(state)),
+        Some(_) => Err(Error::UnknownFormat(format!("file {path:?}"))),
+    }
+}
+
+fn write_state(data_directory: &Path, name: &str, state: &impl Serialize) -> Result<()> {
+    let bytes = pagestage_proto::encode(&(FORMAT_VERSION, state));
+    state_file::replace_file(&state_file::get_path(data_directory, name), &bytes)
 }
 
 /// Adds the canonical `path` to `directories`, with whether it is a mount point.

@@ -97,7 +97,9 @@ pub fn refresh_data_directory(
             return Ok(Some(get_pending_path(name)));
         }
         let is_selected = (REPLAYED_DIRECTORIES.iter()).any(|selected| name.starts_with(selected));
-        Ok(is_selected.then(|| name.to_owned()))
+        // `tar` refuses to unpack a directory's entry onto a link, such as that of `initdb --waldir`.
+        let is_linked = name.parent() != Some(links_path) && name.is_symlink() && name.is_dir();
+        Ok((is_selected && !is_linked).then(|| name.to_owned()))
     };
     snapshot.read_archive(client, base_copy.archive, |input| {
         unpack_archive(directory, &mapping, input, select_name)

@@ -194,7 +194,7 @@ fn prepare_new_locations(
     for (oid, location) in history.iterate_changes() {
         match (links.join(oid.to_string()).read_link().ok(), location) {
             (None, Some(location)) => {
-                locations.claim_directory(mapping, &location)?;
+                locations.claim_directory(&options.data_directory, mapping, &location)?;
                 let new_location = mapping.map_location(&location);
                 create_private_directory(new_location)?;
                 created.insert(oid, new_location.to_owned());
@@ -216,10 +216,15 @@ pub(crate) struct OwnLocations(BTreeMap<PathBuf, Option<PathBuf>>);
 
 impl OwnLocations {
     /// Fails if the new directory of `location` is that of another server or another location.
-    fn claim_directory(&mut self, mapping: &TablespaceMapping, location: &Path) -> Result<()> {
+    fn claim_directory(
+        &mut self,
+        data_directory: &Path,
+        mapping: &TablespaceMapping,
+        location: &Path,
+    ) -> Result<()> {
         let new_location = mapping.map_location(location);
         match self.0.insert(new_location.into(), Some(location.into())) {
-            None => mapping.check_unused(location),
+            None => mapping.check_unused(data_directory, location),
             Some(Some(other)) if other != location => {
                 Err(Error::SharedTablespaceDirectory(new_location.into()))
             }
@@ -271,6 +276,7 @@ fn write_files(
     )?;
 
     options.tablespace_mapping.write(directory)?;
+    crate::save_tablespace_disks(directory)?;
     let mut state = RunState {
         checkpoint_lsn: snapshot.lsn,
         ..RunState::default()
@@ -335,7 +341,7 @@ pub(crate) fn unpack_archive(
                             .join(location),
                     ),
                 };
-                own_locations.claim_directory(mapping, &location)?;
+                own_locations.claim_directory(directory, mapping, &location)?;
                 mapping.create_link(&location, &path)?;
             }
             _ => {

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::mount_points::is_own_empty_mount;
 use crate::{Error, PathContext, Result, state_file};
 
 const FILE_NAME: &str = "tablespace-mapping";
@@ -51,12 +52,14 @@ impl TablespaceMapping {
         entry.map_or(location, |(_, new)| new)
     }
 
-    /// Fails if the new directory of `location` holds the files of another server.
-    pub fn check_unused(&self, location: &Path) -> Result<()> {
+    /// Fails if the new directory of `location` may belong to another server than that in `data_directory`.
+    pub fn check_unused(&self, data_directory: &Path, location: &Path) -> Result<()> {
         let location = self.map_location(location);
         let names = state_file::list_directory(location)?;
-        if names.iter().any(|name| name.starts_with("PG_")) {
-            return Err(Error::TablespaceInUse(location.to_owned()));
+        for name in names.iter().filter(|name| name.starts_with("PG_")) {
+            if !is_own_empty_mount(data_directory, &location.join(name))? {
+                return Err(Error::TablespaceInUse(location.to_owned()));
+            }
         }
         Ok(())
     }

@@ -235,6 +235,7 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
             )?;
         }
         mapping.create_link(location, &link)?;
+        pagestage_pgdata::save_tablespace_disks(Path::new(""))?;
         pagestage_fault::hit("postgres.redo.tablespace_linked");
     } else if !link.exists() {
         // The start has accepted this only for a tablespace that does not outlast redo.

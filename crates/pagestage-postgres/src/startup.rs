@@ -112,6 +112,9 @@ impl<'a> DataDirectory<'a> {
 
     fn begin_run(mut self) -> Result<()> {
         let config = node::get_node().config;
+        if self.state.is_restored {
+            pagestage_pgdata::check_tablespace_disks(&tablespace::get_version_name())?;
+        }
         let mut mount_points = tablespace::check_mount_points()?;
         let mut client = create_client()?;
         let attachment = self.attach_writer(&mut client)?;

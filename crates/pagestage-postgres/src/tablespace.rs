@@ -188,7 +188,7 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
         let new_location =
             (links.get(tablespace)).map_or(mapping.map_location(location), |own| own);
         if !links.values().any(|own| own == new_location) {
-            mapping.check_unused(location)?;
+            mapping.check_unused(Path::new(""), location)?;
         }
         // A restored primary without a mapping tries the redo, because it may be the only server left.
         let is_exclusive = !mapping.is_empty() || standby::is_active();

@@ -46,6 +46,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
 
     let state_directory = Path::new(state_file::DIRECTORY);
     let has_checksums = control_file.data_checksum_version != 0;
+    pagestage_pgdata::check_tablespace_disks(&tablespace::get_version_name())?;
     let mut mount_points = MountPoints::read(&tablespace::get_version_name())?;
     if let Some(path) = mount_points.find_new_disk() {
         log!("pagestage: the standby has run without the disk at {path:?}");
@@ -98,6 +99,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if store_wal_end > directory.wal.end {
         directory.fetch_wal(&snapshot, store_wal_end)?;
     }
+    pagestage_pgdata::save_tablespace_disks(Path::new(""))?;
     pagestage_pgdata::mark_complete(state_directory)?;
     directory.check_local_files()?;
     mount_points.save()?;

@@ -46,6 +46,26 @@ fn standby_does_not_unpack_a_base_copy_into_an_empty_mount_point() -> Result<()>
     Ok(())
 }
 
+#[test]
+fn refresh_fills_linked_directories() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    let links = ["pg_wal", "base", "pg_xact"].map(|name| standby.get_data_directory().join(name));
+    for (index, link) in links.iter().enumerate() {
+        let target = standby.get_directory().join(format!("target-{index}"));
+        fs::rename(link, &target)?;
+        std::os::unix::fs::symlink(target, link)?;
+    }
+    session.run_statement("CREATE TABLE local TABLESPACE pg_default AS TABLE items")?;
+    renew_base_copy(&mut session)?;
+    standby.start()?;
+    assert!(standby.read_log().contains("too far behind"));
+    assert_eq!(standby.connect()?.count_rows("local")?, ITEM_COUNT);
+    assert!(links.iter().all(|link| link.is_symlink()));
+    Ok(())
+}
+
 /// Kills `standby` in its refresh, when it has removed its files and unpacked none.
 fn interrupt_refresh(standby: &mut Server) -> Result<()> {
     let rule = pagestage_fault::Rule::once(Action::Pause);
