@@ -13,7 +13,7 @@ use crate::error::{Error, OrRaise, Result};
 use crate::interrupt::{self, WaitEvent};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{drop_cascade, service, transaction};
+use crate::{admission, drop_cascade, service, transaction};
 
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,6 +29,14 @@ const DROP_COMMANDS: [CommandTag::Type; 4] = [
     CommandTag::CMDTAG_DROP_INDEX,
     CommandTag::CMDTAG_DROP_MATERIALIZED_VIEW,
     CommandTag::CMDTAG_TRUNCATE_TABLE,
+];
+
+/// They may use the reserved transaction IDs on a full store.
+const RESERVED_ID_COMMANDS: [CommandTag::Type; 4] = [
+    CommandTag::CMDTAG_DROP_TABLE,
+    CommandTag::CMDTAG_DROP_INDEX,
+    CommandTag::CMDTAG_DROP_MATERIALIZED_VIEW,
+    CommandTag::CMDTAG_DROP_SCHEMA,
 ];
 
 thread_local! {
@@ -110,9 +118,10 @@ pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
 }
 
 /// Precedes the assignment of a transaction ID that a successor would not skip without the WAL up
-/// to `end`. The process may hold a buffer lock, or be exiting.
+/// to `end`. The process may be exiting. Returns false to get one of the reserved IDs instead,
+/// because the budget of a full store for that WAL may be exhausted.
 #[pg_guard]
-pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64) {
+pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64, has_reserve: bool) -> bool {
     // SAFETY: reads process-local state.
     let is_locking = unsafe {
         pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK != 0
@@ -121,10 +130,13 @@ pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64) {
     // A drop needs an ID for its first exclusive lock on a relation.
     let is_dropping = is_locking || is_dropping_relation();
     let timeout = interrupt::is_backend_exiting().then_some(interrupt::CLEANUP_TIMEOUT);
-    interrupt::run_with_statement_timeout(|| {
-        interrupt::run_with_timeout(timeout, || wait_ahead_of_drops(end, is_dropping))
-    })
-    .or_raise();
+    let can_use_reserve = has_reserve
+        && get_active_command().is_some_and(|command| RESERVED_ID_COMMANDS.contains(&command));
+    let wait = || match can_use_reserve {
+        true => wait_unless_store_full(end),
+        false => wait_ahead_of_drops(end, is_dropping).map(|()| true),
+    };
+    interrupt::run_with_statement_timeout(|| interrupt::run_with_timeout(timeout, wait)).or_raise()
 }
 
 fn is_dropping_relation() -> bool {
@@ -215,18 +227,28 @@ fn retry_wait(end: u64, dropped: &[RelationNumber]) -> Result<()> {
 /// follows it (R5). The transaction still holds their locks.
 fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
     if !dropped.is_empty() {
-        let is_stored = interrupt::repeat_wait(|_| match node::get_manager()?.is_store_full() {
-            true => Ok(false),
-            false => wait_until_stored(end).map(|()| true),
-        })?;
-        if is_stored {
+        if wait_unless_store_full(end)? {
             return Ok(());
         }
         let _event = WaitEvent::report(WAIT_EVENT);
+        let (manager, progress) = (node::get_manager()?, &node::get_node().header.wal);
+        if progress.get_shipped_end() < end {
+            admission::prepare_drop(&manager)?;
+        }
+        // After the drops, the search could find only a batch that the store does not admit.
+        progress.find_lsn(&manager, end)?;
         resolve::drop_relations(dropped.iter().copied(), Phase::Running)?;
     }
     let is_dropping = get_active_command() == Some(CommandTag::CMDTAG_DROP_INDEX);
     wait_ahead_of_drops(end, is_dropping)
+}
+
+/// Returns whether the store has the WAL up to `end`; false as soon as the store is full.
+fn wait_unless_store_full(end: u64) -> Result<bool> {
+    interrupt::repeat_wait(|_| match node::get_manager()?.is_store_full() {
+        true => Ok(false),
+        false => wait_until_stored(end).map(|()| true),
+    })
 }
 
 /// Has a full store admit the WAL if the statement that would free space is this one

@@ -3,6 +3,7 @@
 //! A thread of the service reads what the server has written to `pg_wal`. It does not wait for the
 //! local fsync, so a commit waits for the longer of that fsync and the store, not for their sum.
 
+use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -23,6 +24,11 @@ const RECENT_BATCH_COUNT: usize = 32;
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+thread_local! {
+    /// The argument `end` and the result of the last call of [`WalProgress::find_lsn`].
+    static LAST_FOUND_LSN: Cell<Option<(u64, Lsn)>> = const { Cell::new(None) };
+}
 
 shared_struct! {
     /// The log has the WAL up to `end` in the records up to `lsn`.
@@ -76,14 +82,26 @@ impl WalProgress {
 
     /// Waits until the store has acknowledged the WAL up to `end`, which must have been written.
     pub fn wait_until_durable(&self, manager: &StorageManager, end: u64) -> pagestage::Result<()> {
+        manager.flush_log_to(self.find_lsn(manager, end)?)?;
+        self.stored_end.fetch_max(end, SeqCst);
+        Ok(())
+    }
+
+    /// Waits until the node's log has the WAL up to `end`, and returns an LSN that includes it. A
+    /// repeated call returns the same LSN, even if the batch has been overwritten since.
+    pub fn find_lsn(&self, manager: &StorageManager, end: u64) -> pagestage::Result<Lsn> {
+        if let Some((found_end, lsn)) = LAST_FOUND_LSN.get()
+            && found_end == end
+        {
+            return Ok(lsn);
+        }
         self.wait_for_position(manager, end)?;
         // `end` is read first and written last, so an overwritten entry gives a later LSN.
         let batches = (self.recent_batches.iter()).filter(|batch| batch.end.load(SeqCst) >= end);
-        let lsn = batches.map(|batch| batch.lsn.load(SeqCst)).min();
         // Without a batch, the store had this WAL when the server started.
-        manager.flush_log_to(Lsn(lsn.unwrap_or(0)))?;
-        self.stored_end.fetch_max(end, SeqCst);
-        Ok(())
+        let lsn = Lsn((batches.map(|batch| batch.lsn.load(SeqCst)).min()).unwrap_or(0));
+        LAST_FOUND_LSN.set(Some((end, lsn)));
+        Ok(lsn)
     }
 
     /// Waits until the WAL up to `end` is in the node's log.

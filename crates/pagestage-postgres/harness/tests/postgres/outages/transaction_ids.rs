@@ -1,7 +1,11 @@
 //! No transaction ID is assigned twice, although a crash or failover loses the newest WAL.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
 use pagestage_fault::Action;
-use pagestage_postgres_harness::TIMEOUT;
+use pagestage_postgres_harness::{TIMEOUT, create_command};
 
 use super::super::unstored_wal::start_waiting;
 use super::*;
@@ -221,7 +225,7 @@ fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
              EXCEPTION WHEN unique_violation THEN RETURN NULL; END'",
     )?;
     session.run_script(&format!(
-        "{PAYMENTS_TABLE}; CREATE SEQUENCE numbers; SELECT setval('numbers', 1);
+        "{PAYMENTS_TABLE}; CREATE SEQUENCE numbers CACHE 10; SELECT setval('numbers', 1);
          CREATE TABLE events (id int) TABLESPACE pg_default;
          CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON events INITIALLY DEFERRED
          FOR EACH ROW EXECUTE FUNCTION audit_row()"
@@ -232,9 +236,11 @@ fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
     testbed.begin_outage()?;
     exhaust_ids(&testbed, &mut session)?;
 
-    // It requests the ID with a buffer lock.
     let script = start_waiting(&testbed, &mut session, "SELECT nextval('numbers')")?;
     cancel_script(&mut session, script)?;
+    session.run_statement("SET statement_timeout = '1s'")?;
+    session.expect_error("SELECT nextval('numbers')")?;
+    session.run_statement("RESET statement_timeout")?;
     let commit = BackgroundScript {
         pid: 0,
         thread: thread::spawn(move || deferred.run_statement("COMMIT")),
@@ -247,7 +253,156 @@ fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
     )?;
 
     testbed.cluster.up()?;
+    // The cancelled call has cached no values that the sequence gives to another session.
+    let query = "SELECT nextval('numbers')";
+    assert_eq!(session.query_value::<i64>(query)?, 2);
+    assert_eq!(testbed.connect()?.query_value::<i64>(query)?, 12);
     consume_ids(&mut session, 3 * LOG_INTERVAL)?;
     assert_eq!(testbed.server.count_resets(), 0);
+    Ok(())
+}
+
+#[test]
+fn id_beyond_the_stop_limit_of_the_last_checkpoint_is_not_reused() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum_naptime = 1s\nlog_min_messages = error")?;
+    let mut session = testbed.connect()?;
+    session.run_statement(PAYMENTS_TABLE)?;
+    let stop_limit: i64 = session.query_value(
+        "SELECT min(datfrozenxid::text::bigint) + 2147483647 - 3000000 FROM pg_database",
+    )?;
+    testbed.server.stop()?;
+    let directory = testbed.server.get_data_directory();
+    let next_id = stop_limit - 1000;
+    let mut reset = create_command("pg_resetwal");
+    run_command(reset.args(["-x", &next_id.to_string()]).arg(&directory))?;
+    let segment = directory.join(format!("pg_xact/{:04X}", next_id >> 20));
+    fs::write(&segment, vec![0; 1 << 18])?;
+    fs::set_permissions(&segment, Permissions::from_mode(0o666))?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    wait_until(
+        &mut session,
+        "(SELECT max(age(datfrozenxid)) < 1e9 FROM pg_database)",
+    )?;
+    // This also passes the ID at which a skip ends with the old stop limit.
+    retry_until_ok(|| consume_ids(&mut session, 9 * LOG_INTERVAL))?;
+    let lost_id = begin_payment(&mut session)?;
+    testbed.server.kill_and_restart()?;
+    assert_aborted(&mut testbed.connect()?, lost_id)
+}
+
+#[test]
+fn standby_skips_no_subtransaction_of_a_prepared_transaction() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(&format!(
+        "{PAYMENTS_TABLE}; CREATE UNLOGGED TABLE scratch (id int)"
+    ))?;
+    let standby = testbed.start_standby("standby", "")?;
+    primary.run_script("BEGIN; INSERT INTO payments VALUES (1); SAVEPOINT first")?;
+    let id = primary.query_value("INSERT INTO scratch VALUES (1) RETURNING xmin::text::bigint")?;
+    primary.run_statement("PREPARE TRANSACTION 'pending'")?;
+    testbed.server.kill_and_restart()?;
+    let mut primary = testbed.connect()?;
+    for (statement, expected) in [
+        ("INSERT INTO payments VALUES (2)", "in progress"),
+        ("COMMIT PREPARED 'pending'", "committed"),
+    ] {
+        primary.run_statement(statement)?;
+        let mut session = standby.wait_for_replay(&mut primary)?;
+        assert_eq!(get_status(&mut session, id)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn failed_recoveries_skip_ids_once() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off")?;
+    let mut client = testbed.connect()?;
+    client.run_statement(PAYMENTS_TABLE)?;
+    let lost_id = begin_payment(&mut client)?;
+    // Each checkpoint ends with a PANIC, also at the end of a recovery.
+    let directory = testbed.server.get_data_directory().join("pg_logical");
+    fs::set_permissions(&directory, Permissions::from_mode(0o500))?;
+    assert!(testbed.connect()?.run_statement("CHECKPOINT").is_err());
+    retry_until_ok(|| {
+        ensure!(testbed.server.count_resets() > 3, "too few resets");
+        Ok(())
+    })?;
+    fs::set_permissions(&directory, Permissions::from_mode(0o700))?;
+    testbed.server.wait_until_ready()?;
+    let mut session = testbed.connect()?;
+    let first_id: i64 = session.query_value("SELECT txid_current()")?;
+    assert!(first_id <= lost_id + 1 + 2 * LOG_INTERVAL, "ID {first_id}");
+    assert_aborted(&mut session, lost_id)?;
+
+    // A run that has accepted writes is skipped again.
+    let lost_id = begin_payment(&mut session)?;
+    testbed.server.kill_and_restart()?;
+    assert_aborted(&mut testbed.connect()?, lost_id)
+}
+
+#[test]
+fn wait_for_an_id_blocks_no_read() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE TABLE accounts AS SELECT generate_series(1, 10) id; CREATE SEQUENCE numbers; CHECKPOINT",
+    )?;
+    restart_store_without_space(&testbed)?;
+    exhaust_ids(&testbed, &mut session)?;
+    session.run_statement("SET statement_timeout = '60s'")?;
+    for statement in [
+        "SELECT FROM accounts WHERE id = 1 FOR UPDATE",
+        "SELECT nextval('numbers')",
+        "SELECT setval('numbers', 5)",
+    ] {
+        let writer = start_waiting(&testbed, &mut session, statement)?;
+        assert_eq!(session.count_rows("accounts, numbers")?, 10);
+        cancel_script(&mut session, writer)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_of_a_standby_slot_omits_skipped_ids() -> Result<()> {
+    let mut testbed = Testbed::start("autovacuum = off\nwal_level = logical")?;
+    let [mut primary, mut first, mut second] = [(); 3].map(|()| testbed.connect().unwrap());
+    primary.run_statement(PAYMENTS_TABLE)?;
+    let standby = testbed.start_standby("standby", "")?;
+    begin_payment(&mut second)?;
+    let mut observer = standby.wait_for_replay(&mut primary)?;
+    let creation = (standby.create_client_command("psql"))
+        .args(["-XAt", "dbname=postgres replication=database", "-c"])
+        .arg("CREATE_REPLICATION_SLOT changes LOGICAL pgoutput (SNAPSHOT 'export')")
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    wait_until(
+        &mut observer,
+        "EXISTS (SELECT FROM pg_replication_slots WHERE catalog_xmin IS NOT NULL)",
+    )?;
+    // The slot needs three snapshots whose transactions began after its creation, and do not overlap.
+    begin_payment(&mut first)?;
+    second.run_statement("COMMIT")?;
+    let log_snapshot =
+        "SELECT pg_log_standby_snapshot(); SELECT pg_logical_emit_message(true, '', '')";
+    primary.run_script(log_snapshot)?;
+    begin_payment(&mut second)?;
+    first.run_statement("COMMIT")?;
+    primary.run_script(log_snapshot)?;
+    begin_payment(&mut primary)?;
+    primary.run_statement("PREPARE TRANSACTION 'pending'")?;
+    testbed.server.kill_and_restart()?;
+    let mut primary = testbed.connect()?;
+    primary.run_statement("INSERT INTO payments VALUES (2)")?;
+    primary.run_script(log_snapshot)?;
+    wait_until(
+        &mut observer,
+        "NOT EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NULL)",
+    )?;
+    let output = creation.wait_with_output()?;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{error}");
     Ok(())
 }
