@@ -6,7 +6,7 @@ restored primary, and showed the transaction's changes to a local table without 
 **Cause.** The start compared only the store's LSN with that of the standby's creation, and then overwrote the last segment with the other history.
 
 **Fix.** The start compares the standby's last complete record, which has a CRC and the position of its predecessor, with the store's WAL. If the store lacks it, the standby
-continues from the base copy. It does so too if the store has reclaimed exactly that record. A running standby resets if the store's log is shorter after an outage.
+continues from the base copy. If the store has reclaimed exactly that record, [its successor decides](segment-switch-dropped-slots.md). A running standby resets if the store's log is shorter after an outage.
 
 **Tests.** `standby_ahead_of_the_store_continues_from_the_base_copy`, `running_standby_ahead_of_the_store_resets`.
 

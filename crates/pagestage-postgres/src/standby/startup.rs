@@ -11,7 +11,7 @@ use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Control, MountPoints, Snapshot, StoredControl, layout};
 use pagestage_proto::PAGE_SIZE;
-use pgrx::pg_sys::ControlFileData;
+use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
 
 use crate::error::{Error, PathContext, Result};
@@ -139,8 +139,10 @@ fn is_wal_stored(
     }
     let positions = wal.last_record.start.max(stored_positions.start)..wal.last_record.end;
     if positions.is_empty() {
-        // The store has reclaimed that record, so nothing shows that its WAL continues it.
-        return Ok(false);
+        // The store has reclaimed that record, so only its successor can confirm it.
+        return Ok(wal.required_lsn <= snapshot.lsn
+            && read_previous_position(client, snapshot, stored_positions.start)?
+                == Some(wal.last_record.start));
     }
     let mut is_stored = positions.end <= stored_positions.end && wal.required_lsn <= snapshot.lsn;
     if is_stored {
@@ -160,6 +162,29 @@ fn is_wal_stored(
         log!("pagestage: the store has lost WAL that the standby has received");
     }
     Ok(is_stored)
+}
+
+/// Returns the position of the predecessor of a segment's first record, or `None` if the segment
+/// continues a record.
+fn read_previous_position(
+    client: &mut StoreClient,
+    snapshot: &Snapshot,
+    segment_start: u64,
+) -> Result<Option<u64>> {
+    let mut previous_position = None;
+    snapshot.read_wal(client, segment_start..segment_start + 1, |_, page| {
+        let record_bytes = &page[size_of::<XLogLongPageHeaderData>()..];
+        // SAFETY: both structures fit into the page, and consist of integers.
+        let (header, record) = unsafe {
+            (
+                (page.as_ptr().cast::<XLogLongPageHeaderData>()).read_unaligned(),
+                record_bytes.as_ptr().cast::<XLogRecord>().read_unaligned(),
+            )
+        };
+        previous_position = (header.std.xlp_rem_len == 0).then_some(record.xl_prev);
+        Ok(())
+    })?;
+    Ok(previous_position)
 }
 
 /// Waits until the store has a base copy, and resets the server, so that it leases that state.

@@ -193,8 +193,12 @@ impl Service {
             is_drained: self.is_drained(),
             is_full: self.bulk.is_full() || groups.context.is_low_on_space(),
             full_databases: (groups.list_databases().iter())
+                .filter(|replica| match replica.group.check_leadership() {
+                    Ok(_) => self.is_low_on_space(replica.id),
+                    // A follower's own disk stops no append.
+                    Err(_) => self.is_quorum_low_on_space(replica.id),
+                })
                 .map(|replica| replica.id)
-                .filter(|&database| self.is_low_on_space(database))
                 .collect(),
             disk_total_bytes: space.total_bytes,
             disk_available_bytes: space.available_bytes,

@@ -331,6 +331,26 @@ fn send_page(cluster: &TestCluster, writer: &Writer, first_lsn: Lsn) -> AppendRe
 }
 
 #[test]
+fn a_follower_reports_a_database_as_full_only_if_the_quorum_is() {
+    let mut cluster = TestCluster::start(3);
+    Writer::attach(&cluster, DATABASE);
+    restart_without_space(&mut cluster, 2);
+    wait_until(|| {
+        let status = cluster.get_node(2).get_status();
+        (status.is_full && status.full_databases.is_empty())
+            .then_some(())
+            .ok_or(status.full_databases)
+    });
+    restart_without_space(&mut cluster, 1);
+    wait_until(|| {
+        let status = cluster.get_node(2).get_status();
+        (status.full_databases == [DATABASE])
+            .then_some(())
+            .ok_or(status.full_databases)
+    });
+}
+
+#[test]
 fn a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs() {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);

@@ -152,3 +152,29 @@ fn restore_on_a_full_store_leaves_the_primary_running() -> Result<()> {
     testbed.server.start()?;
     testbed.connect()?.run_statement("DROP TABLE items")
 }
+
+#[test]
+fn standby_whose_last_record_is_a_reclaimed_segment_switch_keeps_its_slots() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SELECT pg_create_physical_replication_slot('consumer')")?;
+    // These segments make a base copy due. The switch follows the commit, so it is the last record.
+    for _ in 0..6 {
+        primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+        primary.run_statement("SELECT pg_switch_wal()")?;
+    }
+    let position: String = primary.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
+    wait_until(
+        &mut session,
+        &format!("pg_last_wal_replay_lsn() >= '{position}'"),
+    )?;
+    standby.stop()?;
+    primary.run_statement("CHECKPOINT")?;
+    wait_for_base_copy(&mut primary)?;
+
+    standby.start()?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("pg_replication_slots")?, 1);
+    Ok(())
+}
