@@ -6,6 +6,9 @@
 
 **Fix.** The new file gets the old one's group, and then its permission bits. If the user may not set that group, the umask still applies, so another group gains no further access.
 
-**Test.** `replaced_file_keeps_its_mode`.
+A second review by a model found that this gave the owning group the rights of an ACL's mask, which `st_mode` reports as the group's bits. The new file now gets the old one's access ACL.
+If its group or that ACL cannot be set, only the owner's bits are kept.
+
+**Tests.** `replaced_file_keeps_its_mode` and `replaced_file_keeps_its_acl`.
 
 **Cost.** None.

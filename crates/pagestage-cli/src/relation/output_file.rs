@@ -7,11 +7,16 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, fallocate, fcntl_setfl, linkat};
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, Mode, OFlags, XattrFlags, fallocate, fcntl_setfl, linkat,
+};
 use rustix::io::Errno;
 use tempfile::TempPath;
 
 const TEMPORARY_PREFIX: &str = ".pagestage-export-";
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+/// `XATTR_SIZE_MAX` of Linux.
+const MAX_ATTRIBUTE_SIZE: usize = 65536;
 
 pub enum OutputFile {
     /// A pipe or a device.
@@ -52,7 +57,10 @@ impl OutputFile {
             Err(error) => return Err(error),
         };
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mode = (replaced_file.as_ref()).map_or(0o600, |metadata| metadata.mode() & 0o777);
+        let acl = (replaced_file.as_ref()).map_or(Ok(None), |_| read_acl(&path))?;
+        // With an ACL, the group's bits are its mask, so only the owner's bits apply without it.
+        let kept_bits = if acl.is_some() { 0o700 } else { 0o777 };
+        let mode = (replaced_file.as_ref()).map_or(0o600, |metadata| metadata.mode() & kept_bits);
         let permissions = Permissions::from_mode(mode);
         let (file, temporary_path) = create_temporary_file(directory, permissions.clone())?;
         // The umask has reduced `mode`. It stays so if the group's bits would apply to another group.
@@ -61,6 +69,10 @@ impl OutputFile {
         {
             // Some file systems, such as FAT, refuse a change of the mode.
             let _ = file.set_permissions(permissions);
+            if let Some(acl) = acl {
+                // This also sets the mode. After a failure, only the owner has access.
+                let _ = rustix::fs::fsetxattr(&file, ACL_ATTRIBUTE, &acl, XattrFlags::empty());
+            }
         }
         // Preallocation reports a full disk at once, and lets direct writes run concurrently.
         if let Err(errno @ (Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) =
@@ -145,6 +157,16 @@ fn create_temporary_file(
     }
 }
 
+/// Returns the access ACL of `path`, or `None` if its mode alone defines the permissions.
+fn read_acl(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let mut buffer = vec![0; MAX_ATTRIBUTE_SIZE];
+    match rustix::fs::getxattr(path, ACL_ATTRIBUTE, &mut buffer[..]) {
+        Ok(length) => Ok(Some(buffer[..length].to_vec())),
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
 /// Atomically creates or replaces `path` with `file`, which was opened with `O_TMPFILE`.
 fn link_unnamed_file(file: &File, path: &Path) -> io::Result<()> {
     let source = format!("/proc/self/fd/{}", file.as_raw_fd());
@@ -208,5 +230,29 @@ mod tests {
             let metadata = fs::metadata(&path).unwrap();
             assert_eq!((metadata.len(), metadata.mode() & 0o777), (0, mode));
         }
+    }
+
+    #[test]
+    fn replaced_file_keeps_its_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        fs::write(&path, "old").unwrap();
+        let user_id = fs::metadata(&path).unwrap().uid();
+        // Version 2, then user::rw-, user:`user_id`:rw-, group::---, mask::rw- and other::---.
+        let mut acl = 2_u32.to_le_bytes().to_vec();
+        for (tag, permissions) in [(1_u16, 6_u16), (2, 6), (4, 0), (16, 6), (32, 0)] {
+            acl.extend(tag.to_le_bytes());
+            acl.extend(permissions.to_le_bytes());
+            acl.extend(if tag == 2 { user_id } else { u32::MAX }.to_le_bytes());
+        }
+        match rustix::fs::setxattr(&path, ACL_ATTRIBUTE, &acl, XattrFlags::empty()) {
+            // The file system of `directory` has no ACLs.
+            Err(Errno::OPNOTSUPP) => return,
+            result => result.unwrap(),
+        }
+        OutputFile::create(&path, 0).unwrap().commit().unwrap();
+        let metadata = fs::metadata(&path).unwrap();
+        assert_eq!((metadata.len(), metadata.mode() & 0o777), (0, 0o660));
+        assert_eq!(read_acl(&path).unwrap(), Some(acl));
     }
 }
