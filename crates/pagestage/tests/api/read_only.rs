@@ -1,5 +1,7 @@
 //! A read-only node that follows a writer, and takes over (W4).
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use pagestage_client::StoreClient;
 use pagestage_shmem::testing::ProcessTest;
@@ -368,6 +370,10 @@ fn build_that_the_base_has_truncated_or_replaced_is_readable() {
             (standby.node).read(standby.get_relation(), MAIN, BlockNumber(0), pages)
         });
         assert_eq!(versions, Ok(vec![version, version, 0, 0]));
+        assert_eq!(
+            standby.node.lookup_relation(NUMBER).unwrap().fork_sizes[0],
+            Some(if is_looked_up { 2 } else { 4 })
+        );
     }
 }
 
@@ -613,6 +619,170 @@ fn unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_ba
             [None, Some(vec![2, 2]), Some(vec![2, 2]), None]
         );
     }
+}
+
+/// Returns a writer whose store retains a dropped generation only for a reader lease.
+fn start_writer_without_retention() -> TestNode {
+    let cluster =
+        TestCluster::start_with_config(3, |config| config.database.retention = Duration::ZERO);
+    TestNode::start_with_cluster(cluster, |_| {})
+}
+
+/// Creates `NUMBER` with two pages of `version`, and flushes the writer's log.
+fn create_stored_relation(manager: &StorageManager, version: u32) -> RelationId {
+    let relation = manager.create(NUMBER, RelationKind::Permanent).unwrap();
+    manager.zero_extend(relation, MAIN, 2).unwrap();
+    write_pages(manager, relation, 0..2, version).unwrap();
+    manager.flush_log().unwrap();
+    relation
+}
+
+fn wait_until_reclaimed(writer: &TestNode, relation: RelationId) {
+    let mut client = StoreClient::new(&writer.config.store).unwrap();
+    wait_until(|| match client.find_generation(DatabaseId(0), relation) {
+        Ok(info) if info.is_none_or(|info| info.generation > relation.generation) => Ok(()),
+        result => Err(result),
+    });
+}
+
+/// The host logs a creation during a checkpoint, and not the drop that follows it. The node advances
+/// to that checkpoint, and is promoted once the store has reclaimed the relation.
+///
+/// Returns the numbers from `advance_base` and `promote`, and the stored page versions.
+fn promote_after_unlogged_drop_in_checkpoint(
+    is_generation_logged: bool,
+) -> (Vec<RelationNumber>, Option<Vec<u32>>) {
+    let writer = start_writer_without_retention();
+    let mut standby = Standby::start(&writer, 16);
+    let relation = create_stored_relation(&writer.manager, 1);
+    standby.replayer.set_position(10);
+    match is_generation_logged {
+        true => standby.replay_creation(relation, Visibility::Public),
+        false => standby.replayer.create(NUMBER).ok(),
+    }
+    .unwrap();
+    standby.replay_write(11, 0, 1).unwrap();
+    writer.manager.drop_relation(relation).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    let mut removed_numbers = standby.replayer.advance_base(lsn, 5).unwrap();
+    wait_until_reclaimed(&writer, relation);
+    let _service = standby.start_service();
+    removed_numbers.extend(standby.replayer.promote(0).unwrap());
+    standby.node.drain_overlay().unwrap();
+    (removed_numbers, writer.read_published(NUMBER, MAIN))
+}
+
+#[test]
+fn unlogged_drop_applies_to_a_relation_that_was_created_during_a_checkpoint() {
+    let result = promote_after_unlogged_drop_in_checkpoint(true);
+    assert_eq!(result, (vec![NUMBER], None));
+}
+
+#[test]
+fn advance_keeps_a_new_relation_that_the_store_dropped_after_the_new_base() {
+    for is_created_before_base in [false, true] {
+        let (writer, other) = start_writer();
+        let mut standby = Standby::start(&writer, 16);
+        writer.manager.drop_relation(other).unwrap();
+        standby.replayer.drop_relation(NUMBER);
+        let early_lsn = writer.manager.flush_log().unwrap();
+        let relation = create_stored_relation(&writer.manager, 2);
+        let late_lsn = writer.manager.flush_log().unwrap();
+        writer.manager.drop_relation(relation).unwrap();
+        writer.manager.flush_log().unwrap();
+        standby.replayer.set_position(10);
+        (standby.replay_creation(relation, Visibility::Public)).unwrap();
+        standby.replay_write(11, 0, 2).unwrap();
+        let lsn = if is_created_before_base {
+            late_lsn
+        } else {
+            early_lsn
+        };
+        assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![]));
+        assert_eq!(standby.read_versions(), Ok(vec![2]));
+    }
+}
+
+/// A known issue: see `journal/promotion-undid-unlogged-change.md`.
+#[test]
+#[should_panic(expected = "the dropped relation has the versions Some([1])")]
+fn known_issue_promotion_restores_reclaimed_relation() {
+    let (_, versions) = promote_after_unlogged_drop_in_checkpoint(false);
+    assert!(
+        versions.is_none(),
+        "the dropped relation has the versions {versions:?}"
+    );
+}
+
+/// A known issue: see `journal/late-node-overwrites-successor.md`.
+#[test]
+#[should_panic(expected = "the successor has the versions Some([1, 1])")]
+fn known_issue_late_node_overwrites_successor() {
+    let mut writer = start_writer_without_retention();
+    let predecessor = create_stored_relation(&writer.manager, 1);
+    writer.restart();
+    // The host's log has neither of these changes.
+    writer.manager.drop_relation(predecessor).unwrap();
+    let successor = create_stored_relation(&writer.manager, 2);
+    assert!(successor.generation.epoch() > predecessor.generation.epoch());
+    wait_until_reclaimed(&writer, predecessor);
+
+    let mut standby = Standby::start(&writer, 16);
+    standby.replayer.set_position(10);
+    standby.replay_creation(predecessor, Visibility::Public);
+    standby.replay_write(11, 0, 1).unwrap();
+    standby.replay_write(12, 1, 1).unwrap();
+    let _service = standby.start_service();
+    standby.replayer.promote(0).unwrap();
+    standby.node.drain_overlay().unwrap();
+    let versions = writer.read_published(NUMBER, MAIN);
+    assert!(
+        versions == Some(vec![2, 2]),
+        "the successor has the versions {versions:?}"
+    );
+}
+
+/// A promotion keeps an unlogged successor, and the new writer logs version 3 of its first page.
+/// Returns the stored page versions after a second node has replayed that and been promoted.
+fn promote_after_change_of_unlogged_successor(is_adoption_logged: bool) -> Option<Vec<u32>> {
+    let (writer, predecessor) = start_writer();
+    let [mut first, mut second] = [(); 2].map(|()| Standby::start(&writer, 16));
+    writer.manager.drop_relation(predecessor).unwrap();
+    let successor = create_stored_relation(&writer.manager, 2);
+    let first_service = first.start_service();
+    assert_eq!(first.replayer.promote(0), Ok(vec![NUMBER]));
+    let lsn = first.node.get_manager().flush_log().unwrap();
+    drop(first_service);
+
+    second.replayer.set_position(10);
+    if is_adoption_logged {
+        let sizes = [Some(2), None, None, None];
+        second.replayer.adopt_build(successor, lsn, sizes).unwrap();
+    }
+    if second.find_relation(successor).is_some() {
+        second.replay_write(11, 0, 3).unwrap();
+    }
+    let _service = second.start_service();
+    second.replayer.promote(0).unwrap();
+    second.node.drain_overlay().unwrap();
+    writer.read_published(NUMBER, MAIN)
+}
+
+#[test]
+fn changes_of_an_adopted_unlogged_successor_are_replayed() {
+    let versions = promote_after_change_of_unlogged_successor(true);
+    assert_eq!(versions, Some(vec![3, 2]));
+}
+
+/// A known issue: see `journal/skipped-changes-of-unlogged-successor.md`.
+#[test]
+#[should_panic(expected = "the successor has the versions Some([2, 2])")]
+fn known_issue_changes_of_unlogged_successor_are_skipped() {
+    let versions = promote_after_change_of_unlogged_successor(false);
+    assert!(
+        versions == Some(vec![3, 2]),
+        "the successor has the versions {versions:?}"
+    );
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl Replayer {
                 .map(|stored| stored.relation))
         };
         // It needs all drops after the base, also those up to `position`.
-        self.resolve_created_generations(|_| true, find_stored)?;
+        self.resolve_created_generations(None, find_stored)?;
         self.forget_stored_changes(position);
         let builds = self.list_possible_replacements(find_stored)?;
         for (number, replayed) in &self.drops {

@@ -366,7 +366,7 @@ impl Replayer {
         self.forget_stored_changes(position);
         self.queried_generations.clear();
         let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
-        self.resolve_created_generations(|replayed| !replayed.is_creation_pending(), find_stored)?;
+        self.resolve_created_generations(Some(lsn), find_stored)?;
         let builds = self.list_possible_replacements(find_stored)?;
         let mut removed_numbers = Vec::new();
         for (&number, replayed) in &mut self.relations {
@@ -400,14 +400,14 @@ impl Replayer {
         Ok(removed_numbers)
     }
 
-    /// Sets the exact generation of each created relation that `is_selected` accepts, if the store
-    /// has had it and `find_stored` returns another one or none.
+    /// Sets the exact generation of each created relation, if the store has had it and `find_stored`
+    /// returns another one or none. `catalog_lsn` is the LSN of `find_stored`, unless that is the latest.
     ///
     /// The catalog alone does not distinguish a creation that the store lacks from a drop that the
     /// host's log lacks. The base's lease retains every generation that was dropped after it.
     pub(super) fn resolve_created_generations(
         &mut self,
-        is_selected: impl Fn(&ReplayedRelation) -> bool,
+        catalog_lsn: Option<Lsn>,
         find_stored: impl Fn(RelationNumber) -> Result<Option<RelationId>>,
     ) -> Result<()> {
         let (attachment, base_lsn) = (
@@ -417,12 +417,17 @@ impl Replayer {
         for (&number, replayed) in &mut self.relations {
             let find_from =
                 |generation| attachment.find_generation(RelationId { number, generation });
+            // A pending creation can follow `catalog_lsn`, so only a drop up to that LSN resolves it.
+            let max_drop_lsn = catalog_lsn.filter(|_| replayed.is_creation_pending());
             let resolved = match replayed.generation {
-                _ if !is_selected(replayed) => None,
                 StoredGeneration::Logged(generation)
                     if find_stored(number)? != Some(RelationId { number, generation }) =>
                 {
-                    match find_from(generation)?.map(|info| info.generation) {
+                    let first = find_from(generation)?.filter(|info| {
+                        max_drop_lsn
+                            .is_none_or(|max| info.dropped_lsn.is_some_and(|lsn| lsn <= max))
+                    });
+                    match first.map(|info| info.generation) {
                         Some(first)
                             if first.epoch() > generation.epoch()
                                 && attachment.wait_for_build_outcome(first)?.is_none() =>
@@ -434,7 +439,9 @@ impl Replayer {
                 }
                 // After a replayed drop of `number`, a dropped generation can be a predecessor.
                 StoredGeneration::After(predecessor)
-                    if !self.drops.contains_key(&number) && find_stored(number)?.is_none() =>
+                    if max_drop_lsn.is_none()
+                        && !self.drops.contains_key(&number)
+                        && find_stored(number)?.is_none() =>
                 {
                     find_from(Generation(predecessor.0 + 1))?
                         .filter(|info| info.dropped_lsn > Some(base_lsn))
