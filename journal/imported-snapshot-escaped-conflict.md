@@ -7,6 +7,7 @@
 **Cause.** Replay searched for conflicting transactions once, assuming that every later snapshot is newer. A promotion uses the same function.
 
 **Fix.** Patch 0220: the search marks the transactions that it finds, an importer inherits the mark, and replay repeats the search for those importers.
+The mark ends with the importer's transaction; an independent test by a model found that the first version also waited for the connection's next one.
 A parallel worker needs no mark, because its leader's transaction outlasts it. Rejected: repeating the search by `xmin`, which also finds new, correct snapshots;
 and refusing the import, which would fail a parallel dump that can finish within the delay.
 

@@ -7,7 +7,10 @@
 **Cause.** The conflict horizon ignored a row version whose `xmin` equals its `xmax`. No MVCC snapshot sees it, but the decoding of that transaction does.
 
 **Fix.** Patch 0223: in a relation that logical decoding reads, such a version advances the horizon of pruning, index deletion and `REINDEX`.
+`pg_shdepend` is exempt, because decoding never reads it. An independent test by a model found that otherwise `ON COMMIT DROP` tables invalidated slots and cancelled queries in every database.
 
-**Tests.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot` and `reindex_without_a_catalog_row_that_its_creator_deleted_invalidates_the_slot`.
+**Tests.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot`, `reindex_without_a_catalog_row_that_its_creator_deleted_invalidates_the_slot`
+and `temporary_table_of_another_database_leaves_the_slot_valid`.
 
 **Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts like that of any other, also with older queries, because a record has one horizon.
+So `ON COMMIT DROP` tables cause conflicts in their own database, as other dropped tables do.

@@ -81,8 +81,11 @@ fn replay_waits_only_for_importers_of_a_conflicting_snapshot() -> Result<()> {
         assert_eq!(importer.count_rows("entries")?, 100);
         holder = importer;
     }
+    let mut former_importer = import_snapshot(&standby, &mut holder)?;
+    former_importer.run_script(&format!("COMMIT; {BEGIN}; SELECT 1"))?;
     holder.run_statement("COMMIT")?;
     wait_until(&mut observer, &is_replayed)?;
+    assert_eq!(former_importer.count_rows("entries")?, 50);
     assert_eq!(new_importer.count_rows("entries")?, 50);
     Ok(())
 }

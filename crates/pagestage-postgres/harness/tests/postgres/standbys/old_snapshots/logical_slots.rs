@@ -167,6 +167,8 @@ fn checkpoint_keeps_the_mappings_of_a_rewrite_until_its_transaction_ends() -> Re
     const MAPPINGS: &str = "pg_ls_logicalmapdir()";
     let testbed = Testbed::start(SETTINGS)?;
     let (mut session, mut rewriter) = (testbed.connect()?, testbed.connect()?);
+    // An older transaction must not keep the files.
+    session.run_script("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'old'")?;
     rewriter.run_script(
         "CREATE TABLE events (id int); BEGIN; CREATE PUBLICATION exports FOR TABLE events;
          CLUSTER pg_publication_rel USING pg_publication_rel_oid_index",
@@ -180,4 +182,23 @@ fn checkpoint_keeps_the_mappings_of_a_rewrite_until_its_transaction_ends() -> Re
         ensure!(session.count_rows(MAPPINGS)? == 0, "a mapping file remains");
         Ok(())
     })
+}
+
+#[test]
+fn temporary_table_of_another_database_leaves_the_slot_valid() -> Result<()> {
+    let testbed = Testbed::start(SETTINGS)?;
+    let mut primary = testbed.connect()?;
+    let mut writer = testbed.server.connect_to("template1")?;
+    // The bootstrap superuser's tables have no rows in `pg_shdepend`.
+    writer.run_script(
+        "CREATE ROLE application SUPERUSER; SET ROLE application; VACUUM FREEZE pg_shdepend",
+    )?;
+    let standby = testbed.start_standby("standby", "")?;
+    create_logical_slot(standby.wait_for_replay(&mut primary)?, &mut primary)?;
+    writer.run_script(&format!(
+        "CREATE TEMP TABLE scratch (id int) ON COMMIT DROP; VACUUM pg_shdepend; {FLUSH_WAL}"
+    ))?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows(INVALID_SLOTS)?, 0);
+    Ok(())
 }
