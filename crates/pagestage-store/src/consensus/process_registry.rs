@@ -111,6 +111,7 @@ impl ProcessRegistry {
     pub(super) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
         let saved_time = self.saved_times.read().get(&node).copied();
         saved_time.is_some_and(|time| !self.is_replaced(node, time))
+            || is_mutated(Mutation::AcceptReplacedProcess)
     }
 
     pub(super) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
