@@ -245,6 +245,10 @@ fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
         pid: 0,
         thread: thread::spawn(move || deferred.run_statement("COMMIT")),
     };
+    retry_until_ok(|| {
+        ensure!(commit.thread.is_finished(), "COMMIT is still waiting");
+        Ok(())
+    })?;
     assert_eq!(commit.join_error()?, SqlState::QUERY_CANCELED);
     drop(owner);
     wait_until(
