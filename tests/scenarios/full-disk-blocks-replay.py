@@ -1,6 +1,7 @@
 """Usage: full-disk-blocks-replay.py [--control]
 
-Runs full-store-cannot-restart.py with the default checkpoint interval, so that each start must write page images again. Requires root.
+Runs full-store-cannot-restart.py with two kills and the default checkpoint interval, so that each start must write page images again.
+Requires root.
 """
 
 import os

@@ -1,9 +1,11 @@
 """Usage: full-store-cannot-restart.py [--control] [--shared-disk] [--with-replay]
 
-Another program fills the data disks of all three nodes; the logs have a device of their own with free space. All nodes are killed
-and started, twice. Reads and a drop must work again. --control restarts them once, while they have reserves. Requires root.
+Another program fills the data disks of all three nodes; the logs have a device of their own with free space. All nodes restart
+without reserves. Reads and a drop must work again. --control restarts them while they have reserves. Requires root.
 """
 
+import os
+import signal
 import sys
 import time
 
@@ -20,6 +22,30 @@ if "--with-replay" not in sys.argv:
     SETTINGS["database.checkpoint_interval"] = "1s"
 
 
+def restart_without_replay(cluster, filler_paths, is_control):
+    """The disks fill after a clean stop, so no node has an entry that it could not apply."""
+    for node in cluster.members:
+        cluster.stop_store(node, signal.SIGTERM)
+    if not is_control:
+        for node in cluster.members:
+            os.truncate(cluster.get_data_directory(node) / "reserve", 0)
+    fill_disks(filler_paths)
+    for node in cluster.members:
+        cluster.start_store(node)
+
+
+def restart_with_replay(cluster, filler_paths, is_control):
+    """The first restart releases the reserves, and the other program then takes that space."""
+    fill_disks(filler_paths)
+    for _ in range(1 if is_control else 2):
+        for node in cluster.members:
+            cluster.stop_store(node)
+        for node in cluster.members:
+            cluster.start_store(node)
+        time.sleep(3)
+        fill_disks(filler_paths)
+
+
 def run_scenario(is_control):
     with create_cluster(3, settings=SETTINGS, has_log_directory="--shared-disk" not in sys.argv) as cluster:
         for node in cluster.members:
@@ -31,15 +57,10 @@ def run_scenario(is_control):
                 raise HarnessError(f"the import of relation {relation} failed")
         time.sleep(3)
         filler_paths = [cluster.get_data_directory(node) / "filler" for node in cluster.members]
-        fill_disks(filler_paths)
-        # The first restart releases the reserves, and the other program then takes that space.
-        for _ in range(1 if is_control else 2):
-            for node in cluster.members:
-                cluster.stop_store(node)
-            for node in cluster.members:
-                cluster.start_store(node)
-            time.sleep(3)
-            fill_disks(filler_paths)
+        if "--with-replay" in sys.argv:
+            restart_with_replay(cluster, filler_paths, is_control)
+        else:
+            restart_without_replay(cluster, filler_paths, is_control)
         is_readable = wait_until(lambda: cluster.verify_relation(0, 1, timeout_s=4)[0] == 0, 30)
         drop_code = cluster.run_command("relation", "drop", "--database", 0, "--relation", 2, timeout_s=20)[0]
         problems = cluster.get_status().get("problems")
