@@ -13,4 +13,7 @@
 and `temporary_table_of_another_database_leaves_the_slot_valid`.
 
 **Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts like that of any other, also with older queries, because a record has one horizon.
-So `ON COMMIT DROP` tables cause conflicts in their own database, as other dropped tables do.
+
+**Not fixed.** `ON COMMIT DROP` tables therefore cause conflicts in their own database, although no query sees their catalog rows (scenario `temporary-table-cancels-standby-query`).
+Sparing the queries needs a second horizon in the pruning and index deletion records, which changes the WAL format. Sparing the slots needs to know that a row belongs
+to a temporary table, which a row of `pg_attribute` or `pg_type` does not say. Neither was built. Without the conflict, a valid slot can omit rows.
