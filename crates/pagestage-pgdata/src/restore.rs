@@ -411,6 +411,10 @@ pub(crate) fn complete_directory(directory: &Path, names: &[impl AsRef<Path>]) -
 /// Follows no link below `path`. `syncfs` would also wait for the writes of all other programs.
 pub(crate) fn sync_tree(path: &Path) -> Result<()> {
     for name in list_accessible(path)? {
+        // Only root can open this directory of an ext4 file system.
+        if name == "lost+found" {
+            continue;
+        }
         let path = path.join(name);
         let file_type = path
             .symlink_metadata()

@@ -1,0 +1,12 @@
+# A restore failed on the root of an ext4 file system
+
+**Found by** an independent test by a model. With a tablespace's location on such a root, a restore failed with `Permission denied`. A standby failed likewise after it
+had removed its files for the base copy, and so did each later start.
+
+**Cause.** The final sync opened every directory, and only root can open `lost+found`.
+
+**Fix.** The sync skips that directory, as the base copy does.
+
+**Tests.** The scenarios `restore-fails-on-lost-and-found` and `refresh-fails-on-lost-and-found`.
+
+**Cost.** None.
