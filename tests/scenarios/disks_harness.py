@@ -25,7 +25,7 @@ BIN = os.environ["PAGESTAGE_POSTGRES_BIN"]
 CLI = BIN + "/pagestage"
 AS_NOBODY = dict(user=65534, group=65534, extra_groups=[])
 IS_CONTROL = "--control" in sys.argv
-CLONE_NEWNS, PR_SET_CHILD_SUBREAPER = 0x20000, 36
+CLONE_NEWNS, CLONE_NEWNET, PR_SET_CHILD_SUBREAPER = 0x20000, 0x40000000, 36
 FS_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_LOG_FLUSH = 0x8004587D, 2
 START_TIME = time.time()
 os.environ.pop("RUST_BACKTRACE", None)
@@ -415,7 +415,9 @@ class Server:
 class Testbed:
     def __init__(self):
         LIBC.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-        require(LIBC.unshare(CLONE_NEWNS) == 0, "cannot create a mount namespace; run as root")
+        # With a shared network, another scenario could bind a port before its node starts or restarts.
+        require(LIBC.unshare(CLONE_NEWNS | CLONE_NEWNET) == 0, "cannot create the namespaces; run as root")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["mount", "--make-rprivate", "/"], check=True)
         self.root = tempfile.mkdtemp(prefix="disks-")
         os.chown(self.root, 65534, 65534)
