@@ -1,19 +1,21 @@
-# A late read-only node's promotion overwrites a successor
+# A late read-only node's promotion overwrote a successor
 
-Found by an independent test by a model. **Not fixed.** It loses flushed pages of a library host that reuses relation numbers. PostgreSQL does not call `replay_creation`.
+Found by an independent test by a model. It lost flushed pages of a library host that reuses relation numbers. PostgreSQL was not affected.
 
-**Symptom.** The host logs the creation of generation G1. A writer of a later epoch drops it, creates the number again as G2, flushes, and dies before the host logs either. No checkpoint has passed the first creation.
-The store reclaims G1 after `database.retention`. A read-only node that starts after that replays G1 and is promoted. `promote` returns no number, and G1's pages replace those of G2.
+**Symptom.** The host logged the creation of generation G1. A writer of a later epoch dropped it, created the number again as G2, flushed, and died before the host logged either.
+The store reclaimed G1 after `database.retention`. A read-only node that started after that replayed G1 and was promoted. G1's pages replaced those of G2.
 
-**Cause.** A promotion repeats a creation that the store lacks, with a generation of its own epoch. `resolve_created_generations` therefore takes the first generation after G1 for such a repetition if it is of a later epoch and no build.
-Once G1 is reclaimed, the store has nothing that distinguishes the two.
+**Cause.** A host could log a generation that the store never received, and a promotion then repeated the creation with another generation. So a logged generation
+could stand for a later one, and the replayer guessed which from epochs and from the dropped generations that the store retained.
 
-**Rejected.** Taking every later generation for a successor. A second promotion would then discard the logged pages of a repeated creation, which is the more frequent case
-(`second_promotion_keeps_the_generation_that_the_first_one_created`).
+**Fix.** A logged generation stands only for itself. The host calls `flush_log` between `create` and the first record that names the relation, as it must before it reports a relation's existence
+anywhere else. A build's commit and PostgreSQL's creations already reach the store before their records. An absent generation has then been dropped, and any other one is another relation, whatever the store has reclaimed.
+`find_replayed_relation` takes the result of `flush_log`, and also replays creations. `replay_creation`, which no release had, and the comparison of epochs are removed.
 
-**Recommended design.** The record of a repeated creation names the generation that the host logged. The store keeps that field with the relation, and returns it in `GenerationInfo`. The replayer accepts a later generation only if the field
-matches. This changes the log record, the store's state and the protocol, and relations from earlier releases lack the field.
+**Rejected, without being built.** Storing with each repeated creation the generation that it repeats. That does not tell a lost creation from a reclaimed one, which needs state that outlives the retention period. The host's own crash recovery repeats
+creations too, so the host would still need a new call. It would also change the log record and the database files.
 
-**How to avoid it.** Do not reuse a number until a checkpoint has passed its last creation. Or keep `database.retention` longer than the age of the checkpoint from which a new node replays.
+**Tests.** `late_node_skips_a_reclaimed_generation` in `crates/pagestage/tests/api/read_only.rs`. `second_promotion_keeps_the_generation_of_the_first_one` covers the opposite error.
 
-**Test.** `known_issue_late_node_overwrites_successor` in `crates/pagestage/tests/api/read_only.rs` expects this failure.
+**Cost.** A host that logs generations waits for one `flush_log` per creation or batch of creations, also during a store outage. No stored format and no message changes.
+The node cannot check that call if the creation never arrives: it then skips the relation's changes.

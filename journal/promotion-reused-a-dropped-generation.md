@@ -7,10 +7,10 @@ new relation's pages, and the new relation had its predecessor's visibility.
 
 **Cause.** `promote` only emptied the stored relation. Replay could not express a provisional creation or an expose.
 
-**Fix.** `promote` drops a stored generation that the node knows to precede the creation, and creates a new one. `Replayer::replay_creation` and
-`Replayer::expose` are new. The first version took no generation, and a second independent test showed the same result for a predecessor that was itself created after
-the base. `replay_creation` therefore takes the writer's `RelationId`. Rejected: recreating every reused number, which would make the other nodes discard replayed changes.
+**Fix.** `promote` drops a stored generation that the node knows to precede the creation, and creates a new one. `Replayer::expose` is new.
+A second independent test showed the same result for a predecessor that was itself created after the base. A host that reuses numbers or has provisional relations
+therefore [logs generations](late-node-overwrites-successor.md), whose creations no promotion repeats. Rejected: recreating every reused number, which would make the other nodes discard replayed changes.
 
-**Test.** `promotion_gives_a_created_relation_its_own_generation_and_visibility` and `promotion_replaces_a_predecessor_that_was_created_after_the_base`.
+**Test.** `promotion_gives_a_created_relation_its_own_generation_and_visibility` and `reused_number_keeps_its_logged_generation_and_visibility`.
 
 **Cost.** A host that reuses numbers must log the generation of each creation.

@@ -5,7 +5,7 @@ A node that started afterwards took the build in its base for the creation's pre
 
 **Cause.** `Replayer::create` knows only the number, and the host had no way to recognize that case.
 
-**Fix.** `Replayer::replay_creation` takes the writer's `RelationId`, and skips the creation if the base has a later build. The library cannot decide alone: a build
+**Fix.** The host replays the creation with `find_replayed_relation`, which takes the writer's `RelationId`, and skips it if the base has a later build. The library cannot decide alone: a build
 that was dropped without a record and then created again looks the same by number. The PostgreSQL extension creates no relation that exists.
 
 **Test.** `creation_that_a_build_in_the_base_has_replaced_is_recognized`.

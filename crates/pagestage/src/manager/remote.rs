@@ -297,6 +297,15 @@ impl Attachment {
         self.retry_on_timeout(|remote| Ok(remote.client.list_relations(database, at)?.1))
     }
 
+    pub(super) fn lookup_relation_at_lsn(
+        &self,
+        number: RelationNumber,
+        lsn: Lsn,
+    ) -> Result<Option<RelationInfo>> {
+        let (database, at) = (self.node.config.database, ReadPoint::ProvisionalAt(lsn));
+        self.retry_on_timeout(|remote| Ok(remote.client.lookup_relation(database, number, at)?.1))
+    }
+
     /// See [`StoreClient::find_generation`].
     pub(super) fn find_generation(&self, first: RelationId) -> Result<Option<GenerationInfo>> {
         let database = self.node.config.database;

@@ -51,16 +51,21 @@ impl Standby {
         self.node.lookup_relation(NUMBER).unwrap().relation
     }
 
+    /// `relation` is a build, or precedes the base.
     fn find_relation(&mut self, relation: RelationId) -> Option<RelationId> {
-        self.replayer.find_replayed_relation(relation).unwrap()
+        self.find_relation_at(relation, Lsn(0))
     }
 
-    fn replay_creation(
-        &mut self,
-        relation: RelationId,
-        visibility: Visibility,
-    ) -> Option<RelationId> {
-        self.replayer.replay_creation(relation, visibility).unwrap()
+    fn find_relation_at(&mut self, relation: RelationId, stored_lsn: Lsn) -> Option<RelationId> {
+        (self.replayer.find_replayed_relation(relation, stored_lsn)).unwrap()
+    }
+
+    /// Returns the result of `promote`, once the store has the overlay's pages.
+    fn promote_and_drain(mut self) -> Vec<RelationNumber> {
+        let _service = self.start_service();
+        let removed_numbers = self.replayer.promote(0).unwrap();
+        self.node.drain_overlay().unwrap();
+        removed_numbers
     }
 
     fn replay_write(&self, position: u64, block: u32, version: u32) -> Result<()> {
@@ -107,6 +112,16 @@ fn start_writer() -> (TestNode, RelationId) {
     let writer = TestNode::start(|_| {});
     let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
     (writer, report.relation)
+}
+
+/// Creates an empty relation. Returns what the host logs: its id, and an LSN at which the store has it.
+fn create_logged_relation(
+    manager: &StorageManager,
+    number: RelationNumber,
+    kind: RelationKind,
+) -> (RelationId, Lsn) {
+    let relation = manager.create(number, kind).unwrap();
+    (relation, manager.flush_log().unwrap())
 }
 
 #[test]
@@ -462,8 +477,8 @@ fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
         let mut standby = Standby::start(&writer, 16);
         standby.replayer.set_position(5);
         if predecessor == "replayed" {
-            let (created, local) = (create(), standby.replayer.create(NUMBER).unwrap());
-            assert_eq!(standby.find_relation(created), Some(local));
+            let (created, lsn) = (create(), writer.manager.flush_log().unwrap());
+            standby.find_relation_at(created, lsn).unwrap();
         }
         let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
         let local = standby.find_relation(report.relation).expect(predecessor);
@@ -485,12 +500,11 @@ fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
 fn creation_that_a_build_in_the_base_has_replaced_is_recognized() {
     let writer = TestNode::start(|_| {});
     let mut early = Standby::start(&writer, 16);
-    let created = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+    let (created, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
     writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
     let mut late = Standby::start(&writer, 16);
-    assert!(early.replay_creation(created, Visibility::Public).is_some());
-    assert_eq!(late.replay_creation(created, Visibility::Public), None);
-    assert_eq!(late.find_relation(created), None);
+    assert!(early.find_relation_at(created, lsn).is_some());
+    assert_eq!(late.find_relation_at(created, lsn), None);
 
     let _service = late.start_service();
     assert_eq!(late.replayer.promote(0), Ok(vec![]));
@@ -504,17 +518,17 @@ fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
     (writer.manager.create(reused, RelationKind::Provisional)).unwrap();
     writer.manager.flush_log().unwrap();
     let mut standby = Standby::start(&writer, 16);
-    let replayer = &mut standby.replayer;
-    replayer.set_position(10);
+    standby.replayer.set_position(10);
     for number in [NUMBER, reused] {
-        replayer.drop_relation(number);
-        replayer.create(number).unwrap();
+        standby.replayer.drop_relation(number);
+        standby.replayer.create(number).unwrap();
     }
     let [_, relation] = [hidden, exposed].map(|number| {
-        let generation = Generation(dropped.generation.0 + 100 + number.0);
-        standby.replay_creation(RelationId { number, generation }, Visibility::Provisional)
+        let (relation, lsn) =
+            create_logged_relation(&writer.manager, number, RelationKind::Provisional);
+        standby.find_relation_at(relation, lsn).unwrap()
     });
-    standby.replayer.expose(relation.unwrap()).unwrap();
+    standby.replayer.expose(relation).unwrap();
 
     let _service = standby.start_service();
     assert_eq!(standby.replayer.promote(0), Ok(vec![]));
@@ -528,26 +542,21 @@ fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
 }
 
 #[test]
-fn promotion_replaces_a_predecessor_that_was_created_after_the_base() {
+fn reused_number_keeps_its_logged_generation_and_visibility() {
     let writer = TestNode::start(|_| {});
     let mut standby = Standby::start(&writer, 16);
-    let dropped = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
-    writer.manager.flush_log().unwrap();
-    // The store lacks the drop and this creation.
-    let created = RelationId {
-        generation: Generation(dropped.generation.0 + 1),
-        ..dropped
-    };
+    let (dropped, dropped_lsn) =
+        create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
+    writer.manager.drop_relation(dropped).unwrap();
+    let (created, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Provisional);
     let replay_log = |standby: &mut Standby| {
         standby.replayer.set_position(10);
-        standby
-            .replay_creation(dropped, Visibility::Public)
-            .unwrap();
-        standby.replayer.drop_relation(NUMBER);
-        let local = standby.replay_creation(created, Visibility::Provisional);
-        assert_eq!(standby.find_relation(created), local);
+        if standby.find_relation_at(dropped, dropped_lsn).is_some() {
+            standby.replayer.drop_relation(NUMBER);
+        }
+        standby.find_relation_at(created, lsn).unwrap();
         // A late record of the predecessor.
-        assert_eq!(standby.find_relation(dropped), None);
+        assert_eq!(standby.find_relation_at(dropped, dropped_lsn), None);
         standby.replay_write(11, 0, 7).unwrap();
     };
     replay_log(&mut standby);
@@ -557,7 +566,7 @@ fn promotion_replaces_a_predecessor_that_was_created_after_the_base() {
     let manager = standby.node.get_manager();
     manager.flush_log().unwrap();
     let stored = manager.lookup_relation(NUMBER).unwrap().unwrap();
-    assert!(stored.relation.generation > created.generation);
+    assert_eq!(stored.relation, created);
     assert_eq!(stored.visibility, Visibility::Provisional);
     // This node's base has the new generation without its page.
     let mut late = Standby::start(&writer, 16);
@@ -584,9 +593,8 @@ fn unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_ba
             let local = if number == anonymous {
                 standby.replayer.create(number).unwrap()
             } else {
-                standby
-                    .replay_creation(relation, Visibility::Public)
-                    .unwrap()
+                let lsn = writer.manager.flush_log().unwrap();
+                standby.find_relation_at(relation, lsn).unwrap()
             };
             standby.replayer.zero_extend(local, MAIN, 1).unwrap();
             (standby
@@ -657,7 +665,7 @@ fn promote_after_unlogged_drop_in_checkpoint(
     let relation = create_stored_relation(&writer.manager, 1);
     standby.replayer.set_position(10);
     match is_generation_logged {
-        true => standby.replay_creation(relation, Visibility::Public),
+        true => standby.find_relation_at(relation, writer.manager.flush_log().unwrap()),
         false => standby.replayer.create(NUMBER).ok(),
     }
     .unwrap();
@@ -674,8 +682,10 @@ fn promote_after_unlogged_drop_in_checkpoint(
 
 #[test]
 fn unlogged_drop_applies_to_a_relation_that_was_created_during_a_checkpoint() {
-    let result = promote_after_unlogged_drop_in_checkpoint(true);
-    assert_eq!(result, (vec![NUMBER], None));
+    for is_generation_logged in [true, false] {
+        let result = promote_after_unlogged_drop_in_checkpoint(is_generation_logged);
+        assert_eq!(result, (vec![NUMBER], None), "{is_generation_logged}");
+    }
 }
 
 #[test]
@@ -691,7 +701,7 @@ fn advance_keeps_a_new_relation_that_the_store_dropped_after_the_new_base() {
         writer.manager.drop_relation(relation).unwrap();
         writer.manager.flush_log().unwrap();
         standby.replayer.set_position(10);
-        (standby.replay_creation(relation, Visibility::Public)).unwrap();
+        standby.find_relation_at(relation, late_lsn).unwrap();
         standby.replay_write(11, 0, 2).unwrap();
         let lsn = if is_created_before_base {
             late_lsn
@@ -699,123 +709,138 @@ fn advance_keeps_a_new_relation_that_the_store_dropped_after_the_new_base() {
             early_lsn
         };
         assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![]));
-        assert_eq!(standby.read_versions(), Ok(vec![2]));
+        assert_eq!(standby.read_versions(), Ok(vec![2, 2]));
     }
 }
 
-/// A known issue: see `journal/promotion-undid-unlogged-change.md`.
 #[test]
-#[should_panic(expected = "the dropped relation has the versions Some([1])")]
-fn known_issue_promotion_restores_reclaimed_relation() {
-    let (_, versions) = promote_after_unlogged_drop_in_checkpoint(false);
-    assert!(
-        versions.is_none(),
-        "the dropped relation has the versions {versions:?}"
-    );
-}
-
-/// A known issue: see `journal/late-node-overwrites-successor.md`.
-#[test]
-#[should_panic(expected = "the successor has the versions Some([1, 1])")]
-fn known_issue_late_node_overwrites_successor() {
-    let mut writer = start_writer_without_retention();
-    let predecessor = create_stored_relation(&writer.manager, 1);
-    writer.restart();
-    // The host's log has neither of these changes.
-    writer.manager.drop_relation(predecessor).unwrap();
-    let successor = create_stored_relation(&writer.manager, 2);
-    assert!(successor.generation.epoch() > predecessor.generation.epoch());
-    wait_until_reclaimed(&writer, predecessor);
-
-    let mut standby = Standby::start(&writer, 16);
-    standby.replayer.set_position(10);
-    standby.replay_creation(predecessor, Visibility::Public);
-    standby.replay_write(11, 0, 1).unwrap();
-    standby.replay_write(12, 1, 1).unwrap();
-    let _service = standby.start_service();
-    standby.replayer.promote(0).unwrap();
-    standby.node.drain_overlay().unwrap();
-    let versions = writer.read_published(NUMBER, MAIN);
-    assert!(
-        versions == Some(vec![2, 2]),
-        "the successor has the versions {versions:?}"
-    );
-}
-
-/// A promotion keeps an unlogged successor, and the new writer logs version 3 of its first page.
-/// Returns the stored page versions after a second node has replayed that and been promoted.
-fn promote_after_change_of_unlogged_successor(is_adoption_logged: bool) -> Option<Vec<u32>> {
-    let (writer, predecessor) = start_writer();
-    let [mut first, mut second] = [(); 2].map(|()| Standby::start(&writer, 16));
-    writer.manager.drop_relation(predecessor).unwrap();
-    let successor = create_stored_relation(&writer.manager, 2);
-    let first_service = first.start_service();
-    assert_eq!(first.replayer.promote(0), Ok(vec![NUMBER]));
-    let lsn = first.node.get_manager().flush_log().unwrap();
-    drop(first_service);
-
-    second.replayer.set_position(10);
-    if is_adoption_logged {
-        let sizes = [Some(2), None, None, None];
-        second.replayer.adopt_build(successor, lsn, sizes).unwrap();
+fn creation_without_a_generation_survives_the_drop_of_a_predecessor() {
+    for is_predecessor_logged in [false, true] {
+        let writer = TestNode::start(|_| {});
+        let mut standby = Standby::start(&writer, 16);
+        let predecessor = create_stored_relation(&writer.manager, 1);
+        writer.manager.drop_relation(predecessor).unwrap();
+        let lsn = writer.manager.flush_log().unwrap();
+        if is_predecessor_logged {
+            standby.replayer.set_position(4);
+            standby.replayer.create(NUMBER).unwrap();
+            standby.replayer.drop_relation(NUMBER);
+        } else {
+            // Otherwise the store lacks the second creation.
+            create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
+        }
+        standby.replayer.set_position(10);
+        standby.replayer.create(NUMBER).unwrap();
+        standby.replay_write(11, 0, 7).unwrap();
+        assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![]));
+        assert_eq!(standby.promote_and_drain(), []);
+        assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
     }
-    if second.find_relation(successor).is_some() {
-        second.replay_write(11, 0, 3).unwrap();
-    }
-    let _service = second.start_service();
-    second.replayer.promote(0).unwrap();
-    second.node.drain_overlay().unwrap();
-    writer.read_published(NUMBER, MAIN)
 }
 
 #[test]
-fn changes_of_an_adopted_unlogged_successor_are_replayed() {
-    let versions = promote_after_change_of_unlogged_successor(true);
-    assert_eq!(versions, Some(vec![3, 2]));
-}
+fn late_node_skips_a_reclaimed_generation() {
+    for has_successor in [false, true] {
+        let mut writer = start_writer_without_retention();
+        let predecessor = create_stored_relation(&writer.manager, 1);
+        let lsn = writer.manager.flush_log().unwrap();
+        writer.restart();
+        // The host's log has neither this drop nor the successor.
+        writer.manager.drop_relation(predecessor).unwrap();
+        if has_successor {
+            let successor = create_stored_relation(&writer.manager, 2);
+            assert!(successor.generation.epoch() > predecessor.generation.epoch());
+        }
+        wait_until_reclaimed(&writer, predecessor);
 
-/// A known issue: see `journal/skipped-changes-of-unlogged-successor.md`.
-#[test]
-#[should_panic(expected = "the successor has the versions Some([2, 2])")]
-fn known_issue_changes_of_unlogged_successor_are_skipped() {
-    let versions = promote_after_change_of_unlogged_successor(false);
-    assert!(
-        versions == Some(vec![3, 2]),
-        "the successor has the versions {versions:?}"
-    );
-}
-
-#[test]
-fn second_promotion_keeps_the_generation_that_the_first_one_created() {
-    let writer = TestNode::start(|_| {});
-    let other = writer
-        .manager
-        .create(RelationNumber(1), RelationKind::Permanent)
-        .unwrap();
-    writer.manager.flush_log().unwrap();
-    // The store lacks this creation.
-    let created = RelationId {
-        number: NUMBER,
-        generation: Generation(other.generation.0 + 1),
-    };
-    let [mut first, mut second] = [(); 2].map(|()| {
         let mut standby = Standby::start(&writer, 16);
         standby.replayer.set_position(10);
-        standby
-            .replay_creation(created, Visibility::Public)
-            .unwrap();
-        standby.replay_write(11, 0, 7).unwrap();
-        standby
-    });
-    let first_service = first.start_service();
-    assert_eq!(first.replayer.promote(0), Ok(vec![]));
-    first.node.get_manager().flush_log().unwrap();
-    drop(first_service);
+        assert_eq!(standby.find_relation_at(predecessor, lsn), None);
+        assert_eq!(standby.promote_and_drain(), []);
+        let expected = has_successor.then(|| vec![2, 2]);
+        assert_eq!(writer.read_published(NUMBER, MAIN), expected);
+    }
+}
 
-    let _service = second.start_service();
-    assert_eq!(second.replayer.promote(0), Ok(vec![]));
-    second.node.drain_overlay().unwrap();
-    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
+#[test]
+fn change_of_an_unlogged_creation_applies_to_that_generation() {
+    for predecessor in ["none", "in the base", "replayed"] {
+        let mut writer = TestNode::start(|_| {});
+        let mut dropped =
+            (predecessor == "in the base").then(|| create_stored_relation(&writer.manager, 1));
+        let [mut first, mut second] = [(); 2].map(|()| Standby::start(&writer, 16));
+        if predecessor == "replayed" {
+            let relation = create_stored_relation(&writer.manager, 1);
+            let lsn = writer.manager.flush_log().unwrap();
+            second.replayer.set_position(5);
+            second.find_relation_at(relation, lsn).unwrap();
+            second.replay_write(6, 1, 1).unwrap();
+            dropped = Some(relation);
+            // The successor has a later epoch.
+            writer.restart();
+        }
+        // The host's log has neither this drop nor the successor.
+        dropped.inspect(|&relation| writer.manager.drop_relation(relation).unwrap());
+        let successor = create_stored_relation(&writer.manager, 2);
+        let first_service = first.start_service();
+        first.replayer.promote(0).unwrap();
+        let manager = first.node.get_manager();
+        let lsn = manager.flush_log().unwrap();
+        // The store is ahead of the second node's replay.
+        write_pages(manager, successor, 1..2, 4).unwrap();
+        manager.flush_log().unwrap();
+        drop(first_service);
+
+        second.replayer.set_position(10);
+        second.find_relation_at(successor, lsn).expect(predecessor);
+        second.replay_write(11, 0, 3).unwrap();
+        assert_eq!(second.read_versions(), Ok(vec![3, 2]), "{predecessor}");
+        second.replay_write(12, 1, 4).unwrap();
+        assert_eq!(second.promote_and_drain(), []);
+        assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![3, 4]));
+    }
+}
+
+#[test]
+fn lsn_before_the_creation_is_refused() {
+    let (writer, predecessor) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    writer.manager.drop_relation(predecessor).unwrap();
+    let early_lsn = writer.manager.flush_log().unwrap();
+    let (relation, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
+    assert_error!(
+        standby.replayer.find_replayed_relation(relation, early_lsn),
+        Error::CreationNotStored { .. }
+    );
+    assert_eq!(standby.read_versions(), Ok(vec![1; 4]));
+    standby.find_relation_at(relation, lsn).unwrap();
+    assert_eq!(standby.read_versions(), Ok(vec![]));
+}
+
+#[test]
+fn second_promotion_keeps_the_generation_of_the_first_one() {
+    for is_generation_logged in [false, true] {
+        let writer = TestNode::start(|_| {});
+        let [mut first, mut second] = [(); 2].map(|()| Standby::start(&writer, 16));
+        // Otherwise the store lacks the creation, and the first promotion repeats it.
+        let logged = is_generation_logged
+            .then(|| create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent));
+        for standby in [&mut first, &mut second] {
+            standby.replayer.set_position(10);
+            match logged {
+                Some((relation, lsn)) => standby.find_relation_at(relation, lsn).unwrap(),
+                None => standby.replayer.create(NUMBER).unwrap(),
+            };
+            standby.replay_write(11, 0, 7).unwrap();
+        }
+        let first_service = first.start_service();
+        assert_eq!(first.replayer.promote(0), Ok(vec![]));
+        first.node.get_manager().flush_log().unwrap();
+        drop(first_service);
+
+        assert_eq!(second.promote_and_drain(), []);
+        assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
+    }
 }
 
 #[test]

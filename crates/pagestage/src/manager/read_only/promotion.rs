@@ -10,7 +10,7 @@ use pagestage_proto::{BlockNumber, Fork, Generation, PAGE_SIZE, RelationId, Rela
 
 use super::overlay::PageKey;
 use super::{ReadOnlyNode, Replayer};
-use crate::Result;
+use crate::{RelationKind, Result};
 
 /// The overlay has at most this many pages in the node's log, ahead of a commit.
 const DRAIN_BATCH_PAGES: usize = 128;
@@ -34,8 +34,7 @@ impl Replayer {
                 .lookup_relation(number)?
                 .map(|stored| stored.relation))
         };
-        // It needs all drops after the base, also those up to `position`.
-        self.resolve_created_generations(None, find_stored)?;
+        self.mark_stored_drops(find_stored)?;
         self.forget_stored_changes(position);
         let builds = self.list_possible_replacements(find_stored)?;
         for (number, replayed) in &self.drops {
@@ -55,7 +54,7 @@ impl Replayer {
                 // A generation is never reused.
                 Some(stored) if replayed.has_predecessor(stored.generation) => {
                     manager.drop_relation(stored)?;
-                    manager.create(number, replayed.kind)?
+                    manager.create(number, RelationKind::Permanent)?
                 }
                 Some(stored)
                     if !replayed
@@ -64,7 +63,9 @@ impl Replayer {
                 {
                     stored
                 }
-                None if replayed.is_creation_pending() => manager.create(number, replayed.kind)?,
+                None if replayed.is_creation_pending() && !replayed.has_stored_drop => {
+                    manager.create(number, RelationKind::Permanent)?
+                }
                 _ => {
                     removed_numbers.push(number);
                     continue;

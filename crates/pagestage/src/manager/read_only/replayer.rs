@@ -14,7 +14,7 @@ use crate::catalog::CatalogIndex;
 use crate::manager::check_fork;
 use crate::node::WAIT_SLICE;
 use crate::page_cache::ForkId;
-use crate::{Error, MAX_BLOCK_COUNT, Persistence, RelationDescriptor, RelationKind, Result};
+use crate::{Error, MAX_BLOCK_COUNT, Persistence, RelationDescriptor, Result};
 
 /// The blocks of `fork` from `block_count` on are not the base's, unless that includes `position`.
 #[derive(Clone, Copy)]
@@ -31,16 +31,12 @@ pub(super) enum StoredGeneration {
     Exact(Generation),
     /// The relation was created after the base, and every generation up to this one precedes it.
     After(Generation),
-    /// The host's log has the creation of this generation. If the store never had it, a promotion
-    /// may have created the relation again, in a later epoch.
-    Logged(Generation),
 }
 
 impl StoredGeneration {
     fn get_newest_known(self) -> Generation {
         match self {
             Self::Exact(generation) | Self::After(generation) => generation,
-            Self::Logged(generation) => Generation(generation.0.saturating_sub(1)),
         }
     }
 
@@ -62,8 +58,9 @@ pub(super) struct ReplayedRelation {
     pub generation: StoredGeneration,
     /// Those after the base position. A creation counts as one of each fork.
     pub truncations: Vec<Truncation>,
-    /// Applies if the promotion has to create the relation.
-    pub kind: RelationKind,
+    /// Whether the store has dropped a generation that follows the known predecessors of a relation
+    /// from [`Replayer::create`]. The flag outlives the store's reclamation of that generation.
+    pub has_stored_drop: bool,
     /// Whether an expose has been replayed.
     pub is_exposed: bool,
     /// Whether [`Replayer::find_replayed_relation`] has returned it.
@@ -89,8 +86,8 @@ pub struct Replayer {
     pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
     /// The drops after the base position. The store may still have these relations.
     pub(super) drops: HashMap<RelationNumber, ReplayedDrop>,
-    /// Whether each generation that was looked up in the store since the last advance is a build.
-    queried_generations: HashMap<Generation, bool>,
+    /// The generations that were looked up since the last advance, and an LSN that lacks each.
+    absent_generations: HashMap<Generation, Lsn>,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
     start_lsn: Lsn,
@@ -112,7 +109,7 @@ impl Replayer {
             node,
             relations: HashMap::new(),
             drops: HashMap::new(),
-            queried_generations: HashMap::new(),
+            absent_generations: HashMap::new(),
             free_indexes: Vec::new(),
             last_generation: 0,
             start_lsn: lsn,
@@ -139,33 +136,28 @@ impl Replayer {
     /// Returns the node's relation for the writer's `relation`, or `None` if the store has dropped
     /// or replaced that generation. The host then skips the change, as the writer's recovery would.
     ///
-    /// It adopts a build whose commit the host's log lacks. The host discards its buffers of the
-    /// number whenever the result changes.
-    pub fn find_replayed_relation(&mut self, relation: RelationId) -> Result<Option<RelationId>> {
-        let is_new = relation.generation > self.get_newest_generation(relation.number);
-        let is_new_build = is_new && self.adopt_unlogged_build(relation)?;
-        let Some(replayed) = self.relations.get_mut(&relation.number) else {
+    /// `stored_lsn` is a result of the writer's [`crate::StorageManager::flush_log`] after the creation
+    /// of `relation`, at which the store has no change that the host has yet to replay. For a build,
+    /// it may precede the commit. A generation that is new to the node is adopted from the store at
+    /// that LSN, whether or not the host's log has its creation or commit.
+    ///
+    /// The host discards its buffers of the number whenever the result changes.
+    pub fn find_replayed_relation(
+        &mut self,
+        relation: RelationId,
+        stored_lsn: Lsn,
+    ) -> Result<Option<RelationId>> {
+        if relation.generation > self.get_newest_generation(relation.number) {
+            self.adopt_generation(relation, stored_lsn)?;
+        }
+        let Some(replayed) = (self.relations.get_mut(&relation.number))
+            .filter(|replayed| replayed.generation == StoredGeneration::Exact(relation.generation))
+        else {
             return Ok(None);
         };
-        let is_current = match replayed.generation {
-            StoredGeneration::Exact(generation) => generation == relation.generation,
-            StoredGeneration::After(predecessor) => {
-                relation.generation > predecessor && !is_new_build
-            }
-            StoredGeneration::Logged(generation) => {
-                let is_recreated =
-                    relation.generation.epoch() > generation.epoch() && !is_new_build;
-                if is_recreated {
-                    replayed.generation = StoredGeneration::Logged(relation.generation);
-                }
-                is_recreated || generation == relation.generation
-            }
-        };
-        replayed.has_replayed_change |= is_current;
-        let descriptor = self.node.lookup_relation(relation.number);
-        Ok(descriptor
-            .filter(|_| is_current)
-            .map(|local| local.relation))
+        replayed.has_replayed_change = true;
+        let entry = self.node.memory.catalog.get_entry(replayed.index);
+        Ok(Some(entry.get_relation()))
     }
 
     fn get_newest_generation(&self, number: RelationNumber) -> Generation {
@@ -177,26 +169,46 @@ impl Replayer {
         .map_or(Generation(0), StoredGeneration::get_newest_known)
     }
 
-    /// Returns whether `relation` is a build. A committed one replaces the relation with its number.
-    fn adopt_unlogged_build(&mut self, relation: RelationId) -> Result<bool> {
-        if let Some(&is_build) = self.queried_generations.get(&relation.generation) {
-            return Ok(is_build);
+    /// Makes `relation` the node's relation with its number, unless the store has dropped or replaced it.
+    fn adopt_generation(&mut self, relation: RelationId, stored_lsn: Lsn) -> Result<()> {
+        let mut lsn = stored_lsn.max(self.node.get_statistics().base_lsn);
+        if self.absent_generations.get(&relation.generation) >= Some(&lsn) {
+            return Ok(());
         }
         let attachment = &self.node.manager.inner;
         let outcome = attachment.wait_for_build_outcome(relation.generation)?;
-        if let Some(BuildOutcome::Committed { commit_lsn, .. }) = outcome {
-            let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
-            let infos = attachment.list_relations_at_lsn(lsn)?;
-            match infos.iter().find(|info| info.relation == relation) {
-                Some(info) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
-                None => self.drop_relation(relation.number),
+        let commit_lsn = match outcome {
+            Some(BuildOutcome::Committed { commit_lsn, .. }) => Some(commit_lsn),
+            _ => None,
+        };
+        lsn = lsn.max(commit_lsn.unwrap_or(lsn));
+        let stored = attachment.lookup_relation_at_lsn(relation.number, lsn)?;
+        match (stored.filter(|info| info.relation == relation), commit_lsn) {
+            (Some(info), Some(_)) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
+            (Some(info), None) => _ = self.insert_stored(relation, info.fork_sizes, lsn)?,
+            (None, _) => {
+                let is_created_later = attachment.find_generation(relation)?.is_some_and(|info| {
+                    info.generation == relation.generation
+                        && info.dropped_lsn.is_none_or(|dropped_lsn| dropped_lsn > lsn)
+                });
+                if is_created_later {
+                    return Err(Error::CreationNotStored {
+                        relation,
+                        stored_lsn,
+                    });
+                }
+                if commit_lsn.is_some() {
+                    self.drop_relation(relation.number);
+                }
+                self.absent_generations.insert(relation.generation, lsn);
             }
         }
-        (self.queried_generations).insert(relation.generation, outcome.is_some());
-        Ok(outcome.is_some())
+        Ok(())
     }
 
     /// Creates a relation with an empty main fork. It replaces any that has `number`.
+    ///
+    /// A host that calls [`Self::find_replayed_relation`] replays a creation with that call instead.
     pub fn create(&mut self, number: RelationNumber) -> Result<RelationId> {
         let mut fork_sizes = [None; FORK_COUNT];
         fork_sizes[0] = Some(0);
@@ -205,32 +217,6 @@ impl Replayer {
             ..self.describe_truncation(fork, 0)
         });
         self.insert_relation(number, fork_sizes, Base::EMPTY, truncations.into())
-    }
-
-    /// Like [`Self::create`], for the writer's `relation`. Returns `None` and changes nothing if a
-    /// build in the base has already replaced it.
-    pub fn replay_creation(
-        &mut self,
-        relation: RelationId,
-        visibility: Visibility,
-    ) -> Result<Option<RelationId>> {
-        let newest = self.get_newest_generation(relation.number);
-        // A later generation that is no build can be this one, as a promotion has created it again.
-        if newest > relation.generation
-            && (self.node.manager.inner.wait_for_build_outcome(newest)?).is_some()
-        {
-            return Ok(None);
-        }
-        let local = self.create(relation.number)?;
-        self.relations
-            .entry(relation.number)
-            .and_modify(|replayed| {
-                replayed.generation = StoredGeneration::Logged(relation.generation);
-                if visibility == Visibility::Provisional {
-                    replayed.kind = RelationKind::Provisional;
-                }
-            });
-        Ok(Some(local))
     }
 
     /// Makes the promotion repeat [`crate::StorageManager::expose`], which the store may lack.
@@ -299,11 +285,6 @@ impl Replayer {
             self.node.memory.catalog.unlink_entry(index);
             self.free_indexes.push(index);
             let position = self.get_position();
-            // No promotion creates a dropped relation again.
-            let generation = match generation {
-                StoredGeneration::Logged(generation) => StoredGeneration::Exact(generation),
-                generation => generation,
-            };
             self.drops.insert(
                 number,
                 ReplayedDrop {
@@ -363,10 +344,10 @@ impl Replayer {
         })?;
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
-        self.forget_stored_changes(position);
-        self.queried_generations.clear();
         let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
-        self.resolve_created_generations(Some(lsn), find_stored)?;
+        self.mark_stored_drops(find_stored)?;
+        self.forget_stored_changes(position);
+        self.absent_generations.clear();
         let builds = self.list_possible_replacements(find_stored)?;
         let mut removed_numbers = Vec::new();
         for (&number, replayed) in &mut self.relations {
@@ -390,7 +371,11 @@ impl Replayer {
         for number in &removed_numbers {
             match infos.get(number) {
                 Some(info) => _ = self.insert_stored(info.relation, info.fork_sizes, lsn)?,
-                None => self.drop_relation(*number),
+                None => {
+                    self.drop_relation(*number);
+                    // The store has this drop, so a promotion must not apply it to a successor.
+                    self.drops.remove(number);
+                }
             }
         }
         // Last: the service then moves the lease, and removes pages from the overlay.
@@ -400,56 +385,29 @@ impl Replayer {
         Ok(removed_numbers)
     }
 
-    /// Sets the exact generation of each created relation, if the store has had it and `find_stored`
-    /// returns another one or none. `catalog_lsn` is the LSN of `find_stored`, unless that is the latest.
+    /// Sets [`ReplayedRelation::has_stored_drop`] where `find_stored` returns no relation. It precedes
+    /// [`Self::forget_stored_changes`], because it needs all replayed drops after the base.
     ///
     /// The catalog alone does not distinguish a creation that the store lacks from a drop that the
     /// host's log lacks. The base's lease retains every generation that was dropped after it.
-    pub(super) fn resolve_created_generations(
+    pub(super) fn mark_stored_drops(
         &mut self,
-        catalog_lsn: Option<Lsn>,
         find_stored: impl Fn(RelationNumber) -> Result<Option<RelationId>>,
     ) -> Result<()> {
-        let (attachment, base_lsn) = (
-            &self.node.manager.inner,
-            self.node.get_statistics().base_lsn,
-        );
+        let base_lsn = self.node.get_statistics().base_lsn;
         for (&number, replayed) in &mut self.relations {
-            let find_from =
-                |generation| attachment.find_generation(RelationId { number, generation });
-            // A pending creation can follow `catalog_lsn`, so only a drop up to that LSN resolves it.
-            let max_drop_lsn = catalog_lsn.filter(|_| replayed.is_creation_pending());
-            let resolved = match replayed.generation {
-                StoredGeneration::Logged(generation)
-                    if find_stored(number)? != Some(RelationId { number, generation }) =>
-                {
-                    let first = find_from(generation)?.filter(|info| {
-                        max_drop_lsn
-                            .is_none_or(|max| info.dropped_lsn.is_some_and(|lsn| lsn <= max))
-                    });
-                    match first.map(|info| info.generation) {
-                        Some(first)
-                            if first.epoch() > generation.epoch()
-                                && attachment.wait_for_build_outcome(first)?.is_none() =>
-                        {
-                            Some(first)
-                        }
-                        first => first.map(|_| generation),
-                    }
-                }
-                // After a replayed drop of `number`, a dropped generation can be a predecessor.
-                StoredGeneration::After(predecessor)
-                    if max_drop_lsn.is_none()
-                        && !self.drops.contains_key(&number)
-                        && find_stored(number)?.is_none() =>
-                {
-                    find_from(Generation(predecessor.0 + 1))?
-                        .filter(|info| info.dropped_lsn > Some(base_lsn))
-                        .map(|info| info.generation)
-                }
-                _ => None,
-            };
-            replayed.generation = resolved.map_or(replayed.generation, StoredGeneration::Exact);
+            // After a replayed drop of `number`, a dropped generation can be a predecessor.
+            if let StoredGeneration::After(predecessor) = replayed.generation
+                && !replayed.has_stored_drop
+                && !self.drops.contains_key(&number)
+                && find_stored(number)?.is_none()
+            {
+                let generation = Generation(predecessor.0 + 1);
+                let first =
+                    (self.node.manager.inner).find_generation(RelationId { number, generation })?;
+                replayed.has_stored_drop =
+                    first.is_some_and(|info| info.dropped_lsn > Some(base_lsn));
+            }
         }
         Ok(())
     }
@@ -562,7 +520,7 @@ impl Replayer {
                 _ => StoredGeneration::Exact(base.generation),
             },
             truncations,
-            kind: RelationKind::Permanent,
+            has_stored_drop: false,
             is_exposed: false,
             has_replayed_change: false,
         };
