@@ -21,6 +21,7 @@ Without it, `promote` repeats the creation, as the writer's own crash recovery w
 
 **Tests.** In `crates/pagestage/tests/api/read_only.rs`: `unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_base`. `second_promotion_keeps_the_generation_of_the_first_one` covers the opposite error.
 For a creation during a checkpoint, `unlogged_drop_applies_to_a_relation_that_was_created_during_a_checkpoint` has the opposites `advance_keeps_a_new_relation_that_the_store_dropped_after_the_new_base`
-and `creation_without_a_generation_survives_the_drop_of_a_predecessor`. `late_node_skips_a_reclaimed_generation` covers a drop before the first base.
+and `creation_without_a_generation_survives_the_drop_of_a_predecessor`. `late_node_skips_a_reclaimed_generation` covers a drop before the first base, and
+`known_issue_creation_without_a_generation_restores_a_reclaimed_relation` expects the failure without generations.
 
 **Cost.** One request in protocol 3. Each advance and the promotion send it once for each relation from `create` that the store's catalog lacks.

@@ -762,6 +762,28 @@ fn late_node_skips_a_reclaimed_generation() {
     }
 }
 
+/// A known issue: see `journal/promotion-undid-unlogged-change.md`.
+#[test]
+#[should_panic(expected = "the dropped relation has the versions Some([1])")]
+fn known_issue_creation_without_a_generation_restores_a_reclaimed_relation() {
+    let writer = start_writer_without_retention();
+    let relation = create_stored_relation(&writer.manager, 1);
+    // The host's log lacks this drop.
+    writer.manager.drop_relation(relation).unwrap();
+    wait_until_reclaimed(&writer, relation);
+
+    let mut standby = Standby::start(&writer, 16);
+    standby.replayer.set_position(10);
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replay_write(11, 0, 1).unwrap();
+    standby.promote_and_drain();
+    let versions = writer.read_published(NUMBER, MAIN);
+    assert!(
+        versions.is_none(),
+        "the dropped relation has the versions {versions:?}"
+    );
+}
+
 #[test]
 fn change_of_an_unlogged_creation_applies_to_that_generation() {
     for predecessor in ["none", "in the base", "replayed"] {
