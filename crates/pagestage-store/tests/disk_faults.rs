@@ -7,15 +7,17 @@ mod harness;
 
 use std::fs;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use harness::*;
 use pagestage_client::ClientError;
 use pagestage_fault::{Action, FaultController, PowerLoss, Rule, discard_unsynced_writes};
 use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
-use pagestage_proto::{DatabaseId, Record};
+use pagestage_proto::*;
 use pagestage_store::StoreNode;
 use pagestage_store::testing::{TestCluster, wait_until};
+use pagestage_transport::{Channel, TransportError};
 use rustix::io::Errno;
 
 fn assert_unacknowledged(writer: &mut Writer) {
@@ -277,6 +279,47 @@ fn check_saturated_leader_proposes_the_horizon(faults: &FaultController) {
     writer.verify_replicas([0]);
 }
 
+fn check_full_store_acknowledges_earlier_appends_before_its_refusal(faults: &FaultController) {
+    let cluster = TestCluster::start_with_config(1, |config| {
+        config.replication.min_free_space = ByteSize::pib(1024);
+    });
+    let writer = Writer::attach(&cluster, DATABASE);
+    let (relation, lsn) = (writer.relation, writer.appender.get_durable_lsn().next());
+    let deadline = Instant::now() + TIMEOUT;
+    let StoreAddress { id, address } = &cluster.list_addresses()[0];
+    let mut connection = (writer.client.connector())
+        .connect(*id, address, Channel::Log, deadline)
+        .unwrap();
+    let refused_record = Record::WritePages {
+        relation,
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        images: vec![PageImage::new(build_page(DATABASE, 0).into())],
+    };
+    let pause = (faults.arm_point("store.apply.before", Rule::always(Action::Pause))).unwrap();
+    for (first_lsn, record) in [
+        (lsn, Record::DropRelation { relation }),
+        (lsn.next(), refused_record),
+        // An append behind the refused one must not be proposed.
+        (lsn.next(), Record::DropRelation { relation }),
+    ] {
+        let request = AppendRequest {
+            database: DATABASE,
+            epoch: writer.epoch,
+            first_lsn,
+            records: vec![record],
+        };
+        connection.send(&request, deadline).unwrap();
+    }
+    let result = connection.receive::<AppendResponse>(Instant::now() + Duration::from_secs(1));
+    drop(pause);
+    assert!(matches!(result, Err(TransportError::Timeout)), "{result:?}");
+    for expected in [Ok(lsn), Err(StoreError::StoreFull)] {
+        let response = connection.receive::<AppendResponse>(deadline).unwrap();
+        assert_eq!(response, expected);
+    }
+}
+
 #[test]
 fn disk_faults_lose_no_acknowledged_page() {
     let directory = tempfile::tempdir().unwrap();
@@ -291,4 +334,5 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
     check_shutdown_is_witnessed_on_a_full_disk(&faults);
     check_saturated_leader_proposes_the_horizon(&faults);
+    check_full_store_acknowledges_earlier_appends_before_its_refusal(&faults);
 }

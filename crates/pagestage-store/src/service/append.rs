@@ -48,6 +48,8 @@ impl Service {
             sender,
             waker: Waker::new()?,
         };
+        let mut pending_count = 0_usize;
+        let mut is_store_full = false;
         while !self.is_stopping() {
             wait_readable(
                 [&connection],
@@ -63,15 +65,24 @@ impl Service {
                 if let Err(error) = completion.response {
                     return refuse_append(connection, error);
                 }
+                pending_count -= 1;
                 self.record_append_latency(&completion);
                 connection.enqueue(&completion.response)?;
             }
             connection.flush(Instant::now() + SEND_TIMEOUT)?;
             if let Some(request) = refuse_malformed(connection.try_receive())?.transpose()
-                && let Err(error) =
-                    request.and_then(|request| self.submit_append(request, role, queue.clone()))
+                && !is_store_full
             {
-                return refuse_append(connection, error);
+                match request.and_then(|request| self.submit_append(request, role, queue.clone())) {
+                    Ok(()) => pending_count += 1,
+                    Err(StoreError::StoreFull) => is_store_full = true,
+                    Err(error) => return refuse_append(connection, error),
+                }
+            }
+            // The refusal ends the connection, and recurs on the next one. If it overtook the
+            // pending acknowledgements, the writer would never receive them.
+            if is_store_full && pending_count == 0 {
+                return refuse_append(connection, StoreError::StoreFull);
             }
         }
         Ok(())
