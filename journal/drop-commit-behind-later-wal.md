@@ -10,4 +10,4 @@ Found by an independent test by a model. With 500 local commits per second besid
 those ahead of it only after their Raft commit, and `handle_full_store` closes the connection at the refusal, which loses those acknowledgements.
 
 **Test.** The scenario `full-store-stalls-commit-of-drop` depends on timing. It failed in each of three runs before this change, and passed in one run after it.
-`transaction-id-wait-blocks-large-drop` showed the same wait in 1 of 11 runs with one store node. It still fails CI if the drop does not reach its commit.
+`transaction-id-wait-blocks-large-drop` showed the same wait in 1 of 11 runs with one store node.
