@@ -2,12 +2,16 @@
 
 Found by an independent test by a model. With 500 local commits per second beside it, the first `DROP TABLE` waited until its timeout.
 
-**Cause.** The commit's wait looked up the LSN of its WAL in the last 32 batches, at each repetition. Once its batch was overwritten, it waited for one that followed the drop, and that the store did not admit.
+**First cause.** The commit's wait looked up the LSN of its WAL in the last 32 batches, at each repetition. Once its batch was overwritten, it waited for one that followed the drop, and that the store did not admit.
 
-**Partial fix.** The commit looks up the LSN before it logs its drops, and a repeated wait keeps it. A request to admit the later batches was rejected, because it needs the budget for WAL that frees no space.
+**Fix.** The commit looks up the LSN before it logs its drops, and a repeated wait keeps it. A request to admit the later batches was rejected, because it needs the budget for WAL that frees no space.
 
-**Open.** With three store nodes, the commit still waited in 7 of 16 runs: once until its timeout of 60 s, and six times until the run was ended after 25 s. The cause was not traced. From reading, the store refuses the batches behind the drop at once, but acknowledges
-those ahead of it only after their Raft commit, and `handle_full_store` closes the connection at the refusal, which loses those acknowledgements.
+**Second cause.** The store refused the first batch behind the drop at once and ended the connection, but acknowledged those ahead of it only after their Raft commit. In `strace` of a stalled server, the store's log
+already ended at the drop's LSN, and each new connection received only `StoreFull`. The fewer batches preceded the drop, the less likely an acknowledgement came first.
 
-**Test.** The scenario `full-store-stalls-commit-of-drop` depends on timing. It failed in each of three runs before this change, and passed in one run after it.
-`transaction-id-wait-blocks-large-drop` showed the same wait in 1 of 11 runs with one store node.
+**Fix.** The store discards the appends behind a refused one, and sends `StoreFull` after the acknowledgements of those ahead of it. Other errors do not wait, because that would delay a failover.
+
+**Tests.** `check_full_store_acknowledges_earlier_appends_before_its_refusal` pauses the apply thread, and fails without the second fix. The scenarios `full-store-stalls-commit-of-drop` and
+`transaction-id-wait-blocks-large-drop` passed 20 of 20 runs each. A variant of the first with three store nodes and 20 commits per second passed 10 of 10, and had stalled in 5 of 9 with timeouts of 2 to 8 s.
+
+**Cost.** The refusal waits for the Raft commit of the earlier appends. No message or format changes.

@@ -10,3 +10,6 @@ Admitting the control page was rejected: the restored server could not complete 
 **Test.** `restore_on_a_full_store_leaves_the_primary_running`.
 
 **Cost.** One more request per restore.
+
+**Open.** A store that fills between the check and the control page still fails the restore, and the fenced primary waits in its start (`store-fills-after-restore-fence`).
+The fenced primary writes nothing, so that takes another database or program on the same disks. No fix was implemented: a second check cannot undo the fence, and either server would need to recover on a full store.
