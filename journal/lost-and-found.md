@@ -10,3 +10,12 @@ had removed its files for the base copy, and so did each later start.
 **Tests.** The scenarios `restore-fails-on-lost-and-found` and `refresh-fails-on-lost-and-found`.
 
 **Cost.** None.
+
+## The same directory on the primary
+
+**Found by** a model's reading of the fix, and then reproduced. With `base` on such a root on both servers, the base copy has `base/lost+found`. The standby failed with
+"failed to set permissions", also at each restart.
+
+**Fix.** The refresh skips those entries, so stored base copies work too. **Test.** The last variant of `refresh-fails-on-lost-and-found`.
+
+**Scope.** `pg_tblspc` itself cannot have root's `lost+found`: PostgreSQL's own recovery takes it for a tablespace, and fails.

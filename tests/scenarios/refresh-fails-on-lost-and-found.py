@@ -1,5 +1,6 @@
 """A directory of a standby is the root of an ext4 file system, or a link to one, so it has root's `lost+found` with mode
-700. The standby starts, stops, and falls behind the base copy. It must continue from the base copy.
+700. The standby starts, stops, and falls behind the base copy. It must continue from the base copy, also if
+the primary has the same layout, so that the base copy has that name too.
 
 With --control the file system has no `lost+found`.
 """
@@ -13,6 +14,7 @@ VARIANTS = [
     {"pattern": "data/pg_xact"},
     {"pattern": "data"},
     {"pattern": "tablespace"},
+    {"pattern": "data/base", "is_on_primary": True},
 ]
 
 
@@ -35,12 +37,17 @@ def move_to_ext4(server, pattern, is_link):
         subprocess.run(["umount", "-l", mount_point], check=True)
 
 
-def find_bug(pattern, is_link=False):
-    with start_testbed() as testbed:
+def find_bug(pattern, is_link=False, is_on_primary=False):
+    with start_testbed() as testbed, contextlib.ExitStack() as mounts:
         primary, standby = testbed.create_server("primary").initialize(), testbed.create_server("standby")
         primary.run_sql("CREATE EXTENSION pagestage")
         renew_base_copy(primary)
         standby.restore_directory("--standby", f"--tablespace-mapping={primary.tablespace}={standby.tablespace}")
+        if is_on_primary:
+            primary.stop_server()
+            (primary.data / "pagestage/mount-points").unlink()
+            mounts.enter_context(move_to_ext4(primary, pattern, is_link))
+            primary.start_server()
         with move_to_ext4(standby, pattern, is_link):
             standby.start_server().stop_server()
             primary.run_sql("CREATE TABLE accounts TABLESPACE pg_default AS SELECT generate_series(1, 1000) AS id")

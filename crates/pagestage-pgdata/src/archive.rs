@@ -16,6 +16,8 @@ use crate::{Error, PathContext, Result, state_file};
 pub const CONTROL_FILE: &str = "global/pg_control";
 pub const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
 pub(crate) const WAL_DIRECTORY: &str = "pg_wal";
+/// Only root can open this directory of an ext4 file system, or change its mode.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 
 /// The fastest level that uses entropy coding.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -202,7 +204,7 @@ fn ignore_dispensable<T>(path: &Path, result: io::Result<T>) -> io::Result<Optio
     match result {
         Err(error)
             if is_server_path(path)
-                && !path.ends_with("lost+found")
+                && !path.ends_with(LOST_AND_FOUND)
                 && (error.kind() != ErrorKind::NotFound || path.is_symlink()) =>
         {
             Err(error)

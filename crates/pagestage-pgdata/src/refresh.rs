@@ -6,7 +6,7 @@ use std::path::Path;
 
 use pagestage_client::StoreClient;
 
-use crate::archive::{CONTROL_FILE, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
+use crate::archive::{CONTROL_FILE, LOST_AND_FOUND, TABLESPACE_DIRECTORY, WAL_DIRECTORY};
 use crate::restore::{
     complete_directory, get_archives, get_pending_path, list_tablespaces, remove_entries,
     sync_tree, unpack_archive,
@@ -37,7 +37,7 @@ const REPLAYED_FILES: [&str; 3] = [
 ];
 
 /// The postmaster needs the control file and the WAL's subdirectories. The file system owns the last.
-const KEPT_NAMES: [&str; 4] = ["pg_control", "archive_status", "summaries", "lost+found"];
+const KEPT_NAMES: [&str; 4] = ["pg_control", "archive_status", "summaries", LOST_AND_FOUND];
 
 /// Gives the working directory the files of the base copy in `snapshot`. The server has not yet
 /// opened any of them, and reads the control file again afterwards.
@@ -85,6 +85,9 @@ pub fn refresh_data_directory(
     // The control file is the last entry of a base copy.
     let mut pending_names = Vec::new();
     let select_name = |name: &Path| {
+        if name.iter().any(|component| component == LOST_AND_FOUND) {
+            return Ok(None);
+        }
         if name.parent() == Some(links_path) {
             if name.is_symlink() && !is_incomplete(name) {
                 return Err(Error::TablespaceMissing(name.join(version_name)));

@@ -14,7 +14,7 @@ use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{DatabaseId, RelationId, WriterId};
 use serde::Serialize;
 
-use crate::archive::{TABLESPACE_DIRECTORY, list_accessible};
+use crate::archive::{LOST_AND_FOUND, TABLESPACE_DIRECTORY, list_accessible};
 use crate::configuration::normalize_path;
 use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting};
 use crate::state_file::{self, RunState};
@@ -411,8 +411,7 @@ pub(crate) fn complete_directory(directory: &Path, names: &[impl AsRef<Path>]) -
 /// Follows no link below `path`. `syncfs` would also wait for the writes of all other programs.
 pub(crate) fn sync_tree(path: &Path) -> Result<()> {
     for name in list_accessible(path)? {
-        // Only root can open this directory of an ext4 file system.
-        if name == "lost+found" {
+        if name == LOST_AND_FOUND {
             continue;
         }
         let path = path.join(name);
