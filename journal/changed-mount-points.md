@@ -19,4 +19,4 @@ Rejected: refusing empty directories, because a dropped table leaves one; and a 
 is refused, and a standby is refused or refreshes, which removes its replication slots.
 
 **Scope.** A disk that no start of this release has seen cannot count as missing: its files count as deleted until it returns, which the rule then notices.
-An older block-level copy of a disk at the same mount point is not noticed; [another disk is](container-volume-hid-missing-disk.md). No promise covers a data directory whose parts are from different times.
+An older block-level copy of a disk at the same mount point is not noticed; [another disk is](container-volume-hid-missing-disk.md). That is outside the fault model, which has restored disks only for the store, and for a server its whole data directory or `pg_wal`.

@@ -1,6 +1,6 @@
 """A standby's PG_17_* directory of a tablespace is a mount point, and the primary drops that tablespace. The standby
 starts once without the unused disk, and then with it. The primary creates another tablespace at the same location. The
-standby must replay that.
+standby must replay that, and its next start must not take the disk for a new one.
 
 With --control the disk is mounted at each start.
 """
@@ -42,7 +42,10 @@ def run_scenario():
             primary.run_sql(create_tablespace, "CREATE TABLE accounts TABLESPACE local AS SELECT 1")
             wait_until(lambda: not (standby.data / "postmaster.pid").exists() or count_rows(standby), 60, "replay")
             if count_rows(standby):
-                return False, "the standby has replayed the new tablespace"
+                standby.stop_server()
+                standby.start_server()
+                is_refreshed = "has run without the disk" in standby.read_log()
+                return is_refreshed, f"the standby has replayed the new tablespace, and is_refreshed={is_refreshed}"
             is_restarted = standby.try_start(30)
             return True, f"the standby has stopped, and is_restarted={is_restarted}: {standby.list_errors()[-1]}"
 

@@ -73,6 +73,12 @@ pub enum Error {
     )]
     DiskReplaced(PathBuf),
     #[error(
+        "link {0:?} leads to another directory than at the previous start, as when the disk of its \
+         target is missing; mount that disk, or use `pagestage postgres restore`; if the current \
+         files were copied to this directory, delete pagestage/mount-points"
+    )]
+    LinkTargetReplaced(PathBuf),
+    #[error(
         "the server has run without the disk at {0:?}, whose files may be outdated; unmount it, or \
          use `pagestage postgres restore`; if the current files were moved there, delete \
          pagestage/mount-points"

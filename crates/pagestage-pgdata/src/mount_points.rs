@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{TABLESPACE_DIRECTORY, WAL_DIRECTORY, ignore_inaccessible, list_accessible};
@@ -23,7 +22,11 @@ use crate::{Error, PathContext, Result, is_incomplete, state_file};
 
 const MOUNTS_FILE_NAME: &str = "mount-points";
 const TABLESPACE_DISKS_FILE_NAME: &str = "tablespace-disks";
-const FORMAT_VERSION: u8 = 1;
+const MOUNTS_VERSION: u8 = 2;
+const TABLESPACE_DISKS_VERSION: u8 = 1;
+
+/// The WAL shows its own age, and each start rebuilds `pg_subtrans`, which can be on a tmpfs.
+const UNRECORDED_DIRECTORIES: [&str; 2] = [WAL_DIRECTORY, "pg_subtrans"];
 
 /// Identifies a directory across reboots and renames. A device number can change at a reboot, and
 /// so can the `f_fsid` of XFS.
@@ -60,37 +63,70 @@ impl DirectoryId {
 /// A container's volume is a mount point with and without the host's disk, but its root differs.
 type Mounts = BTreeMap<OsString, DirectoryId>;
 
+/// The target of each link to a directory, by the link's path from the data directory.
+///
+/// The target can be anywhere on a disk, and its path can also exist without that disk.
+type LinkTargets = BTreeMap<OsString, DirectoryId>;
+
+/// The contents of `MOUNTS_FILE_NAME`.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct DiskRecord {
+    mounts: Mounts,
+    link_targets: LinkTargets,
+    /// Mounts that were unused and missing at a start. They only show that the server owns a disk.
+    former_mounts: Mounts,
+}
+
+/// The result of [`scan_directory`].
+#[derive(Default)]
+struct DirectoryScan {
+    /// Each canonical path, with whether it is a mount point.
+    directories: BTreeMap<PathBuf, bool>,
+    link_targets: LinkTargets,
+}
+
 /// The mount points of the working directory's server.
 pub struct MountPoints {
     current: Mounts,
     /// `None` before the first start of this release or of a copy, and after the removal of the file.
-    saved: Option<Mounts>,
-    /// The entries of `saved` that are outside the visible directories, but may be used again.
-    retained: Mounts,
+    saved: Option<DiskRecord>,
+    /// Has `current`, and the entries of `saved` that are not visible but may be used again.
+    next: DiskRecord,
 }
 
 impl MountPoints {
-    /// Fails if a saved mount point has no disk or another one. `version_name` is the subdirectory
-    /// of each tablespace.
+    /// Fails if a saved mount point has no disk or another one, or a saved link has another target.
+    /// `version_name` is the subdirectory of each tablespace.
     ///
-    /// Omits the WAL, which shows its own age, and the tablespaces' locations, which lack
+    /// Omits `UNRECORDED_DIRECTORIES`, and the tablespaces' locations, which lack
     /// `version_name` without their disk: see [`check_tablespace_disks`].
     pub fn read(version_name: &str) -> Result<Self> {
-        let mut directories = BTreeMap::new();
+        let mut scan = DirectoryScan::default();
         for name in REPLAYED_DIRECTORIES {
-            if name != WAL_DIRECTORY {
-                scan_directory(Path::new(name), true, &mut directories)?;
+            if !UNRECORDED_DIRECTORIES.contains(&name) {
+                scan_directory(Path::new(name), true, &mut scan)?;
             }
         }
         let mut lacks_tablespace = false;
         for link in list_tablespaces(Path::new(""))? {
             lacks_tablespace |= !link.join(version_name).exists();
-            scan_directory(&link.join(version_name), true, &mut directories)?;
+            scan_directory(&link.join(version_name), true, &mut scan)?;
         }
         let data_directory = std::env::current_dir().with_path("resolve", ".")?;
-        let (saved, mut retained) = (read_mounts(&data_directory)?, Mounts::new());
-        for (name, &root) in saved.iter().flatten() {
-            let path = data_directory.join(name);
+        let saved = read_record(&data_directory)?;
+        let previous = saved.clone().unwrap_or_default();
+        let (directories, mut next) = (scan.directories, DiskRecord::default());
+        for (name, root) in previous.former_mounts {
+            let path = data_directory.join(&name);
+            // A disk that returns to a visible directory is a new one, whose files may be outdated.
+            if !directories.contains_key(&path) && root.matches_path(&path) && !has_files(&path)? {
+                next.mounts.insert(name, root);
+            } else {
+                next.former_mounts.insert(name, root);
+            }
+        }
+        for (name, root) in previous.mounts {
+            let path = data_directory.join(&name);
             match directories.get(&path) {
                 Some(true) if root.matches_path(&path) => {}
                 Some(true) => return Err(Error::DiskReplaced(path)),
@@ -101,7 +137,21 @@ impl MountPoints {
                 }
                 // It can be below a location whose own disk is missing, or whose link is dropped.
                 None if lacks_tablespace || root.matches_path(&path) => {
-                    retained.insert(name.clone(), root);
+                    next.mounts.insert(name, root);
+                }
+                None => {
+                    next.former_mounts.insert(name, root);
+                }
+            }
+        }
+        next.link_targets = scan.link_targets;
+        for (name, target) in previous.link_targets {
+            match next.link_targets.get(&name) {
+                Some(&other) if target.matches_id(other) => {}
+                Some(_) => return Err(Error::LinkTargetReplaced(name.into())),
+                // The disk of the link or of its target is missing.
+                None if lacks_tablespace || Path::new(&name).is_symlink() => {
+                    next.link_targets.insert(name, target);
                 }
                 None => {}
             }
@@ -111,16 +161,18 @@ impl MountPoints {
             let name = path.strip_prefix(&data_directory).unwrap_or(path);
             current.insert(name.into(), DirectoryId::read(path)?);
         }
+        next.mounts.extend(current.clone());
+        (next.former_mounts).retain(|name, _| !next.mounts.contains_key(name));
         Ok(Self {
             current,
             saved,
-            retained,
+            next,
         })
     }
 
     /// Returns a mount point whose disk was missing at the previous start.
     pub fn find_new_disk(&self) -> Option<&Path> {
-        let saved = self.saved.as_ref()?;
+        let saved = &self.saved.as_ref()?.mounts;
         let mut names = self.current.keys();
         names.find(|name| !saved.contains_key(*name)).map(Path::new)
     }
@@ -132,22 +184,38 @@ impl MountPoints {
 
     /// Records durably that the visible files are the current ones.
     pub fn save(&mut self) -> Result<()> {
-        let mut mounts = self.retained.clone();
-        mounts.extend(self.current.clone());
-        if self.saved.as_ref() != Some(&mounts) {
+        if self.saved.as_ref() != Some(&self.next) {
             let owner = DirectoryId::read(Path::new(state_file::DIRECTORY))?;
-            write_state(Path::new(""), MOUNTS_FILE_NAME, &(owner, &mounts))?;
-            self.saved = Some(mounts);
+            write_state(
+                Path::new(""),
+                MOUNTS_FILE_NAME,
+                &(MOUNTS_VERSION, owner, &self.next),
+            )?;
+            self.saved = Some(self.next.clone());
         }
         Ok(())
     }
 }
 
 /// Ignores the file in a copy of a data directory, such as a backup, which has other disks.
-fn read_mounts(data_directory: &Path) -> Result<Option<Mounts>> {
-    let state: Option<(DirectoryId, Mounts)> = read_state(data_directory, MOUNTS_FILE_NAME)?;
+fn read_record(data_directory: &Path) -> Result<Option<DiskRecord>> {
+    let state = read_state(data_directory, MOUNTS_FILE_NAME, decode_record)?;
     let path = data_directory.join(state_file::DIRECTORY);
-    Ok(state.and_then(|(owner, mounts)| owner.matches_path(&path).then_some(mounts)))
+    Ok(state.and_then(|(owner, record)| owner.matches_path(&path).then_some(record)))
+}
+
+/// Also returns the identity of the directory in which the file was written.
+fn decode_record(bytes: &[u8]) -> Option<(DirectoryId, DiskRecord)> {
+    let ((version, owner), body) = postcard::take_from_bytes(bytes).ok()?;
+    let record = match version {
+        1 => DiskRecord {
+            mounts: postcard::from_bytes(body).ok()?,
+            ..DiskRecord::default()
+        },
+        MOUNTS_VERSION => postcard::from_bytes(body).ok()?,
+        _ => return None,
+    };
+    Some((owner, record))
 }
 
 /// Returns whether `path` has no files, and is or contains a mount of the server in
@@ -160,8 +228,9 @@ pub(crate) fn is_own_empty_mount(data_directory: &Path, path: &Path) -> Result<b
         let mount_point = data_directory.join(name).canonicalize();
         mount_point.is_ok_and(|other| other.starts_with(&path) && root.matches_path(&other))
     };
-    let mounts = read_mounts(data_directory)?.unwrap_or_default();
-    Ok(mounts.iter().any(is_below_path) && !has_files(&path)?)
+    let record = read_record(data_directory)?.unwrap_or_default();
+    let mut mounts = record.mounts.iter().chain(&record.former_mounts);
+    Ok(mounts.any(is_below_path) && !has_files(&path)?)
 }
 
 fn has_files(directory: &Path) -> Result<bool> {
@@ -197,13 +266,16 @@ fn read_tablespace_disks(data_directory: &Path) -> Result<TablespaceDisks> {
 /// Records the disk of each tablespace for [`check_tablespace_disks`].
 pub fn save_tablespace_disks(data_directory: &Path) -> Result<()> {
     let current = read_tablespace_disks(data_directory)?;
-    let saved: TablespaceDisks =
-        read_state(data_directory, TABLESPACE_DISKS_FILE_NAME)?.unwrap_or_default();
+    let saved = read_saved_tablespace_disks(data_directory)?;
     // A start on a full disk must not need a write because of a dropped tablespace.
     if (current.iter()).all(|(name, disk)| saved.get(name) == Some(disk)) {
         return Ok(());
     }
-    write_state(data_directory, TABLESPACE_DISKS_FILE_NAME, &current)
+    write_state(
+        data_directory,
+        TABLESPACE_DISKS_FILE_NAME,
+        &(TABLESPACE_DISKS_VERSION, current),
+    )
 }
 
 /// Fails if a tablespace lacks both its subdirectory `version_name` and its recorded disk, even if
@@ -211,8 +283,7 @@ pub fn save_tablespace_disks(data_directory: &Path) -> Result<()> {
 /// later tablespace at the same location.
 pub fn check_tablespace_disks(version_name: &str) -> Result<()> {
     let data_directory = Path::new("");
-    let saved: TablespaceDisks =
-        read_state(data_directory, TABLESPACE_DISKS_FILE_NAME)?.unwrap_or_default();
+    let saved = read_saved_tablespace_disks(data_directory)?;
     for (name, (mount_point, root)) in read_tablespace_disks(data_directory)? {
         let link = Path::new(TABLESPACE_DIRECTORY).join(&name);
         if let Some((saved_mount_point, saved_root)) = saved.get(&name)
@@ -226,30 +297,36 @@ pub fn check_tablespace_disks(version_name: &str) -> Result<()> {
     Ok(())
 }
 
-fn read_state<T: DeserializeOwned>(data_directory: &Path, name: &str) -> Result<Option<T>> {
+fn read_saved_tablespace_disks(data_directory: &Path) -> Result<TablespaceDisks> {
+    let decode = |bytes: &[u8]| match postcard::from_bytes(bytes) {
+        Ok((TABLESPACE_DISKS_VERSION, disks)) => Some(disks),
+        _ => None,
+    };
+    Ok(read_state(data_directory, TABLESPACE_DISKS_FILE_NAME, decode)?.unwrap_or_default())
+}
+
+fn read_state<T>(
+    data_directory: &Path,
+    name: &str,
+    decode: fn(&[u8]) -> Option<T>,
+) -> Result<Option<T>> {
     let path = state_file::get_path(data_directory, name);
-    match state_file::read_file(&path)?.map(|bytes| postcard::from_bytes(&bytes)) {
-        None => Ok(None),
-        Some(Ok((FORMAT_VERSION, state))) => Ok(Some(state)),
-        Some(_) => Err(Error::UnknownFormat(format!("file {path:?}"))),
-    }
+    (state_file::read_file(&path)?)
+        .map(|bytes| decode(&bytes).ok_or_else(|| Error::UnknownFormat(format!("file {path:?}"))))
+        .transpose()
 }
 
 fn write_state(data_directory: &Path, name: &str, state: &impl Serialize) -> Result<()> {
-    let bytes = pagestage_proto::encode(&(FORMAT_VERSION, state));
+    let bytes = pagestage_proto::encode(state);
     state_file::replace_file(&state_file::get_path(data_directory, name), &bytes)
 }
 
-/// Adds the canonical `path` to `directories`, with whether it is a mount point.
-fn scan_directory(
-    path: &Path,
-    is_recursive: bool,
-    directories: &mut BTreeMap<PathBuf, bool>,
-) -> Result<()> {
+/// Adds the directory `path` to `scan`.
+fn scan_directory(path: &Path, is_recursive: bool, scan: &mut DirectoryScan) -> Result<()> {
     let mut add_directory = || {
         let canonical_path = path.canonicalize()?;
         let is_mount_point = is_mount_point(&canonical_path)?;
-        directories.insert(canonical_path, is_mount_point);
+        scan.directories.insert(canonical_path, is_mount_point);
         let mut children = Vec::new();
         if is_recursive && path != Path::new(TABLESPACE_DIRECTORY) {
             for entry in fs::read_dir(path)? {
@@ -268,8 +345,11 @@ fn scan_directory(
         return Ok(());
     }
     let children = ignore_inaccessible(add_directory()).with_path("scan", path)?;
+    if path.is_symlink() {
+        (scan.link_targets).insert(path.into(), DirectoryId::read(path)?);
+    }
     (children.iter().flatten())
-        .try_for_each(|(child, is_recursive)| scan_directory(child, *is_recursive, directories))
+        .try_for_each(|(child, is_recursive)| scan_directory(child, *is_recursive, scan))
 }
 
 fn is_mount_point(canonical_path: &Path) -> io::Result<bool> {
@@ -280,4 +360,20 @@ fn is_mount_point(canonical_path: &Path) -> io::Result<bool> {
     Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
         || (status.stx_dev_major, status.stx_dev_minor)
             != (parent.stx_dev_major, parent.stx_dev_minor))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_of_version_1_keeps_its_mounts() {
+        // The owner has inode 7, and the root of the mount at `base` has inode 2.
+        let mut bytes = *b"\x01\x07\x00\x01\x00\x04base\x02\x00";
+        let (owner, record) = decode_record(&bytes).unwrap();
+        assert_eq!((owner.inode, record.mounts.len()), (7, 1));
+        assert_eq!(record.mounts[&OsString::from("base")].inode, 2);
+        bytes[0] = MOUNTS_VERSION + 1;
+        assert!(decode_record(&bytes).is_none());
+    }
 }
