@@ -202,3 +202,54 @@ fn temporary_table_of_another_database_leaves_the_slot_valid() -> Result<()> {
     assert_eq!(session.count_rows(INVALID_SLOTS)?, 0);
     Ok(())
 }
+
+#[test]
+fn crash_keeps_a_slot_that_was_created_during_a_transaction_of_another_database() -> Result<()> {
+    let mut testbed = Testbed::start(SETTINGS)?;
+    let (mut session, mut observer) = (testbed.connect()?, testbed.connect()?);
+    session.run_script(
+        "CREATE TABLE events (id int); CREATE PUBLICATION exports FOR TABLE events;
+         CREATE TABLE lookup WITH (user_catalog_table) AS SELECT generate_series(1, 1000) AS id;
+         VACUUM",
+    )?;
+    let mut writer = testbed.server.connect_to("template1")?;
+    writer.run_script("BEGIN; SELECT pg_current_xact_id()")?;
+    // The `VACUUM` updates the session's cached pruning horizon.
+    session.run_script("DELETE FROM lookup; VACUUM events")?;
+    let creation = BackgroundScript::start_in(
+        testbed.connect()?,
+        "SELECT pg_create_logical_replication_slot('copy', 'pgoutput')",
+    )?;
+    wait_for_new_slot(&testbed.server)?;
+    writer.run_statement("COMMIT")?;
+    creation.join()?;
+
+    let start: String = observer.query_value("SELECT pg_current_wal_insert_lsn()::text")?;
+    assert_eq!(session.count_rows("lookup")?, 0);
+    let has_pruned = format!("SELECT pg_current_wal_insert_lsn() > '{start}'");
+    assert!(observer.query_value::<bool>(&has_pruned)?);
+    session.run_statement("INSERT INTO events VALUES (1)")?;
+    testbed.server.kill_and_restart()?;
+    assert_eq!(consume_insertions(&mut testbed.connect()?, "copy")?, 1);
+    Ok(())
+}
+
+#[test]
+fn new_slot_does_not_inherit_the_conflicts_of_a_slot_of_another_database() -> Result<()> {
+    let testbed = Testbed::start(SETTINGS)?;
+    let mut primary = testbed.connect()?;
+    let standby = testbed.start_standby("standby", "")?;
+    standby.wait_for_replay(&mut primary)?;
+    let mut other = standby.connect_to("template1")?;
+    create_logical_slot(standby.connect_to("template1")?, &mut primary)?;
+    other.run_script(
+        "SELECT pg_copy_logical_replication_slot('changes', 'lagging');
+         SELECT pg_drop_replication_slot('changes')",
+    )?;
+    primary.run_script("CREATE PUBLICATION transient; DROP PUBLICATION transient")?;
+    create_logical_slot(standby.wait_for_replay(&mut primary)?, &mut primary)?;
+    primary.run_script(&format!("VACUUM pg_publication; {FLUSH_WAL}"))?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows(INVALID_SLOTS)?, 0);
+    Ok(())
+}
