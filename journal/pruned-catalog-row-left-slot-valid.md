@@ -12,8 +12,8 @@
 **Tests.** `pruning_of_a_catalog_row_that_its_creator_deleted_invalidates_a_slot`, `reindex_without_a_catalog_row_that_its_creator_deleted_invalidates_the_slot`
 and `temporary_table_of_another_database_leaves_the_slot_valid`.
 
-**Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts like that of any other, also with older queries, because a record has one horizon.
+**Cost.** With `wal_level = logical`, the removal of such a catalog row conflicts with a standby's slots, but [not with its queries](temporary-table-cancelled-standby-query.md).
 
-**Not fixed.** `ON COMMIT DROP` tables therefore cause conflicts in their own database, although no query sees their catalog rows (scenario `temporary-table-cancels-standby-query`).
-Sparing the queries needs a second horizon in the pruning and index deletion records, which changes the WAL format. Sparing the slots needs to know that a row belongs
-to a temporary table, which a row of `pg_attribute` or `pg_type` does not say. Neither was built. Without the conflict, a valid slot can omit rows.
+**Not fixed.** `ON COMMIT DROP` tables therefore invalidate lagging slots of their own database, although decoding does not need their catalog rows (scenario `temporary-table-invalidates-standby-slot`).
+Sparing the slots needs to know that a row belongs to a temporary table, which a row of `pg_attribute` or `pg_type` does not say. A mark in the row's header would change
+the page format, and was not built. Without the conflict, a valid slot can omit rows.

@@ -253,3 +253,24 @@ fn new_slot_does_not_inherit_the_conflicts_of_a_slot_of_another_database() -> Re
     assert_eq!(session.count_rows(INVALID_SLOTS)?, 0);
     Ok(())
 }
+
+#[test]
+fn tables_that_a_commit_drops_cancel_no_query() -> Result<()> {
+    const CREATE_SCRATCH: &str = "CREATE TEMP TABLE scratch (id int) ON COMMIT DROP";
+    let testbed = Testbed::start(SETTINGS)?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(&format!("{CREATE_SCRATCH}; VACUUM FREEZE; {FLUSH_WAL}"))?;
+    let standby = testbed.start_standby("standby", "max_standby_streaming_delay = 0")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script(BEGIN_SNAPSHOT)?;
+    // These cause pruning and index deletion in the catalogs.
+    for _ in 0..400 {
+        primary.run_statement(CREATE_SCRATCH)?;
+    }
+    primary.run_script(&format!(
+        "REINDEX INDEX pg_type_typname_nsp_index; {FLUSH_WAL}"
+    ))?;
+    standby.wait_for_replay(&mut primary)?;
+    assert_eq!(session.count_rows("pg_type WHERE typname = 'scratch'")?, 0);
+    Ok(())
+}
