@@ -1,6 +1,6 @@
 """Usage: store-fills-after-restore-fence.py [--control]
 
-The store falls below the default min_free_space after a restore has fenced the primary, and before it writes the control page. Either
+The store falls below min_free_space after a restore has fenced the primary, and before it writes the control page. Either
 the primary or the restored server must be able to drop a table. With --control the store keeps its space. Requires root.
 """
 
@@ -26,8 +26,7 @@ def wait_for_pause(path):
 
 
 def run_restore(testbed):
-    volume = testbed.create_volume("store", "tmpfs", 3000)
-    store = testbed.create_store(node_count=1, settings={}, data_directories=[volume.path + "/data"]).start_nodes()
+    store = testbed.create_store(node_count=1, settings={}).start_nodes()
     server = testbed.create_server(store).initialize({"autovacuum": "off"})
     server.run_sql("CREATE EXTENSION pagestage", "CREATE TABLE events AS SELECT 1")
     server.renew_base_copy()
@@ -40,11 +39,12 @@ def run_restore(testbed):
     server.renew_base_copy()
     os.unlink(before_fence)
     wait_for_pause(after_fence)
+    # A running node would notice a full disk only at its next periodic measurement.
+    store.stop_node(0, signal.SIGTERM)
     if not IS_CONTROL:
-        subprocess.run(["mount", "-o", "remount,size=500m", volume.path], check=True)
-        require(
-            wait_until(lambda: "full disk" in store.run_cli("cluster", "status").stdout, 60), "the store is not full"
-        )
+        store.settings["replication.min_free_space"] = "1 PiB"
+    store.write_configuration()
+    store.start_node(0)
     os.unlink(after_fence)
     if error := restore.exception():
         require("answer" in str(error), f"the restore's error is {error}")
