@@ -11,6 +11,4 @@ the standby continued from the base copy, although the store had all WAL that it
 
 **Cost.** None. A standby that stops inside a record at the start of the store's WAL still continues from the base copy: the store has reclaimed a part of that record.
 
-**Open.** An independent test by a model showed that a position does not identify a history (`equal-segment-switch-hides-lost-wal`). After an override that loses WAL, a restored primary with
-the same heartbeat and `archive_timeout` switches at the same offset. The standby then keeps a lost row and lacks a committed one. Comparing the switch record would not help, because
-it has no contents. The fix stays, because the slots were lost in plain use, and this needs the loss of two disks. Not tried: identify the history by the runs that the standby has followed.
+**Regression.** A position does not identify a history, so [the standby now also checks its run](standby-mixed-two-histories.md).

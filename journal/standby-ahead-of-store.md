@@ -12,5 +12,4 @@ continues from the base copy. If the store has reclaimed exactly that record, [i
 
 **Cost.** A start reads one more record from the store, and a running standby sends one more request after a silence of 1 s.
 
-**Limit.** A power loss can remove the standby's unsynced last records, and a standby that is cut off can miss the time in which the log is shorter. Both take a further fault
-after the loss of two disks, which is outside the fault model. The procedure in docs/operations.md covers them: stop the standbys first, and create one again after a power loss.
+**Later.** A power loss, a long pause or an equal last record [defeated these checks](standby-mixed-two-histories.md), so the standby now also checks its run.

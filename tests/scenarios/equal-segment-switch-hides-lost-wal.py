@@ -6,10 +6,9 @@ copy. The standby must not keep the lost row.
 With --control the restored primary's heartbeat is longer, so the offsets differ. Requires root.
 """
 
-from disks_harness import *
+from override_harness import *
 
 SEGMENT_SIZE = 16 << 20
-SETTINGS = {"autovacuum": "off", "checkpoint_timeout": "1d", "max_wal_size": "1GB", "bgwriter_delay": "10s"}
 
 
 def switch_segment(server, heartbeat=""):
@@ -17,19 +16,6 @@ def switch_segment(server, heartbeat=""):
     return server.run_sql(
         f"SELECT pg_logical_emit_message(true, '', '{heartbeat}')", "SELECT (pg_switch_wal() - '0/0')::bigint"
     )[0][0]
-
-
-def wait_for_replay(standby, primary):
-    position = primary.run_sql("SELECT pg_current_wal_flush_lsn()")[0][0]
-    query = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
-    require(wait_until(lambda: standby.try_sql(query) == "t", 20), "no replay: " + standby.read_log()[-900:])
-
-
-def override_quarantine(store):
-    """Returns whether the store is healthy afterwards."""
-    for node in range(store.node_count):
-        store.run_cli("cluster", "override-quarantine", f"store-{node}", "--disk-is-current", timeout_s=5)
-    return store.run_cli("cluster", "status", timeout_s=5).returncode == 0
 
 
 def run_override(testbed):
@@ -46,17 +32,8 @@ def run_override(testbed):
     standby.stop_server()
     primary.kill_server()
 
-    store.stop_processes()
-    for directory in store.data_directories[1:]:
-        shutil.rmtree(directory)
-    for node in range(store.node_count):
-        store.start_node(node)
-    require(wait_until(lambda: override_quarantine(store), 60, 1), "the store did not recover")
-    successor = testbed.create_server(store, name="successor")
-    mapping = f"--tablespace-mapping={primary.tablespace}={successor.tablespace}"
-    result = store.run_cli("postgres", "restore", "--database", 0, "--pgdata", successor.data, mapping)
-    require(result.returncode == 0, result.stderr)
-    require(successor.start_server(), "the successor did not start")
+    lose_recent_writes(store)
+    successor = start_successor(testbed, primary)
     successor.run_sql(
         "INSERT INTO items VALUES ('committed')", "CREATE TABLE filler AS SELECT generate_series(1, 1000)"
     )

@@ -61,9 +61,10 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 16] = [
+const OMITTED_PATHS: [&str; 17] = [
     CONTROL_FILE,
     "current_logfiles",
+    "pagestage/followed-run",
     "pagestage/mount-points",
     "pagestage/overlay",
     "pagestage/required-wal",

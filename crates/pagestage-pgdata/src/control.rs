@@ -7,7 +7,7 @@ use crate::layout::CONTROL_RELATION;
 use crate::{Error, Result};
 
 const FORMAT_VERSION: u64 = 3;
-/// It lacks the last two fields of [`Control`], for which its padding decodes as `None` and `false`.
+/// It lacks the last three fields of [`Control`], for which its padding decodes as their defaults.
 const PREVIOUS_FORMAT_VERSION: u64 = 2;
 
 /// Random identity of one run of a server, from a start or restore to the next. WAL is only
@@ -21,6 +21,13 @@ impl RunId {
         let value = rand::TryRng::try_next_u64(&mut rand::rngs::SysRng);
         Self(value.expect("the kernel provides random numbers"))
     }
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedRun {
+    pub run_id: RunId,
+    /// The next run has inherited the WAL up to this position.
+    pub wal_end: u64,
 }
 
 /// A zstd-compressed tar archive in the main fork of a hidden relation.
@@ -54,6 +61,8 @@ pub struct Control {
     pub fallback: Option<Fallback>,
     /// False if `base_copy` is of an earlier release. It can then lack files, or its WAL can lack changes.
     pub is_base_copy_checked: bool,
+    /// The predecessors of `run_id`, newest first. Unused entries are zeros.
+    pub ended_runs: [EndedRun; 32],
 }
 
 /// What a restore uses after changes that the WAL lacks, until a base copy has them. The server
@@ -74,6 +83,10 @@ pub struct LegacyControl {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a snapshot has one, and it must be `Copy`"
+)]
 pub enum StoredControl {
     /// No server has written the page.
     Missing,
@@ -82,6 +95,14 @@ pub enum StoredControl {
 }
 
 impl Control {
+    /// Returns the `ended_runs` of a successor that inherits the WAL up to `wal_end`.
+    pub fn list_ended_runs(&self, wal_end: u64) -> [EndedRun; 32] {
+        let (run_id, mut runs) = (self.run_id, self.ended_runs);
+        runs.rotate_right(1);
+        runs[0] = EndedRun { run_id, wal_end };
+        runs
+    }
+
     /// Returns the page with its fallback, if it has one, as the base copy.
     pub fn apply_fallback(self) -> Self {
         self.fallback.map_or(self, |fallback| Self {

@@ -8,6 +8,7 @@ mod configuration;
 mod configuration_syntax;
 mod control;
 mod error;
+mod followed_run;
 pub mod layout;
 mod mount_points;
 mod refresh;
@@ -18,8 +19,11 @@ mod tablespace_mapping;
 mod wal_reader;
 
 pub use configuration::Configuration;
-pub use control::{Archive, BaseCopy, Control, Fallback, LegacyControl, RunId, StoredControl};
+pub use control::{
+    Archive, BaseCopy, Control, EndedRun, Fallback, LegacyControl, RunId, StoredControl,
+};
 pub use error::{Error, PathContext, Result};
+pub use followed_run::FollowedRun;
 pub use mount_points::{MountPoints, check_tablespace_disks, save_tablespace_disks};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
@@ -29,4 +33,4 @@ pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };
-pub use wal_reader::receive_wal;
+pub use wal_reader::{read_control, receive_wal};

@@ -22,8 +22,8 @@ use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
 use crate::wal_reader::TablespaceHistory;
 use crate::{
-    Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
-    StoredControl, TablespaceMapping,
+    Archive, Attachment, BaseCopy, Control, Error, FollowedRun, PathContext, Result, RunId,
+    Snapshot, StoredControl, TablespaceMapping,
 };
 
 /// The server refuses a directory without it, so it is written last.
@@ -243,7 +243,7 @@ fn write_files(
     writer: Option<(WriterId, RunId)>,
 ) -> Result<((BaseCopy, Archive), OwnLocations)> {
     let directory = &options.data_directory;
-    let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
+    let (control, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
     let mapping = &options.tablespace_mapping;
     let select_base_name = |name: &Path| {
         let is_version_file = name == Path::new(VERSION_FILE);
@@ -289,6 +289,11 @@ fn write_files(
         let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
         File::create(&path).with_path("create", &path)?;
         state.is_standby = true;
+        let run = FollowedRun {
+            run_id: control.run_id,
+            min_position: snapshot.find_wal_end(client)?,
+        };
+        run.write(directory)?;
     }
     state.write(directory)?;
     Ok(((base_copy, configuration), locations))

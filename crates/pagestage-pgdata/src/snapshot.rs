@@ -227,7 +227,8 @@ impl Attachment {
         })
     }
 
-    /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control`.
+    /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control` as
+    /// the successor of the current run.
     pub(crate) fn submit_restore(
         &mut self,
         client: &mut StoreClient,
@@ -263,7 +264,11 @@ impl Attachment {
                 _ => {}
             }
         }
-        Ok(self.submit_records(client, records, [], control))
+        let mut control = *control;
+        if let StoredControl::Current(previous) = self.snapshot.control {
+            control.ended_runs = previous.list_ended_runs(self.snapshot.find_wal_end(client)?);
+        }
+        Ok(self.submit_records(client, records, [], &control))
     }
 
     /// Creates the provisional relations `new_numbers`, and writes `control`. Returns the appender,

@@ -10,7 +10,7 @@ use pagestage_client::StoreClient;
 use pagestage_proto::{DatabaseId, Lsn, PAGE_SIZE, Page, ReadPoint, RelationNumber};
 
 use crate::layout::{self, CONTROL_RELATION, MAX_WAL_BATCH_PAGES, WAL_RELATION_BYTES};
-use crate::{Error, Result, Snapshot, StoredControl};
+use crate::{Control, Error, Result, Snapshot, StoredControl};
 
 /// From `access/xlog_internal.h`.
 const SHORT_HEADER_BYTES: usize = 24;
@@ -18,6 +18,9 @@ const LONG_HEADER_BYTES: usize = 40;
 const XLP_LONG_HEADER: u16 = 2;
 const REMAINING_LENGTH_OFFSET: usize = 16;
 const RECORD_ALIGNMENT: usize = 8;
+const MIN_SEGMENT_BYTES: u64 = 1 << 20;
+
+const MAX_BATCH_BYTES: u64 = ((MAX_WAL_BATCH_PAGES + 1) * PAGE_SIZE) as u64;
 
 /// From `access/xlogrecord.h`, `access/rmgrlist.h` and `commands/tablespace.h`.
 const RECORD_INFO_OFFSET: usize = 16;
@@ -201,33 +204,56 @@ impl Snapshot {
 
 /// The blocks of the last batch may exist without their contents. Earlier zeros are padding.
 fn get_complete_end(blocks: &Range<u64>) -> u64 {
-    let batch_bytes = ((MAX_WAL_BATCH_PAGES + 1) * PAGE_SIZE) as u64;
-    blocks.start.max(blocks.end.saturating_sub(batch_bytes))
+    blocks.start.max(blocks.end.saturating_sub(MAX_BATCH_BYTES))
+}
+
+/// Returns whether WAL that ends at `wal_end` has the record that ends at `position`. A segment
+/// switch ends after its padding, whose last batch [`Snapshot::find_wal_end`] does not count.
+pub(crate) fn includes_position(wal_end: u64, position: u64) -> bool {
+    position <= wal_end
+        || (position - wal_end == MAX_BATCH_BYTES && position.is_multiple_of(MIN_SEGMENT_BYTES))
+}
+
+/// Adds the relation `number` to `snapshot`, and returns whether it exists.
+fn load_relation(
+    client: &mut StoreClient,
+    snapshot: &mut Snapshot,
+    number: RelationNumber,
+) -> Result<bool> {
+    let point = ReadPoint::ProvisionalAt(snapshot.lsn);
+    let (_, info) = client.lookup_relation(snapshot.database, number, point)?;
+    snapshot.relations.extend(info.map(|info| (number, info)));
+    Ok(info.is_some())
+}
+
+/// Returns the control page at `lsn`, unless it is missing or of format version 1.
+pub fn read_control(
+    client: &mut StoreClient,
+    database: DatabaseId,
+    lsn: Lsn,
+) -> Result<Option<Control>> {
+    let mut snapshot = Snapshot::create_empty(database, lsn);
+    load_relation(client, &mut snapshot, CONTROL_RELATION)?;
+    Ok(match snapshot.read_control(client)? {
+        StoredControl::Current(control) => Some(control),
+        _ => None,
+    })
 }
 
 /// Passes WAL that the store has at `lsn` to `consume`, from the page of `position` to at most the
 /// end of its relation. Returns the position to continue from, which is `position` at the end.
+///
+/// `control` is the result of [`read_control`] at `lsn`.
 pub fn receive_wal(
     client: &mut StoreClient,
     database: DatabaseId,
     lsn: Lsn,
+    control: Option<&Control>,
     position: u64,
     consume: impl FnMut(u64, &[u8]) -> Result<()>,
 ) -> Result<u64> {
     let (number, _) = layout::locate_wal(position);
     let mut snapshot = Snapshot::create_empty(database, lsn);
-    let load_relation =
-        |client: &mut StoreClient, snapshot: &mut Snapshot, number| -> Result<bool> {
-            let (_, info) =
-                client.lookup_relation(database, number, ReadPoint::ProvisionalAt(lsn))?;
-            snapshot.relations.extend(info.map(|info| (number, info)));
-            Ok(info.is_some())
-        };
-    load_relation(client, &mut snapshot, CONTROL_RELATION)?;
-    let control = match snapshot.read_control(client)? {
-        StoredControl::Current(control) => Some(control),
-        _ => None,
-    };
     // A restore would replace the newest WAL.
     if control.is_some_and(|control| control.fallback.is_some()) {
         return Ok(position);

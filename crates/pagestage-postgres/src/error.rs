@@ -41,6 +41,8 @@ pub enum Error {
          `pg_ctl promote`"
     )]
     NotPromoted,
+    #[error("store database {0} does not continue the WAL that the standby has received")]
+    HistoryDiverged(DatabaseId),
     #[error("a standby cannot write to the store")]
     ReadOnly,
     #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
@@ -197,6 +199,7 @@ impl Error {
             Self::NotPreloaded
             | Self::NotStandby
             | Self::NotPromoted
+            | Self::HistoryDiverged(_)
             | Self::IncompleteReplay
             | Self::SettingTooLow { .. }
             | Self::LockTableTooSmall { .. }

@@ -338,10 +338,20 @@ impl<'a> DataDirectory<'a> {
             StoredControl::Current(control) => Some(control),
             _ => None,
         };
+        let ended_runs = previous.map_or_else(Default::default, |control| {
+            control.list_ended_runs(store_wal_end)
+        });
         if let Some(control) = previous.filter(|control| self.continues_base_copy(control)) {
             // The store may lack the padding before the checkpoint's page.
             let page_start = layout::align_down(redo_position, PAGE_SIZE as u64);
-            return (Control { run_id, ..control }, store_wal_end.max(page_start));
+            return (
+                Control {
+                    run_id,
+                    ended_runs,
+                    ..control
+                },
+                store_wal_end.max(page_start),
+            );
         }
         let create_fallback = |control: Control| {
             control
@@ -362,6 +372,7 @@ impl<'a> DataDirectory<'a> {
             configuration: previous.and_then(|control| control.configuration),
             fallback: previous.and_then(create_fallback),
             is_base_copy_checked: false,
+            ended_runs,
         };
         (control, store_wal_end.max(wal_start))
     }

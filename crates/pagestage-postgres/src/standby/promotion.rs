@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{
-    Attachment, Control, RunId, Snapshot, TablespaceMapping, check_store_space,
+    Attachment, Control, FollowedRun, RunId, Snapshot, TablespaceMapping, check_store_space,
     create_private_directory,
 };
 use pagestage_proto::ReaderLease;
@@ -137,10 +137,17 @@ fn fence_primary() -> Result<Fence> {
     // One request for all attempts, so that none fences a server that has attached since.
     let request =
         retry_on_timeout(|| Ok(client.prepare_attach(config.database, writer_id, true)?))?;
+    // The receiver advances both, so they are read in this order and before the control page.
+    let (followed_end, followed_run) =
+        (super::get_received_wal(), FollowedRun::read(Path::new(""))?);
     // A standby that is about to be reset must leave the primary running.
     let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(&mut client, config.database)?))?;
     let (database, position) = (config.database, super::get_received_wal());
-    if position < get_restorable_control(&latest, system_id)?.wal_start {
+    let control = get_restorable_control(&latest, system_id)?;
+    if followed_run.is_some_and(|run| !run.is_continued_by(&control, u64::MAX, followed_end)) {
+        return Err(Error::HistoryDiverged(database));
+    }
+    if position < control.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
     wait_for_received_wal(retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?);
@@ -171,7 +178,11 @@ fn fence_primary() -> Result<Fence> {
     Ok(Fence {
         client,
         attachment,
-        control: Control { run_id, ..control },
+        control: Control {
+            run_id,
+            ended_runs: control.list_ended_runs(wal_end),
+            ..control
+        },
         wal_end,
     })
 }

@@ -3,6 +3,7 @@
 //! It runs outside the main thread, so it calls into the server only to set a latch. The WAL is not
 //! synced before a promotion, because a standby's start fetches again what is missing.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use pagestage::{ReadOnlyNode, ReadOnlyService, StorageManager};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::WAL_RELATION_BYTES;
+use pagestage_pgdata::{Control, FollowedRun};
 use pagestage_proto::Lsn;
 use prometheus_client::registry::Registry;
 
@@ -68,16 +70,19 @@ impl Follower {
         client.set_follower_preference(true);
         // The startup process fetches the WAL up to this LSN.
         let mut lsn = self.attachment.get_statistics().base_lsn;
+        let mut tracker = RunTracker::default();
         while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {
             self.service.check_health()?;
             let start_time = Instant::now();
             if node.has_flag(Flag::WalFetched) {
-                match receive_round(node, &mut client, lsn, segment_bytes) {
+                match receive_round(node, &mut client, &mut tracker, lsn, segment_bytes) {
                     Ok(received_lsn) => lsn = received_lsn,
-                    Err(pagestage_pgdata::Error::Client(error @ ClientError::Timeout { .. })) => {
+                    Err(Error::DataDirectory(pagestage_pgdata::Error::Client(
+                        error @ ClientError::Timeout { .. },
+                    ))) => {
                         tracing::warn!(%error, "waiting for the page store")
                     }
-                    Err(error) => return Err(error.into()),
+                    Err(error) => return Err(error),
                 }
             }
             thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
@@ -98,31 +103,80 @@ impl Follower {
     }
 }
 
+/// Keeps the [`FollowedRun`] current.
+#[derive(Default)]
+struct RunTracker {
+    /// The contents of the file, once they have been read.
+    run: Option<FollowedRun>,
+    /// The control page can name an earlier run before this LSN.
+    lsn: Lsn,
+}
+
+impl RunTracker {
+    /// Fails unless `control`, which is from `lsn`, continues the received WAL.
+    fn follow_run(&mut self, node: &Node, control: &Control, lsn: Lsn) -> Result<()> {
+        if self.run.is_none() {
+            self.run = FollowedRun::read(Path::new(""))?;
+        }
+        if let Some(previous) = self.run.filter(|run| run.run_id != control.run_id) {
+            let received_end = node.header.receiver.received_end.load(SeqCst);
+            if !previous.is_continued_by(control, u64::MAX, received_end) {
+                return Err(Error::HistoryDiverged(node.config.database));
+            }
+            let run = FollowedRun {
+                run_id: control.run_id,
+                ..previous
+            };
+            run.write(Path::new(""))?;
+            (self.run, self.lsn) = (Some(run), lsn);
+        }
+        Ok(())
+    }
+}
+
 /// Waits for the log to pass `known_lsn`, and returns the LSN whose WAL is then in `pg_wal`.
 fn receive_round(
     node: &Node,
     client: &mut StoreClient,
+    tracker: &mut RunTracker,
     known_lsn: Lsn,
     segment_bytes: u64,
-) -> pagestage_pgdata::Result<Lsn> {
+) -> Result<Lsn> {
     let (database, progress) = (node.config.database, &node.header.receiver);
-    let lsn = client.wait_for_lsn(database, known_lsn, POLL_TIMEOUT)?;
+    let lsn = client
+        .wait_for_lsn(database, known_lsn, POLL_TIMEOUT)
+        .map_err(pagestage_pgdata::Error::from)?;
     let silence_ms = super::get_time_ms().abs_diff(progress.contact_time_ms.load(SeqCst));
     if Duration::from_millis(silence_ms) >= StoreClient::MIN_OUTAGE_DURATION {
-        client.check_log_end(database, known_lsn)?;
+        client
+            .check_log_end(database, known_lsn)
+            .map_err(pagestage_pgdata::Error::from)?;
     }
     progress.contact_time_ms.store(super::get_time_ms(), SeqCst);
+    if lsn <= known_lsn || lsn < tracker.lsn {
+        return Ok(known_lsn);
+    }
+    let control = pagestage_pgdata::read_control(client, database, lsn)?;
+    if let Some(control) = &control {
+        tracker.follow_run(node, control, lsn)?;
+    }
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
-    let mut has_more = lsn > known_lsn;
+    let mut has_more = true;
     while has_more {
         let received_end = progress.received_end.load(SeqCst);
-        let end =
-            pagestage_pgdata::receive_wal(client, database, lsn, received_end, |start, bytes| {
+        let end = pagestage_pgdata::receive_wal(
+            client,
+            database,
+            lsn,
+            control.as_ref(),
+            received_end,
+            |start, bytes| {
                 // After a failed round, `lsn` can be older than the WAL that has been received.
                 let known_length = (received_end.saturating_sub(start) as usize).min(bytes.len());
                 (files.write_at(start + known_length as u64, &bytes[known_length..]))
                     .with_path("write a segment in", wal_files::DIRECTORY)
-            })?;
+            },
+        )?;
         progress.received_end.store(end, SeqCst);
         // SAFETY: it sets a latch, which is safe in any thread.
         unsafe { WakeupRecovery() };

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Control, MountPoints, Snapshot, StoredControl, layout};
+use pagestage_pgdata::{Control, FollowedRun, MountPoints, Snapshot, StoredControl, layout};
 use pagestage_proto::PAGE_SIZE;
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
@@ -56,7 +56,17 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     let mut wal = DataDirectory::open(control_file)?.wal;
     let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
     let stored_positions = control.wal_start..store_wal_end;
+    let mut followed_run = FollowedRun::read(Path::new(""))?;
+    let required_position = get_required_position(control_file, &wal);
+    let has_diverged = followed_run
+        .is_some_and(|run| !run.is_continued_by(&control, store_wal_end, required_position));
+    if has_diverged {
+        log!(
+            "pagestage: the store has lost WAL that the standby has received, or no longer lists its run"
+        );
+    }
     if has_mixed_files
+        || has_diverged
         || wal.end < control.wal_start
         || !retry_on_timeout(|| {
             is_wal_stored(
@@ -89,6 +99,14 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         *control_file = base_copy::read_control_file()?.1;
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
+        followed_run = None;
+    }
+    if followed_run.is_none_or(|run| run.run_id != control.run_id) {
+        let run = FollowedRun {
+            run_id: control.run_id,
+            min_position: store_wal_end,
+        };
+        run.write(Path::new(""))?;
     }
     let mut directory = DataDirectory {
         control_file,
@@ -125,8 +143,17 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     redo::prepare_redo(wal)
 }
 
-/// Returns whether the store has the standby's last record, and so the earlier ones. After an override
-/// of the quarantine, its WAL can be shorter, or be that of a primary that was restored from less.
+/// Returns the position up to which the local files can depend on the WAL.
+fn get_required_position(control_file: &ControlFileData, wal: &WalSummary) -> u64 {
+    // A power loss can remove replayed records from `pg_wal`.
+    match control_file.minRecoveryPoint > wal.last_record_end {
+        true => control_file.minRecoveryPoint,
+        false => wal.last_record.end,
+    }
+}
+
+/// Returns whether the store has the standby's last record. Two histories can have equal records, so
+/// this is only the best check for a standby of an earlier release, which has no [`FollowedRun`].
 fn is_wal_stored(
     client: &mut StoreClient,
     snapshot: &Snapshot,

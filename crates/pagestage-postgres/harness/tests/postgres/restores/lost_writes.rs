@@ -11,6 +11,12 @@ const MOVE_ROWS: &str = "WITH moved AS (DELETE FROM pending WHERE id <= 100 RETU
 /// Returns a testbed whose third store node has stopped, with all writes so far.
 fn start_without_third_node() -> Result<(Testbed, Session)> {
     let (testbed, mut session) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    stop_third_node(&testbed, &mut session)?;
+    Ok((testbed, session))
+}
+
+/// Creates the tables of [`MOVE_ROWS`] first.
+fn stop_third_node(testbed: &Testbed, session: &mut Session) -> Result<()> {
     session.run_script(
         "CREATE TABLE pending TABLESPACE pg_default AS SELECT generate_series(1, 1000) id;
          CREATE TABLE completed (id int); CHECKPOINT; SELECT pg_logical_emit_message(true, '', '')",
@@ -21,7 +27,7 @@ fn start_without_third_node() -> Result<(Testbed, Session)> {
     session.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
     testbed.cluster.start_node(nodes[0])?;
     testbed.cluster.stop_node(nodes[2])?;
-    Ok((testbed, session))
+    Ok(())
 }
 
 /// Replaces the disks of the two running store nodes, and recovers from that of the third.
@@ -50,6 +56,24 @@ fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
         ensure!(reasons.is_empty(), "{reasons:?}");
         Ok(())
     })
+}
+
+/// Each switch follows a commit, so a switch is the last record.
+fn switch_segments(primary: &mut Session, segment_count: usize) -> Result<()> {
+    for _ in 0..segment_count {
+        primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+        primary.run_statement("SELECT pg_switch_wal()")?;
+    }
+    Ok(())
+}
+
+/// Unlike [`Server::wait_for_replay`], it adds no record.
+fn wait_for_flushed_wal(standby: &mut Session, primary: &mut Session) -> Result<()> {
+    let position: String = primary.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
+    wait_until(
+        standby,
+        &format!("pg_last_wal_replay_lsn() >= '{position}'"),
+    )
 }
 
 fn count_moved_rows(session: &mut Session) -> Result<(i64, i64)> {
@@ -92,6 +116,29 @@ fn running_standby_ahead_of_the_store_resets() -> Result<()> {
     lose_recent_writes(&testbed)?;
     standby.wait_for_reset(1)?;
     assert_eq!(count_moved_rows(&mut standby.connect()?)?, (1000, 0));
+    Ok(())
+}
+
+#[test]
+fn paused_standby_resets_although_the_new_history_is_longer() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    // The override must not lose the standby's lease, whose expiry would also reset it.
+    let standby = testbed.start_standby("standby", "")?;
+    stop_third_node(&testbed, &mut primary)?;
+    primary.run_statement(MOVE_ROWS)?;
+    switch_segments(&mut primary, 1)?;
+    wait_for_flushed_wal(&mut standby.connect()?, &mut primary)?;
+    standby.pause()?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let mut primary = testbed.connect()?;
+    switch_segments(&mut primary, 3)?;
+    standby.resume()?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    assert_eq!(count_moved_rows(&mut session)?, (1000, 0));
     Ok(())
 }
 
@@ -159,16 +206,9 @@ fn standby_whose_last_record_is_a_reclaimed_segment_switch_keeps_its_slots() -> 
     let mut standby = testbed.start_standby("standby", "")?;
     let mut session = standby.wait_for_replay(&mut primary)?;
     session.run_statement("SELECT pg_create_physical_replication_slot('consumer')")?;
-    // These segments make a base copy due. The switch follows the commit, so it is the last record.
-    for _ in 0..6 {
-        primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
-        primary.run_statement("SELECT pg_switch_wal()")?;
-    }
-    let position: String = primary.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
-    wait_until(
-        &mut session,
-        &format!("pg_last_wal_replay_lsn() >= '{position}'"),
-    )?;
+    // These segments make a base copy due.
+    switch_segments(&mut primary, 6)?;
+    wait_for_flushed_wal(&mut session, &mut primary)?;
     standby.stop()?;
     primary.run_statement("CHECKPOINT")?;
     wait_for_base_copy(&mut primary)?;
@@ -176,5 +216,25 @@ fn standby_whose_last_record_is_a_reclaimed_segment_switch_keeps_its_slots() -> 
     standby.start()?;
     let mut session = standby.wait_for_replay(&mut primary)?;
     assert_eq!(session.count_rows("pg_replication_slots")?, 1);
+    Ok(())
+}
+
+#[test]
+fn standby_keeps_its_slots_across_restarts_and_restores_of_the_primary() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SELECT pg_create_physical_replication_slot('consumer')")?;
+    // The running standby follows one run, and the stopped one misses three.
+    testbed.server.kill_and_restart()?;
+    standby.wait_for_replay(&mut testbed.connect()?)?;
+    standby.stop()?;
+    testbed.server.kill_and_restart()?;
+    testbed.destroy_and_restore()?;
+
+    standby.start()?;
+    let mut session = standby.wait_for_replay(&mut testbed.connect()?)?;
+    assert_eq!(session.count_rows("pg_replication_slots")?, 1);
+    assert_eq!(standby.count_resets(), 0);
     Ok(())
 }
