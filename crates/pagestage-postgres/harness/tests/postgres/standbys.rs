@@ -2,6 +2,7 @@
 
 mod crashed_locks;
 mod decoded_catalogs;
+mod failover_answers;
 mod inspection;
 mod late_snapshots;
 mod old_snapshots;
