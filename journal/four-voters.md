@@ -12,3 +12,7 @@ leave one complete copy. Joint consensus still needs the old majority, and a sto
 **Test.** `each_change_of_a_move_follows_the_apply_of_the_previous_one`. `a_group_recovers_from_a_second_failure_during_the_replacement_of_a_dead_voter` holds the remaining window open.
 
 **Cost.** None.
+
+**Open.** The window of one commit remains (`four-voters`, `zone-loss-during-move`). No data is lost. Every change of voters needs a majority of the old ones until it is committed, and
+the dead voter and a second old one are that majority. So only an override can continue without them, at the risk of acknowledged entries. Joint consensus would survive
+the loss of the old replica and the new one, as in one zone. It was not built: it changes the stored configuration, and the quarantine and the witness assume one set of voters.

@@ -6,7 +6,14 @@ and starts. Older databases continue, but the new one has no leader.
 **Cause.** From reading the code: the full node could not create its replica, so it [left no witness](full-disk-lost-witness.md) for that group. Its next process cannot tell a replica that
 never existed from one that its disk has lost, and waits for all other voters.
 
-**Open.** No fix was written. Skipping the quarantine for a missing replica is unsafe, because an older disk looks the same. A safe fix needs a witness for a group of which the stopping node has no replica, and
-may not know. No data is lost. Free the disk before the restart, or start the dead node.
+**Open.** No data is lost. Free the disk before the restart, or start the dead node. These fixes were examined, and none was built:
+
+| Option | Why not |
+|---|---|
+| Skip the quarantine for a missing replica | An older disk looks the same, and its node may have acknowledged entries. |
+| Trust the remaining voter, which has never heard from that replica | The dead node and that replica could have elected a leader and committed without it. |
+| Trust the placement, which still lists the node as a founder | Founders are removed only after they have a log, so that list can lag behind a vote. |
+| Create the replica on the full disk | The node can neither log nor apply the placement, so it does not know the database. |
+| Let the metadata group's witness vouch that the stopped process had no other replicas | This could be safe, but it needs a new message and a new way out of the quarantine. The record must expire when any later process takes part in any such group, which that witness may not see. A mistake loses acknowledged entries. |
 
 **Test.** The scenario `full-disk-restart-stalls-new-database` is expected to fail.

@@ -13,3 +13,5 @@ never freed its dropped relations.
 
 **Open.** A disk that is too small for the live data, the log and `min_free_space` can stay full, because the purge's copies take the freed space
 (`small-follower-stays-full`). The follower stops no commit, and moves to a spare node if there is one.
+[Accepted appends](full-follower-scenario-lacked-space.md) take that space too. A fix would have to abandon a log write or a purge's copy in its middle, or to drop appends before the disk is full.
+Neither was built: the first risks the Raft log, and the second can delay the commit of a drop on a full store.
