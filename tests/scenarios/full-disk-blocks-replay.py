@@ -1,6 +1,6 @@
 """Usage: full-disk-blocks-replay.py [--control]
 
-Runs full-store-cannot-restart.py with two kills and the default checkpoint interval, so that each start must write page images again.
+Runs full-store-cannot-restart.py with a kill and the default checkpoint interval, so that each start must write page images again.
 Requires root.
 """
 

@@ -35,15 +35,19 @@ def restart_without_replay(cluster, filler_paths, is_control):
 
 
 def restart_with_replay(cluster, filler_paths, is_control):
-    """The first restart releases the reserves, and the other program then takes that space."""
+    """The other program takes the reserves, and the space of the page images that a start deletes before its replay."""
+    for node in cluster.members:
+        cluster.stop_store(node)
+    if not is_control:
+        for node in cluster.members:
+            directory = cluster.get_data_directory(node)
+            if (directory / "databases/0/checkpoint").exists():
+                continue
+            for path in [directory / "reserve", *directory.glob("databases/0/*.images")]:
+                os.truncate(path, 0)
     fill_disks(filler_paths)
-    for _ in range(1 if is_control else 2):
-        for node in cluster.members:
-            cluster.stop_store(node)
-        for node in cluster.members:
-            cluster.start_store(node)
-        time.sleep(3)
-        fill_disks(filler_paths)
+    for node in cluster.members:
+        cluster.start_store(node)
 
 
 def run_scenario(is_control):

@@ -164,25 +164,47 @@ fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     writer.verify_replicas(0..3);
     cluster.stop_node(2);
     writer.append_pages(1000);
-    let snapshot_index = wait_for_replica(&cluster, 0, GROUP, |replica| {
-        replica.role == ReplicaRole::Leader && replica.first_index > 900
-    })
-    .last_index;
+    for node in 0..2 {
+        wait_for_replica(&cluster, node, GROUP, |replica| replica.first_index > 900);
+    }
+    let wait_for_leader = |cluster: &TestCluster| {
+        wait_until(|| {
+            (0..2)
+                .map(|node| (node, wait_for_replica(cluster, node, GROUP, |_| true)))
+                .find(|(_, replica)| replica.role == ReplicaRole::Leader)
+                .ok_or("neither node 0 nor node 1 leads")
+        })
+    };
+    let mut initial_leader = wait_for_leader(&cluster);
     let pause = faults
         .arm_point("database.snapshot.checkpoint", Rule::always(Action::Pause))
         .unwrap();
     cluster.start_node(2);
     pause.wait_for_hit(TIMEOUT).unwrap();
 
-    // Node 1 keeps nothing for node 2, so it shows when a compaction would have happened.
-    for _ in 0..3 {
-        let last_lsn = writer.append_pages(100);
-        wait_for_replica(&cluster, 1, GROUP, |replica| {
-            replica.first_index + 50 > last_lsn.0
-        });
-    }
-    let leader = wait_for_replica(&cluster, 0, GROUP, |_| true);
-    assert!(leader.first_index <= snapshot_index + 1, "{leader:?}");
+    // A follower keeps nothing for node 2, so it shows when a compaction would have happened. A slow
+    // fsync moves the leadership, so the measurement starts again after each change of the term.
+    let (initial_status, final_status) = wait_until(|| {
+        let (leader_node, initial_status) = initial_leader.clone();
+        let mut follower_term = initial_status.term;
+        for _ in 0..3 {
+            let last_lsn = writer.append_pages(100);
+            follower_term = wait_for_replica(&cluster, 1 - leader_node, GROUP, |replica| {
+                replica.first_index + 50 > last_lsn.0 || replica.term > initial_status.term
+            })
+            .term;
+        }
+        initial_leader = wait_for_leader(&cluster);
+        let final_status = initial_leader.1.clone();
+        match [follower_term, final_status.term] == [initial_status.term; 2] {
+            true => Ok((initial_status, final_status)),
+            false => Err(format!("the term changed: {final_status:?}")),
+        }
+    });
+    assert!(
+        final_status.first_index <= initial_status.last_index + 1,
+        "{initial_status:?} {final_status:?}"
+    );
 
     // The installation does not keep node 2 from compacting the logs of its other databases.
     let mut other_writer = Writer::attach(&cluster, DatabaseId(1));
@@ -194,6 +216,74 @@ fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     }
     drop(pause);
     writer.verify_replicas([2]);
+}
+
+fn check_node_starts_while_its_replay_lacks_space(faults: &FaultController) {
+    const EMPTY_DATABASE: DatabaseId = DatabaseId(1);
+    for node_count in [1, 3] {
+        let mut cluster = TestCluster::start(node_count);
+        let mut writer = Writer::attach(&cluster, DATABASE);
+        let mut other_writer = Writer::attach(&cluster, EMPTY_DATABASE);
+        let other_lsn = other_writer.append_records(Vec::new());
+        // Each write of the log stores the commit index of the preceding appends.
+        for _ in 0..3 {
+            writer.append_pages(10);
+            writer.verify_replicas(0..node_count as u32);
+        }
+        let rule = Rule::always(Action::Error(Errno::NOSPC.raw_os_error()));
+        let fault = faults.arm_point("database.images.write", rule).unwrap();
+        // The second start finds the state that the first has stored.
+        for _ in 0..2 {
+            (0..node_count).for_each(|node| simulate_power_loss(&mut cluster, faults, node));
+            let (sender, receiver) = std::sync::mpsc::channel();
+            thread::spawn(move || {
+                (0..node_count).for_each(|node| cluster.start_node(node));
+                sender.send(cluster).unwrap();
+            });
+            cluster = receiver.recv_timeout(TIMEOUT).unwrap();
+            let lsn = other_writer.client.get_latest_lsn(EMPTY_DATABASE).unwrap();
+            assert_eq!(lsn, other_lsn);
+            for node in 0..node_count {
+                let replica = wait_for_replica(&cluster, node, GROUP, |_| true);
+                assert!(
+                    replica.applied_index + 30 <= replica.last_index,
+                    "{replica:?}"
+                );
+            }
+            // The state before the replay's end must not answer a linearizable read.
+            let mut client = create_client(&cluster);
+            client.set_timeout(Some(Duration::from_secs(1)));
+            client.get_latest_lsn(DATABASE).unwrap_err();
+        }
+        drop(fault);
+        writer.verify_replicas(0..node_count as u32);
+        writer.append_pages(1);
+        writer.verify_replicas(0..node_count as u32);
+    }
+}
+
+fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(10);
+    // The stored commit index of each node then covers the pages.
+    let relation = writer.relation;
+    let last_lsn = writer.append_records(vec![Record::ExposeRelation { relation }]);
+    writer.verify_replicas(0..3);
+    for node in 0..3 {
+        cluster.stop_node(node);
+        // All nodes are low on space, so none counts as slower than the others.
+        cluster.get_config_mut(node).replication.min_free_space = ByteSize::pib(1024);
+    }
+    (1..3).for_each(|node| cluster.start_node(node));
+    let rule = Rule::always(Action::Error(Errno::NOSPC.raw_os_error()));
+    let fault = faults.arm_point("database.images.write", rule).unwrap();
+    // It is the preferred leader, so it campaigns first.
+    cluster.start_node(0);
+    assert_eq!(writer.client.get_latest_lsn(DATABASE).unwrap(), last_lsn);
+    writer.verify_replicas(1..3);
+    drop(fault);
+    writer.verify_replicas([0]);
 }
 
 fn check_shutdown_is_witnessed_after_a_slow_fsync(faults: &FaultController) {
@@ -331,6 +421,8 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_full_disks_serve_reads_and_recover(&faults);
     check_space_is_measured_while_the_log_compaction_waits(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
+    check_node_starts_while_its_replay_lacks_space(&faults);
+    check_leader_resigns_while_its_replay_lacks_space(&faults);
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
     check_shutdown_is_witnessed_on_a_full_disk(&faults);
     check_saturated_leader_proposes_the_horizon(&faults);

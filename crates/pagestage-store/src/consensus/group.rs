@@ -66,7 +66,14 @@ impl Group {
         };
         // The queue is bounded by `max_unapplied_log`.
         let (apply_queue, batches) = crossbeam_channel::unbounded();
-        let replica = Replica::new(id, context.clone(), log.storage, quarantine, apply_queue)?;
+        let replica = Replica::new(
+            id,
+            context.clone(),
+            log.storage,
+            log.applied_index,
+            quarantine,
+            apply_queue,
+        )?;
         let group = Arc::new(Self {
             id,
             context: context.clone(),

@@ -208,7 +208,7 @@ impl Replica {
         }
         let node_id = self.context.node_id;
         // This comes first, because a change stays pending for as long as the disk is stalled.
-        if self.target.slow_node == Some(node_id) {
+        if self.target.slow_node == Some(node_id) || !self.has_replayed_log() {
             self.balance_leadership(true);
         }
         if self.node.raft.has_pending_conf() {

@@ -358,6 +358,7 @@ mod tests {
             GroupId::Database(DatabaseId(0)),
             context,
             storage,
+            0,
             Quarantine::Released,
             apply_queue,
         )

@@ -33,21 +33,22 @@ pub(crate) enum Origin {
     Joiner,
 }
 
-/// A replica's state after its committed entries were applied.
+/// A replica's state after the replay of its log.
 pub(super) struct RecoveredLog {
     pub(super) storage: ReplicaStorage,
+    /// The commit index, unless a full disk has ended the replay. The apply thread continues it.
+    pub(super) applied_index: u64,
     /// The replica provably has forgotten nothing, so it needs no quarantine.
     pub(super) is_complete: bool,
     /// Entries that the replica's first write must remove.
     pub(super) removal: Option<Removal>,
-    /// Committed configuration changes, which the stored configuration may lack.
+    /// Replayed configuration changes, which the stored configuration may lack.
     pub(super) configuration_changes: Vec<Entry>,
 }
 
 /// Applies `entry`, or returns `None` if the state machine is already past it. That follows a
 /// snapshot, which is installed before the log records it.
-pub(super) fn apply_entry(
-    context: &Context,
+fn try_apply_entry(
     machine: &dyn StateMachine,
     entry: &Entry,
 ) -> Result<Option<CommandResult>, NodeError> {
@@ -59,12 +60,20 @@ pub(super) fn apply_entry(
     } else {
         &[]
     };
+    machine.apply_entry(entry.index, data).map(Some)
+}
+
+/// Repeats [`try_apply_entry`] while the disk is full.
+pub(super) fn apply_entry(
+    context: &Context,
+    machine: &dyn StateMachine,
+    entry: &Entry,
+) -> Result<Option<CommandResult>, NodeError> {
     let (volume, apply) = (&context.directory.data_volume, || {
-        machine.apply_entry(entry.index, data)
+        try_apply_entry(machine, entry)
     });
     (context.pending_applies)
         .track_write(|| volume.retry_while_full(NodeError::is_disk_full, apply))
-        .map(Some)
 }
 
 pub(super) fn recover_log(
@@ -128,6 +137,7 @@ fn load_log(
         (Some(StoredReplica::Removed(_)), _) | (None, Origin::Joiner) => {}
     }
     Ok(RecoveredLog {
+        applied_index: state.commit_index,
         storage: ReplicaStorage::new(state),
         is_complete,
         removal: context.log.get_indexes(group).map(|_| Removal::All),
@@ -177,7 +187,8 @@ fn check_continuity(
     Err(raft_engine::Error::Corruption(detail).into())
 }
 
-/// Applies the committed entries, and loads the others into the cache.
+/// Applies the committed entries that fit on the disk, and loads the others into the cache. A wait
+/// for space would keep the node from listening, and so from serving its other replicas.
 fn replay_log(
     context: &Context,
     group: GroupId,
@@ -194,6 +205,7 @@ fn replay_log(
         .max(state.compacted.index)
         + 1;
     let mut log = RecoveredLog {
+        applied_index: state.commit_index,
         storage: ReplicaStorage::new(state),
         is_complete: false,
         removal,
@@ -206,14 +218,21 @@ fn replay_log(
                 .read_entries(group, next_index..last_index + 1, REPLAY_BATCH_BYTES)?
         {
             next_index += 1;
-            if entry.index > log.storage.state.commit_index {
+            if entry.index > log.applied_index {
                 log.storage.append_entries(&[entry]);
                 continue;
             }
             pagestage_fault::hit("store.recovery.replay");
-            apply_entry(context, machine, &entry)?;
-            if entry.entry_type == EntryType::EntryConfChange {
-                log.configuration_changes.push(entry);
+            match try_apply_entry(machine, &entry) {
+                Err(error) if error.is_disk_full() => {
+                    log.applied_index = entry.index - 1;
+                    log.storage.append_entries(&[entry]);
+                }
+                Err(error) => return Err(error),
+                Ok(_) if entry.entry_type == EntryType::EntryConfChange => {
+                    log.configuration_changes.push(entry);
+                }
+                Ok(_) => {}
             }
         }
     }

@@ -70,6 +70,8 @@ pub(super) struct Replica {
     pub(super) reads: ReadProgress,
     pub(super) pending_writes: VecDeque<PendingWrite>,
     pub(super) durable_term: u64,
+    /// The stored commit index at the start of this incarnation.
+    recovered_commit_index: u64,
     pub(super) announced_commit_index: u64,
     /// `None` once the replica is closed.
     pub(super) apply_queue: Option<Sender<ApplyBatch>>,
@@ -89,12 +91,13 @@ impl Replica {
         id: GroupId,
         context: Arc<Context>,
         storage: ReplicaStorage,
+        applied_index: u64,
         quarantine: Quarantine,
         apply_queue: Sender<ApplyBatch>,
     ) -> Result<Self, NodeError> {
         let config = raft::Config {
             id: to_raft_id(context.node_id),
-            applied: storage.state.commit_index,
+            applied: applied_index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
             max_election_tick: ELECTION_TICKS * 3 / 2,
@@ -112,6 +115,7 @@ impl Replica {
             context,
             group: Weak::new(),
             durable_term: storage.state.term,
+            recovered_commit_index: storage.state.commit_index,
             node: RawNode::new(
                 &config,
                 storage,
@@ -185,6 +189,12 @@ impl Replica {
 
     pub(super) fn can_campaign(&self) -> bool {
         self.is_released() && self.node.raft.promotable() && self.has_applied_snapshot()
+    }
+
+    /// A replica whose replay waits for space serves nothing as the leader, so it must resign. It
+    /// still campaigns, because quarantined peers can need the end of its log.
+    pub(super) fn has_replayed_log(&self) -> bool {
+        self.get_applied_index() >= self.recovered_commit_index
     }
 
     /// `raft` reads the entries after the applied index when it campaigns, and they do not exist
@@ -411,6 +421,7 @@ impl Replica {
         let log = &self.node.raft.raft_log;
         self.is_released()
             && !self.is_resigning
+            && self.has_replayed_log()
             && log.committed <= log.applied + MAX_ELIGIBLE_APPLY_LAG
     }
 
