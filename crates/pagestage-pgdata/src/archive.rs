@@ -61,10 +61,11 @@ const PERMANENT_PATHS: [&str; 5] = [
 const MAX_KEY_BYTES: u64 = 64 << 10;
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 17] = [
+const OMITTED_PATHS: [&str; 18] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/followed-run",
+    "pagestage/foreign-base-copy",
     "pagestage/mount-points",
     "pagestage/overlay",
     "pagestage/required-wal",

@@ -7,10 +7,13 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use pagestage_client::StoreClient;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::TABLESPACE_DIRECTORY;
 use crate::mount_points::is_own_empty_mount;
-use crate::{Error, PathContext, Result, state_file};
+use crate::restore::get_archives;
+use crate::{Error, PathContext, Result, Snapshot, state_file};
 
 const FILE_NAME: &str = "tablespace-mapping";
 const FORMAT_VERSION: u8 = 1;
@@ -93,6 +96,31 @@ impl TablespaceMapping {
     pub fn remove(data_directory: &Path) -> Result<()> {
         state_file::remove_file(&state_file::get_path(data_directory, FILE_NAME))?;
         state_file::sync_directory(data_directory.join(state_file::DIRECTORY))
+    }
+}
+
+impl Snapshot {
+    /// Returns the links in `pg_tblspc` of the base copy that a restore would use, with their targets.
+    pub fn list_tablespace_links(
+        &self,
+        client: &mut StoreClient,
+    ) -> Result<Vec<(PathBuf, PathBuf)>> {
+        let (_, base_copy, _) = get_archives(self, true)?;
+        self.read_archive(client, base_copy.archive, |input| {
+            let list_links = || {
+                let mut links = Vec::new();
+                for entry in tar::Archive::new(zstd::Decoder::new(input)?).entries()? {
+                    let entry = entry?;
+                    if let (name, Some(location)) = (entry.path()?, entry.link_name()?)
+                        && name.parent() == Some(Path::new(TABLESPACE_DIRECTORY))
+                    {
+                        links.push((name.into_owned(), location.into_owned()));
+                    }
+                }
+                Ok(links)
+            };
+            list_links().with_path("list the base copy's", TABLESPACE_DIRECTORY)
+        })
     }
 }
 

@@ -28,7 +28,9 @@ use crate::admission;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag, Node};
 use crate::tablespace::databases::{check_databases, check_tablespace_links};
-use crate::tablespace::locations::{list_moved_tablespaces, save_link};
+use crate::tablespace::locations::{
+    has_foreign_base_copy, list_moved_tablespaces, mark_base_copy_own, save_link,
+};
 use crate::wal_scan::WalSummary;
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
@@ -126,6 +128,8 @@ impl BaseCopier {
             Ok(()) => {}
         }
         self.node.set_flag(Flag::BaseCopyStored);
+        // Connections need not wait for this copy, because CREATE TABLESPACE checks the stored one.
+        is_copy_outdated |= has_foreign_base_copy();
         while self.manager.check_health().is_ok() {
             thread::sleep(CHECK_INTERVAL);
             if let Err(error) = self.update_base_copy(&mut is_copy_outdated)
@@ -265,6 +269,7 @@ impl BaseCopier {
         self.drop_unused_relations(false)?;
         self.manager.flush_log()?;
         self.publish_redo_position(control);
+        mark_base_copy_own()?;
         if std::mem::take(is_copy_outdated) {
             // Until the checkpoint after a promotion, redo meets the previous primary's locations.
             TablespaceMapping::remove(Path::new(""))?;

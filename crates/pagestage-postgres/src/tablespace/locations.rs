@@ -7,14 +7,29 @@ use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use pagestage_pgdata::{TablespaceMapping, state_file};
+use pagestage_pgdata::{Snapshot, TablespaceMapping, state_file};
 use pgrx::pg_sys::{self, Oid};
 
 use super::{get_directory, list_links};
 use crate::error::{Error, Result};
 use crate::node::{self, Flag};
+use crate::{interrupt, standby};
 
 const FILE_PREFIX: &str = "location-";
+
+/// Exists from a standby's start until its first base copy as a primary. Meanwhile, the store's base
+/// copy has the locations of another server, which the other files may lack.
+const FOREIGN_COPY_PATH: &str = "pagestage/foreign-base-copy";
+
+/// Returns whether another server may have written the store's base copy.
+pub fn has_foreign_base_copy() -> bool {
+    Path::new(FOREIGN_COPY_PATH).exists()
+}
+
+/// Records that the store's base copy is this server's.
+pub fn mark_base_copy_own() -> Result<()> {
+    Ok(state_file::remove_file(Path::new(FOREIGN_COPY_PATH))?)
+}
 
 fn get_path(tablespace: Oid) -> PathBuf {
     let name = format!("{FILE_PREFIX}{}", tablespace.to_u32());
@@ -35,6 +50,9 @@ pub fn save_link(tablespace: Oid) -> Result<()> {
 
 /// Records the links that have no file, as after a restore, and removes the files that have no link.
 pub fn reconcile_files() -> Result<()> {
+    if standby::is_active() && !has_foreign_base_copy() {
+        state_file::replace_file(Path::new(FOREIGN_COPY_PATH), &[])?;
+    }
     for name in state_file::list_directory(state_file::DIRECTORY)? {
         if let Some(Ok(oid)) = name.strip_prefix(FILE_PREFIX).map(str::parse::<u32>)
             && !get_directory(oid.into()).is_symlink()
@@ -80,7 +98,35 @@ pub fn check_moves_stored() -> Result<()> {
             }
         }
     }
+    if has_foreign_base_copy()
+        && let Some(location) = get_statement_location()
+    {
+        let stored_links = read_stored_links()?;
+        for (tablespace, link) in list_links()? {
+            if location != link
+                && stored_links.contains(&(get_directory(tablespace), location.clone()))
+            {
+                return refuse(tablespace);
+            }
+        }
+    }
     Ok(())
+}
+
+/// Returns the links of the store's base copy, with their targets.
+fn read_stored_links() -> Result<Vec<(PathBuf, PathBuf)>> {
+    let config = node::get_node().config;
+    let mut client = config
+        .create_store_client()
+        .map_err(pagestage::Error::from)?;
+    client.set_interrupt_check(interrupt::is_interrupted);
+    (Snapshot::read_latest(&mut client, config.database))
+        .and_then(|snapshot| snapshot.list_tablespace_links(&mut client))
+        .map_err(|error| match error {
+            // An interrupt then raises the pending cancel.
+            pagestage_pgdata::Error::Client(error) => pagestage::Error::from(error).into(),
+            error => error.into(),
+        })
 }
 
 /// Returns the `LOCATION` of the running statement, if that is a `CREATE TABLESPACE`.

@@ -362,3 +362,36 @@ fn promoted_standby_refuses_only_a_mapped_location_until_its_base_copy() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn promoted_standby_refuses_a_location_that_only_the_base_copy_has() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let [location, moved] = ["disk", "moved"].map(|name| testbed.server.get_directory().join(name));
+    let link = create_local_tablespace(&testbed, &mut session, &location)?;
+    renew_base_copy(&mut session)?;
+    let (mut standby, _) = restore_standby(&testbed)?;
+    let pause = (standby.enable_faults()?).arm_point(
+        "postgres.base_copy.written",
+        pagestage_fault::Rule::once(Action::Pause),
+    )?;
+    standby.start()?;
+    // The next start stores a base copy with `moved`, which the standby's mapping lacks.
+    testbed.server.stop()?;
+    fs::rename(&location, &moved)?;
+    fs::remove_file(&link)?;
+    symlink(&moved, &link)?;
+    testbed.server.start()?;
+    testbed.server.kill()?;
+    fs::remove_dir_all(&moved)?;
+    fs::create_dir(&moved)?;
+    standby.promote()?;
+    let mut session = standby.connect()?;
+    session.run_statement("CHECKPOINT")?;
+    pause.wait_for_hit(TIMEOUT)?;
+
+    let statement = format!("CREATE TABLESPACE reused LOCATION '{}'", moved.display());
+    assert_fails_with(session.run_script(&statement), "until a base copy");
+    drop(pause);
+    retry_until_ok(|| session.run_script(&statement))?;
+    Ok(())
+}
