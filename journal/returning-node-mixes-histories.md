@@ -6,7 +6,7 @@ The procedure in docs/operations.md forbids that return, and no program enforces
 
 **Cause.** The overridden nodes reuse the terms and indexes of the lost entries. Raft takes entries with an equal term and index for equal, so the returning node appends the new log's end to the lost history.
 
-**Test.** `returning-node-mixes-histories` is expected to fail. With an emptied directory, it passes.
+**Test.** `returning-node-mixes-histories` is expected to fail, unless an additional election gives the histories different terms. With an emptied directory, it passes.
 
 **Attempt.** An override with a silent voter raised the term by 2^20, so that no new entry equals a lost one. In three runs, the listed relations stayed right: a snapshot replaced the returning
 replica in two, and with a longer lost history it stayed in quarantine. The change was not kept, because it is incomplete. `raft` acknowledges an append below a follower's commit index without comparing terms.
