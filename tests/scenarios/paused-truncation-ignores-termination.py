@@ -4,6 +4,7 @@ A VACUUM is paused between the admission of its truncation and its WAL record. T
 WAL than the node's log holds. The VACUUM continues, and must end when it is terminated. --control writes no such WAL.
 """
 
+from debugger_harness import DebuggerPause
 from postgres_harness import *
 
 
@@ -12,27 +13,9 @@ def run_case():
         server = testbed.create_primary({"pagestage.log_capacity": "64kB", "shared_buffers": "128MB"})
         server.run_sql("CREATE TABLE queue AS SELECT generate_series(1, 10000) AS id", "DELETE FROM queue WHERE id > 1")
         vacuum, writer = server.open_connection(), server.open_connection()
-        pid, attached, paused = vacuum.info.backend_pid, testbed.root / "attached", testbed.root / "paused"
-        commands = [
-            "handle all nostop noprint pass",
-            "tbreak RelationTruncate",
-            f"shell touch {attached}",
-            "continue",
-            "tbreak XLogBeginInsert",
-            "continue",
-            f"shell touch {paused}",
-        ]
-        debugger = subprocess.Popen(
-            ["gdb", "-q", "-nx", "-p", str(pid), *[part for command in commands for part in ("-ex", command)]],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
-        cleanup.callback(debugger.wait)
-        cleanup.callback(debugger.kill)
-        wait_until(attached.exists, 120, "attach of gdb")
-        run_in_background(vacuum, "VACUUM queue")
-        wait_until(paused.exists, 60, "truncation")
+        pid = vacuum.info.backend_pid
+        pause = DebuggerPause(testbed, cleanup, vacuum, "RelationTruncate", "XLogBeginInsert")
+        pause.run_until_paused("VACUUM queue")
         writer.execute("BEGIN")
         for index in range(3):
             testbed.signal_store_node(index, signal.SIGSTOP)
@@ -40,7 +23,7 @@ def run_case():
         if not IS_CONTROL:
             writer.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 32000000), true)")
         writer.execute(f"SELECT pg_terminate_backend({pid})")
-        debugger.communicate(b"detach\nquit\n", timeout=60)
+        pause.resume_backend()
         activity = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
         if is_reached_within(lambda: not server.run_sql(activity), 15):
             return False, "the terminated VACUUM has exited"
