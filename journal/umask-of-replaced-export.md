@@ -9,6 +9,8 @@
 A second review by a model found that this gave the owning group the rights of an ACL's mask, which `st_mode` reports as the group's bits. The new file now gets the old one's access ACL.
 If its group or that ACL cannot be set, only the owner's bits are kept.
 
-**Tests.** `replaced_file_keeps_its_mode` and `replaced_file_keeps_its_acl`.
+An independent test by a model found that a file without an ACL got the directory's default ACL, whose users could then read it. The inherited ACL is now removed first.
+
+**Tests.** `replaced_file_keeps_its_mode`, `replaced_file_keeps_its_acl` and `replaced_file_inherits_no_default_acl`.
 
 **Cost.** None.

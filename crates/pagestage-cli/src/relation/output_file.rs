@@ -63,6 +63,13 @@ impl OutputFile {
         let mode = (replaced_file.as_ref()).map_or(0o600, |metadata| metadata.mode() & kept_bits);
         let permissions = Permissions::from_mode(mode);
         let (file, temporary_path) = create_temporary_file(directory, permissions.clone())?;
+        if replaced_file.is_some() {
+            // The file has inherited any default ACL of `directory`.
+            match rustix::fs::fremovexattr(&file, ACL_ATTRIBUTE) {
+                Ok(()) | Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+        }
         // The umask has reduced `mode`. It stays so if the group's bits would apply to another group.
         if let Some(metadata) = replaced_file
             && fchown(&file, None, Some(metadata.gid())).is_ok()
@@ -232,19 +239,41 @@ mod tests {
         }
     }
 
-    #[test]
-    fn replaced_file_keeps_its_acl() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("output");
-        fs::write(&path, "old").unwrap();
-        let user_id = fs::metadata(&path).unwrap().uid();
-        // Version 2, then user::rw-, user:`user_id`:rw-, group::---, mask::rw- and other::---.
+    /// Version 2, then user::rw-, user:`user_id`:rw-, group::---, mask::rw- and other::---.
+    fn encode_acl(user_id: u32) -> Vec<u8> {
         let mut acl = 2_u32.to_le_bytes().to_vec();
         for (tag, permissions) in [(1_u16, 6_u16), (2, 6), (4, 0), (16, 6), (32, 0)] {
             acl.extend(tag.to_le_bytes());
             acl.extend(permissions.to_le_bytes());
             acl.extend(if tag == 2 { user_id } else { u32::MAX }.to_le_bytes());
         }
+        acl
+    }
+
+    #[test]
+    fn replaced_file_inherits_no_default_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        fs::write(&path, "old").unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        let acl = encode_acl(fs::metadata(&path).unwrap().uid());
+        let attribute = "system.posix_acl_default";
+        match rustix::fs::setxattr(directory.path(), attribute, &acl, XattrFlags::empty()) {
+            // The file system of `directory` has no ACLs.
+            Err(Errno::OPNOTSUPP) => return,
+            result => result.unwrap(),
+        }
+        OutputFile::create(&path, 0).unwrap().commit().unwrap();
+        assert_eq!(read_acl(&path).unwrap(), None);
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, 0o640);
+    }
+
+    #[test]
+    fn replaced_file_keeps_its_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        fs::write(&path, "old").unwrap();
+        let acl = encode_acl(fs::metadata(&path).unwrap().uid());
         match rustix::fs::setxattr(&path, ACL_ATTRIBUTE, &acl, XattrFlags::empty()) {
             // The file system of `directory` has no ACLs.
             Err(Errno::OPNOTSUPP) => return,
