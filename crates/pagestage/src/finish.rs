@@ -47,6 +47,8 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
         publisher.sender.upload_and_prepare()?;
         hit("manager.finish.prepared");
     }
+    // A read-only node takes a visible generation that the store does not know for a reclaimed one.
+    publisher.sender.wait_for_begin_record()?;
     let commit_lsn = publisher.commit_remainder()?;
     hit("manager.finish.fence_released");
 

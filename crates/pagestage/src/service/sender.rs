@@ -192,14 +192,20 @@ impl<'a> PageSender<'a> {
         Ok(Duration::ZERO)
     }
 
+    /// Waits until the store has the build's `BeginBuild` record.
+    pub fn wait_for_begin_record(&self) -> Result<()> {
+        let (node, build) = (&self.core.node, self.build);
+        node.wait_for_log(
+            || build.check_running(node),
+            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
+        )
+    }
+
     /// Returns the uploader of the early passes, or else a new one with `extent_page_count`.
     fn take_uploader(&mut self, extent_page_count: u32) -> Result<Uploader> {
         let (node, build) = (&self.core.node, self.build);
         // A store node accepts extents only of a build that it can find in the log (C5).
-        node.wait_for_log(
-            || build.check_running(node),
-            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
-        )?;
+        self.wait_for_begin_record()?;
         Ok(self.early_uploader.take().unwrap_or_else(|| {
             let config = UploadConfig {
                 extent_page_count,

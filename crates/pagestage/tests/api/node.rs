@@ -1,5 +1,7 @@
 //! Start, stop and configuration of a node.
 
+use std::time::{Duration, Instant};
+
 use pagestage_proto::StoreError;
 
 use crate::assert_error;
@@ -177,6 +179,22 @@ fn waits_during_a_store_outage_are_interruptible_and_lose_nothing() {
         node.get_outcome(aborted_id),
         BuildOutcome::Aborted(AbortReason::Requested)
     );
+}
+
+#[test]
+fn logged_build_stays_invisible_until_the_store_has_its_beginning() {
+    let mut node = TestNode::start(|config| config.publish.mode = PublishMode::Fenced);
+    node.manager.flush_log().unwrap();
+    (0..3).for_each(|index| node.cluster.stop_node(index));
+    let build = node.stage_build(NUMBER, 3);
+    let deadline = Instant::now() + Duration::from_secs(1);
+    (node.manager).set_interrupt_callback(move || Instant::now() > deadline);
+    assert_error!(build.finish(|_| Ok(())), Error::Interrupted);
+
+    (0..3).for_each(|index| node.cluster.start_node(index));
+    node.manager.set_interrupt_callback(|| false);
+    node.manager.flush_log().unwrap();
+    assert_eq!(node.read_published(NUMBER, MAIN), None);
 }
 
 #[test]
