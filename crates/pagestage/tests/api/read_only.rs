@@ -478,7 +478,8 @@ fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
         standby.replayer.set_position(5);
         if predecessor == "replayed" {
             let (created, lsn) = (create(), writer.manager.flush_log().unwrap());
-            standby.find_relation_at(created, lsn).unwrap();
+            let local = standby.find_relation_at(created, lsn);
+            assert_eq!(local, Some(standby.get_relation()));
         }
         let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
         let local = standby.find_relation(report.relation).expect(predecessor);
@@ -549,17 +550,20 @@ fn reused_number_keeps_its_logged_generation_and_visibility() {
         create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
     writer.manager.drop_relation(dropped).unwrap();
     let (created, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Provisional);
-    let replay_log = |standby: &mut Standby| {
+    let replay_log = |standby: &mut Standby, is_early: bool| {
         standby.replayer.set_position(10);
-        if standby.find_relation_at(dropped, dropped_lsn).is_some() {
+        let predecessor = standby.find_relation_at(dropped, dropped_lsn);
+        assert_eq!(predecessor.is_some(), is_early);
+        if is_early {
             standby.replayer.drop_relation(NUMBER);
         }
-        standby.find_relation_at(created, lsn).unwrap();
+        let local = standby.find_relation_at(created, lsn).unwrap();
+        assert_eq!(standby.find_relation_at(created, lsn), Some(local));
         // A late record of the predecessor.
         assert_eq!(standby.find_relation_at(dropped, dropped_lsn), None);
         standby.replay_write(11, 0, 7).unwrap();
     };
-    replay_log(&mut standby);
+    replay_log(&mut standby, true);
 
     let _service = standby.start_service();
     assert_eq!(standby.replayer.promote(0), Ok(vec![]));
@@ -570,7 +574,7 @@ fn reused_number_keeps_its_logged_generation_and_visibility() {
     assert_eq!(stored.visibility, Visibility::Provisional);
     // This node's base has the new generation without its page.
     let mut late = Standby::start(&writer, 16);
-    replay_log(&mut late);
+    replay_log(&mut late, false);
     assert_eq!(late.read_versions(), Ok(vec![7]));
 }
 
@@ -858,11 +862,54 @@ fn second_promotion_keeps_the_generation_of_the_first_one() {
         let first_service = first.start_service();
         assert_eq!(first.replayer.promote(0), Ok(vec![]));
         first.node.get_manager().flush_log().unwrap();
+        let relation = find_stored_relation(&writer);
         drop(first_service);
 
         assert_eq!(second.promote_and_drain(), []);
         assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
+        assert_eq!(find_stored_relation(&writer), relation);
     }
+}
+
+fn find_stored_relation(writer: &TestNode) -> RelationId {
+    let stored = (writer.manager).lookup_remote_relation(DatabaseId(0), NUMBER, ReadPoint::Latest);
+    stored.unwrap().1.unwrap().relation
+}
+
+/// If the promotion ended after a drop, the next one would take it for an unlogged drop of the writer.
+#[test]
+fn promotion_drops_no_relation_whose_creation_is_in_the_base() {
+    let writer = TestNode::start(|_| {});
+    let relation = create_stored_relation(&writer.manager, 1);
+    let mut late = Standby::start(&writer, 16);
+    late.replayer.set_position(10);
+    late.replayer.create(NUMBER).unwrap();
+    late.replay_write(11, 0, 1).unwrap();
+    late.replay_write(12, 1, 1).unwrap();
+    assert_eq!(late.promote_and_drain(), []);
+    assert_eq!(find_stored_relation(&writer), relation);
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1, 1]));
+}
+
+#[test]
+fn promotion_repeats_no_truncation_before_a_checkpoint_in_the_base() {
+    let (writer, relation) = start_writer();
+    writer.manager.truncate(relation, MAIN, 0).unwrap();
+    writer.manager.zero_extend(relation, MAIN, 1).unwrap();
+    write_pages(&writer.manager, relation, 0..1, 2).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    let mut standby = Standby::start(&writer, 16);
+    let local = standby.get_relation();
+    standby.replayer.set_position(10);
+    standby.replayer.truncate(local, MAIN, 0).unwrap();
+    standby.replay_write(11, 0, 2).unwrap();
+    assert_eq!(standby.replayer.advance_base(lsn, 11), Ok(vec![]));
+
+    let _service = standby.start_service();
+    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    standby.node.get_manager().flush_log().unwrap();
+    // If the node ended before its drain, no recovery would replay this page.
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2]));
 }
 
 #[test]

@@ -20,13 +20,15 @@ impl Replayer {
     /// node's read-only life.
     ///
     /// The host has fenced the previous writer, replayed all its changes, and started the
-    /// [`crate::Service`]. The store has every change that ends at or before `position`. The result
-    /// is that of [`Self::advance_base`].
+    /// [`crate::Service`]. The store has every change that ends at or before `position`. Unless
+    /// [`Self::advance_base`] has received the position of the writer's last checkpoint, `position` must
+    /// reach it, because no recovery completes an older change that this call repeats. The result is
+    /// that of [`Self::advance_base`].
     ///
     /// The host has also written each modified buffer for which [`ReadOnlyNode::has_overlay_page`]
     /// is true. An older version in the overlay could replace a newer one in the store.
     pub fn promote(mut self, position: u64) -> Result<Vec<RelationNumber>> {
-        let position = position.max(self.node.memory.header.base_position.load(SeqCst));
+        let position = position.max(self.stored_position);
         let node = self.node.clone();
         let (manager, memory) = (&node.manager, &node.memory);
         let find_stored = |number| {

@@ -61,6 +61,9 @@ pub(super) struct ReplayedRelation {
     /// Whether the store has dropped a generation that follows the known predecessors of a relation
     /// from [`Replayer::create`]. The flag outlives the store's reclamation of that generation.
     pub has_stored_drop: bool,
+    /// Whether [`Replayer::create`] replaced a relation without a replayed drop. The first base then
+    /// had this creation already.
+    is_creation_in_base: bool,
     /// Whether an expose has been replayed.
     pub is_exposed: bool,
     /// Whether [`Replayer::find_replayed_relation`] has returned it.
@@ -76,7 +79,9 @@ impl ReplayedRelation {
 
     /// Returns whether the store's relation with `generation` is one that the creation has replaced.
     pub fn has_predecessor(&self, generation: Generation) -> bool {
-        self.is_creation_pending() && generation <= self.generation.get_newest_known()
+        self.is_creation_pending()
+            && !self.is_creation_in_base
+            && generation <= self.generation.get_newest_known()
     }
 }
 
@@ -88,6 +93,8 @@ pub struct Replayer {
     pub(super) drops: HashMap<RelationNumber, ReplayedDrop>,
     /// The generations that were looked up since the last advance, and an LSN that lacks each.
     absent_generations: HashMap<Generation, Lsn>,
+    /// The largest `position` of [`Self::advance_base`], including the calls that did not move the base.
+    pub(super) stored_position: u64,
     free_indexes: Vec<CatalogIndex>,
     last_generation: u64,
     start_lsn: Lsn,
@@ -110,6 +117,7 @@ impl Replayer {
             relations: HashMap::new(),
             drops: HashMap::new(),
             absent_generations: HashMap::new(),
+            stored_position: 0,
             free_indexes: Vec::new(),
             last_generation: 0,
             start_lsn: lsn,
@@ -334,6 +342,7 @@ impl Replayer {
     /// Returns the numbers of the relations that the writer has dropped or replaced without a change
     /// to replay. The host discards their buffers.
     pub fn advance_base(&mut self, lsn: Lsn, position: u64) -> Result<Vec<RelationNumber>> {
+        self.stored_position = self.stored_position.max(position);
         if lsn <= self.node.get_statistics().base_lsn {
             return Ok(Vec::new());
         }
@@ -509,6 +518,7 @@ impl Replayer {
         catalog.initialize_entry(index, &descriptor, base.lsn);
         // Before the drop, so that a lookup finds one of the two.
         catalog.link_entry(index);
+        let is_creation_in_base = base == Base::EMPTY && self.relations.contains_key(&number);
         self.drop_relation(number);
         let predecessor = (self.drops.get(&number)).map_or(Generation(0), |replayed| {
             replayed.generation.get_newest_known()
@@ -521,6 +531,7 @@ impl Replayer {
             },
             truncations,
             has_stored_drop: false,
+            is_creation_in_base,
             is_exposed: false,
             has_replayed_change: false,
         };
