@@ -8,8 +8,11 @@
 
 **Fix.** Before the fence, the promotion asks the database's leader whether the log refuses pages, and is refused if so. `NodeStatus` has the new field
 `full_databases`, because `is_full` also covers the limits on extents, which do not stop commits. Rejected: admitting the control page alone, because
-the promotion also waits for the pages of its overlay. A store that fills between the check and that write still stalls the promotion until it has space.
+the promotion also waits for the pages of its overlay.
 
 **Test.** `promotion_on_a_full_store_leaves_the_primary_running`.
 
 **Cost.** One more request before the fence, and one more field in the protocol.
+
+**Open.** A store that fills between the check and the control page still stalls the promotion until it has space. A [restore](restore-on-full-store.md) has the same interval;
+the scenario `store-fills-after-restore-fence` reproduces only that one.
