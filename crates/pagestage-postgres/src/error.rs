@@ -222,7 +222,7 @@ impl Error {
     }
 }
 
-/// Raises the server's own error for a pending cancel request or statement timeout.
+/// Raises the server's own error for a pending cancel request, statement timeout or recovery conflict.
 ///
 /// A pending termination is left to the server's next interrupt check, because it would exit the
 /// process without unwinding the Rust frames.
@@ -233,6 +233,7 @@ fn raise_pending_cancel() {
             pg_sys::InterruptHoldoffCount = 0;
             pg_sys::ProcessInterrupts();
         }
+        pg_sys::RaisePendingRecoveryConflict();
     }
 }
 

@@ -35,6 +35,9 @@ unsafe extern "C" {
     fn enable_timeout_after(id: c_int, delay_ms: c_int);
     fn disable_timeout(id: c_int, keep_indicator: bool);
     fn get_timeout_finish_time(id: c_int) -> pg_sys::TimestampTz;
+
+    /// From `tcop/tcopprot.h`. It raises no error.
+    fn HasPendingRecoveryConflict() -> bool;
 }
 
 /// Shows an event in `pg_stat_activity.wait_event` until it is dropped.
@@ -78,7 +81,9 @@ pub fn is_interrupted() -> bool {
             &raw const pg_sys::TransactionTimeoutPending,
         ];
         pg_sys::CritSectionCount == 0
-            && (flags.iter().any(|flag| flag.read_volatile() != 0) || has_exit_timed_out())
+            && (flags.iter().any(|flag| flag.read_volatile() != 0)
+                || HasPendingRecoveryConflict()
+                || has_exit_timed_out())
     };
     (is_cancelled && !IS_CANCEL_IGNORED.get())
         || DEADLINE
