@@ -28,6 +28,7 @@ impl Standby {
         let mut config =
             NodeConfig::new(DatabaseId(0), directory.path(), writer.config.store.clone());
         config.staging.min_free_space = ByteSize(0);
+        config.limits.max_relations = writer.config.limits.max_relations;
         let read_only = create_read_only_config(overlay_page_count);
         let region = create_region(compute_memory_size(&config));
         initialize_memory(&region, &config).unwrap();
@@ -740,6 +741,96 @@ fn creation_without_a_generation_survives_the_drop_of_a_predecessor() {
         assert_eq!(standby.promote_and_drain(), []);
         assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
     }
+}
+
+#[test]
+fn creation_without_a_generation_survives_the_retry_of_a_failed_advance() {
+    const REBUILT: RelationNumber = RelationNumber(100);
+    let writer = TestNode::start(|config| config.limits.max_relations = 8);
+    writer.stage_build(REBUILT, 1).finish(|_| Ok(())).unwrap();
+    let mut standby = Standby::start(&writer, 16);
+    let predecessor = create_stored_relation(&writer.manager, 1);
+    writer.manager.drop_relation(predecessor).unwrap();
+    writer.stage_build(REBUILT, 2).finish(|_| Ok(())).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    standby.replayer.set_position(4);
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.drop_relation(NUMBER);
+    standby.replayer.set_position(10);
+    standby.replayer.create(NUMBER).unwrap();
+    standby.replay_write(11, 0, 7).unwrap();
+
+    // The replacement of `REBUILT`, the last step of the advance, needs a free catalog entry.
+    let other_numbers = (101..107).map(RelationNumber);
+    for number in other_numbers.clone() {
+        standby.replayer.create(number).unwrap();
+    }
+    assert_error!(
+        standby.replayer.advance_base(lsn, 5),
+        Error::CatalogFull { .. }
+    );
+    other_numbers.for_each(|number| standby.replayer.drop_relation(number));
+    assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![REBUILT]));
+    assert_eq!(standby.promote_and_drain(), []);
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![7]));
+}
+
+#[test]
+fn promotion_keeps_the_successor_of_a_relation_that_an_advance_removed() {
+    let writer = TestNode::start(|_| {});
+    let mut standby = Standby::start(&writer, 16);
+    let predecessor = create_stored_relation(&writer.manager, 1);
+    standby.replayer.set_position(4);
+    standby.replayer.create(NUMBER).unwrap();
+    // The host's log has neither this drop nor the successor.
+    writer.manager.drop_relation(predecessor).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    create_stored_relation(&writer.manager, 2);
+    standby.replayer.set_position(10);
+    assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![NUMBER]));
+    assert_eq!(standby.promote_and_drain(), []);
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2, 2]));
+}
+
+#[test]
+fn absent_generation_is_looked_up_again_at_a_later_lsn() {
+    let writer = TestNode::start(|_| {});
+    let mut standby = Standby::start(&writer, 16);
+    let (other, early_lsn) = create_logged_relation(
+        &writer.manager,
+        RelationNumber(100),
+        RelationKind::Permanent,
+    );
+    let expected = RelationId {
+        number: NUMBER,
+        generation: Generation(other.generation.0 + 1),
+    };
+    assert_eq!(standby.find_relation_at(expected, early_lsn), None);
+    let (relation, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
+    assert_eq!(relation, expected);
+    assert!(standby.find_relation_at(relation, lsn).is_some());
+}
+
+#[test]
+fn build_that_the_store_dropped_still_removes_its_predecessor() {
+    let (writer, predecessor) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    let report = writer.stage_build(NUMBER, 2).finish(|_| Ok(())).unwrap();
+    writer.manager.drop_relation(report.relation).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    assert!(standby.find_relation(predecessor).is_some());
+    assert_eq!(standby.find_relation_at(report.relation, lsn), None);
+    assert_eq!(standby.node.list_relations(), []);
+}
+
+#[test]
+fn retained_generation_is_skipped_at_an_lsn_after_its_drop() {
+    let writer = TestNode::start(|_| {});
+    let mut standby = Standby::start(&writer, 16);
+    let relation = create_stored_relation(&writer.manager, 1);
+    writer.manager.drop_relation(relation).unwrap();
+    let lsn = writer.manager.flush_log().unwrap();
+    assert_eq!(standby.find_relation_at(relation, lsn), None);
 }
 
 #[test]

@@ -37,7 +37,8 @@ impl Replayer {
                 .map(|stored| stored.relation))
         };
         self.mark_stored_drops(find_stored)?;
-        self.forget_stored_changes(position);
+        self.forget_stored_drops(position);
+        self.forget_stored_truncations(position);
         let builds = self.list_possible_replacements(find_stored)?;
         for (number, replayed) in &self.drops {
             if !self.relations.contains_key(number)

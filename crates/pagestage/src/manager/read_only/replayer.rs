@@ -355,7 +355,7 @@ impl Replayer {
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
         self.mark_stored_drops(find_stored)?;
-        self.forget_stored_changes(position);
+        self.forget_stored_truncations(position);
         self.absent_generations.clear();
         let builds = self.list_possible_replacements(find_stored)?;
         let mut removed_numbers = Vec::new();
@@ -387,6 +387,8 @@ impl Replayer {
                 }
             }
         }
+        // After every step that can fail: a retry from the old base needs these drops.
+        self.forget_stored_drops(position);
         // Last: the service then moves the lease, and removes pages from the overlay.
         let header = &self.node.memory.header;
         header.base_position.fetch_max(position, SeqCst);
@@ -395,7 +397,7 @@ impl Replayer {
     }
 
     /// Sets [`ReplayedRelation::has_stored_drop`] where `find_stored` returns no relation. It precedes
-    /// [`Self::forget_stored_changes`], because it needs all replayed drops after the base.
+    /// [`Self::forget_stored_drops`], because it needs all replayed drops after the base.
     ///
     /// The catalog alone does not distinguish a creation that the store lacks from a drop that the
     /// host's log lacks. The base's lease retains every generation that was dropped after it.
@@ -445,10 +447,14 @@ impl Replayer {
         Ok(builds)
     }
 
-    /// Forgets the truncations and drops that the store has.
-    pub(super) fn forget_stored_changes(&mut self, position: u64) {
+    /// Forgets the drops that end at or before `position`.
+    pub(super) fn forget_stored_drops(&mut self, position: u64) {
         self.drops
             .retain(|_, replayed| replayed.position > position);
+    }
+
+    /// Forgets the truncations that end at or before `position`.
+    pub(super) fn forget_stored_truncations(&mut self, position: u64) {
         for replayed in self.relations.values_mut() {
             (replayed.truncations).retain(|truncation| truncation.position > position);
         }
