@@ -135,7 +135,7 @@ unsafe extern "C-unwind" fn begin_build(
         let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
         let name =
             pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());
-        let name = CStr::from_ptr(name).to_string_lossy();
+        let name = decode_name(CStr::from_ptr(name));
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
         let Some(staged) = stage_index(locator, (*index).rd_id, &name, owner).or_raise() else {
@@ -144,6 +144,21 @@ unsafe extern "C-unwind" fn begin_build(
         let staged = Box::into_raw(Box::new(staged));
         pg_sys::ResourceOwnerRemember(owner, staged.into(), &RESOURCE_KIND.0);
         staged
+    }
+}
+
+/// Returns `name` as UTF-8. Other encodings get byte escapes, because a conversion can fail.
+fn decode_name(name: &CStr) -> String {
+    // SAFETY: the backend is connected to a database.
+    let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as pg_sys::pg_enc::Type;
+    match (encoding, name.to_str()) {
+        (pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII, Ok(text)) => text.to_owned(),
+        _ => (name.to_bytes().iter())
+            .map(|&byte| match byte.is_ascii() {
+                true => char::from(byte).to_string(),
+                false => byte.escape_ascii().to_string(),
+            })
+            .collect(),
     }
 }
 

@@ -100,6 +100,24 @@ fn overlapped_build_appears_in_the_metrics_and_in_the_history_after_a_restart() 
 }
 
 #[test]
+fn build_history_has_byte_escapes_for_a_name_in_another_encoding() -> Result<()> {
+    let testbed = Testbed::start("")?;
+    let mut session = testbed.connect()?;
+    session.run_statement("CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'")?;
+    testbed.server.connect_to("latin")?.run_script(
+        r#"SET default_tablespace = pagestage; CREATE TABLE items (id int);
+           CREATE INDEX "Größe" ON items (id)"#,
+    )?;
+    // The name is null until the store has the history, which follows the commit.
+    let names: Vec<String> = pagestage_postgres_harness::retry_until_ok(|| {
+        session
+            .query_column("SELECT index_name FROM pagestage_build_history WHERE datname = 'latin'")
+    })?;
+    assert_eq!(names, [r#"public."Gr\xf6\xdfe""#]);
+    Ok(())
+}
+
+#[test]
 fn primary_and_standby_are_ready_only_while_the_store_answers() -> Result<()> {
     // No other test listens on these loopback addresses, so the ports stay free.
     let select_address = |host| std::net::TcpListener::bind((host, 0))?.local_addr();
