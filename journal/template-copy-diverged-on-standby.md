@@ -10,3 +10,7 @@ where the store had the primary's content. The promoted server saw nothing to up
 **Test.** `standby_has_the_visibility_map_of_a_copied_database`.
 
 **Cost.** `CREATE DATABASE` logs a whole page where the free space is not zeroed. Not measured.
+
+**Other page images.** A model read the callers of `log_newpage*` and `smgr_bulk_write`, and the standard images of BRIN, hash, GIN and generic WAL, and found no second case. It also compared a primary's
+pages with a standby's after builds, insertions, deletions, `VACUUM`, tablespace moves and a rewrite, with B-tree, hash, GIN, GiST, SP-GiST, BRIN, bloom, HNSW and IVFFlat indexes. The visibility maps and the
+main forks of BRIN, bloom, HNSW and IVFFlat were equal after the page header. Other pages differed in their free space; so did free space maps, SP-GiST's unlogged cache of pages and its empty pages, and GIN pages after a cleanup of the pending list.
