@@ -7,6 +7,8 @@ before the store had the build's `BeginBuild` record. It skipped the change, the
 
 **Fix.** Every publish waits for `BeginBuild` before its fence. The store therefore knows each visible build, and the read-only node waits for its outcome.
 
-**Test.** `logged_build_stays_invisible_until_the_store_has_its_beginning`.
+A review by a model found that this wait had no limit if `BeginBuild` followed pages that a full store refused. An upload already had that hang. The wait now reports its reason, and ends at `upload.store_full_timeout`.
+
+**Tests.** `logged_build_stays_invisible_until_the_store_has_its_beginning` and `a_build_that_begins_behind_refused_pages_aborts_at_the_timeout`.
 
 **Cost.** A `fenced` or small build that finishes within a round trip of its beginning waits for that round trip. This was not measured.

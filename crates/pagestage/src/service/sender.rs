@@ -1,5 +1,6 @@
 //! Moves the pages of a staged relation to the store, as extents or as log records.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -174,11 +175,14 @@ impl<'a> PageSender<'a> {
             return Ok(delay.max(search_time * SEARCH_PAUSE_FACTOR));
         }
         self.source.resize_fork(Fork::MAIN, Some(block_count));
-        let mut uploader = self.take_uploader(node.config.upload.extent_page_count)?;
         let pages = UnsentPages::from_main_fork(ranges);
-        uploader.delete_obsolete_extents(&pages.0);
-        let result = self.upload_pages(&mut uploader, &pages);
-        self.early_uploader = Some(uploader);
+        let uploader = self.take_uploader(node.config.upload.extent_page_count);
+        let result = uploader.and_then(|mut uploader| {
+            uploader.delete_obsolete_extents(&pages.0);
+            let result = self.upload_pages(&mut uploader, &pages);
+            self.early_uploader = Some(uploader);
+            result
+        });
         match result {
             // The store may have space by the time of `finish`.
             Err(Error::Store(StoreError::StoreFull)) => {
@@ -192,13 +196,28 @@ impl<'a> PageSender<'a> {
         Ok(Duration::ZERO)
     }
 
-    /// Waits until the store has the build's `BeginBuild` record.
+    /// Waits until the store has the build's `BeginBuild` record. If that follows pages that a full
+    /// store refuses, it fails after `store_full_timeout`.
     pub fn wait_for_begin_record(&self) -> Result<()> {
         let (node, build) = (&self.core.node, self.build);
-        node.wait_for_log(
-            || build.check_running(node),
-            |timeout| node.log.wait_until_durable(build.begin_lsn, timeout),
-        )
+        let admission_time = Cell::new(Instant::now());
+        let check_wait = || {
+            build.check_running(node)?;
+            if !node.log.is_store_full() {
+                admission_time.set(Instant::now());
+                build.set_wait_reason(Some(WaitReason::Store));
+            } else if admission_time.get().elapsed() < node.config.upload.store_full_timeout {
+                build.set_wait_reason(Some(WaitReason::StoreFull));
+            } else {
+                return Err(StoreError::StoreFull.into());
+            }
+            Ok(())
+        };
+        let result = node.wait_for_log(check_wait, |timeout| {
+            node.log.wait_until_durable(build.begin_lsn, timeout)
+        });
+        build.set_wait_reason(None);
+        result
     }
 
     /// Returns the uploader of the early passes, or else a new one with `extent_page_count`.
@@ -371,7 +390,7 @@ impl<'a> PageSender<'a> {
     }
 
     pub fn reserve_log(&self, chunk_count: usize) -> Result<Reservation<'a>> {
-        let has_waited = std::cell::Cell::new(false);
+        let has_waited = Cell::new(false);
         let reservation = self.core.reserve_log(LogClass::Bulk, chunk_count, || {
             has_waited.set(true);
             self.build.set_wait_reason(Some(WaitReason::LogSpace));

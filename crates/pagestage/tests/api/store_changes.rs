@@ -9,6 +9,32 @@ use crate::assert_error;
 use crate::support::*;
 
 #[test]
+fn a_build_that_begins_behind_refused_pages_aborts_at_the_timeout() {
+    for mode in [
+        PublishMode::Fenced,
+        PublishMode::Streamed,
+        PublishMode::Overlapped,
+    ] {
+        let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
+            config.publish.mode = mode;
+            config.upload.store_full_timeout = std::time::Duration::from_millis(200);
+        });
+        let table = node.stage_build(RelationNumber(1), 1).finish(|_| Ok(()));
+        node.cluster.stop_node(0);
+        node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+        node.cluster.start_node(0);
+        write_pages(&node.manager, table.unwrap().relation, 0..1, 2).unwrap();
+        wait_until(|| node.manager.is_store_full().then_some(()).ok_or(()));
+
+        let build = node.stage_build(NUMBER, 30);
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+        (node.manager).set_interrupt_callback(move || std::time::Instant::now() > deadline);
+        let error = build.finish(|_| Ok(())).unwrap_err();
+        assert!(format!("{error:?}").contains("StoreFull"), "{error:?}");
+    }
+}
+
+#[test]
 fn a_full_store_logs_a_drop_and_an_abort_that_follow_refused_pages() {
     const LOG_PAGE_COUNT: u32 = 24;
     let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
