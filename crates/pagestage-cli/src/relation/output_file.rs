@@ -1,6 +1,6 @@
 //! The destination of an export.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
@@ -58,28 +58,9 @@ impl OutputFile {
         };
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         let acl = (replaced_file.as_ref()).map_or(Ok(None), |_| read_acl(&path))?;
-        // With an ACL, the group's bits are its mask, so only the owner's bits apply without it.
-        let kept_bits = if acl.is_some() { 0o700 } else { 0o777 };
-        let mode = (replaced_file.as_ref()).map_or(0o600, |metadata| metadata.mode() & kept_bits);
-        let permissions = Permissions::from_mode(mode);
-        let (file, temporary_path) = create_temporary_file(directory, permissions.clone())?;
-        if replaced_file.is_some() {
-            // The file has inherited any default ACL of `directory`.
-            match rustix::fs::fremovexattr(&file, ACL_ATTRIBUTE) {
-                Ok(()) | Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
-                Err(errno) => return Err(errno.into()),
-            }
-        }
-        // The umask has reduced `mode`. It stays so if the group's bits would apply to another group.
-        if let Some(metadata) = replaced_file
-            && fchown(&file, None, Some(metadata.gid())).is_ok()
-        {
-            // Some file systems, such as FAT, refuse a change of the mode.
-            let _ = file.set_permissions(permissions);
-            if let Some(acl) = acl {
-                // This also sets the mode. After a failure, only the owner has access.
-                let _ = rustix::fs::fsetxattr(&file, ACL_ATTRIBUTE, &acl, XattrFlags::empty());
-            }
+        let (file, temporary_path) = create_temporary_file(directory)?;
+        if let Some(metadata) = replaced_file {
+            copy_permissions(&file, &metadata, acl)?;
         }
         // Preallocation reports a full disk at once, and lets direct writes run concurrently.
         if let Err(errno @ (Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) =
@@ -144,10 +125,34 @@ impl OutputFile {
     }
 }
 
-fn create_temporary_file(
-    directory: &Path,
-    permissions: Permissions,
-) -> io::Result<(File, Option<TempPath>)> {
+/// Gives `file` the group, the mode and the ACL of a replaced file. If one cannot be set, no user gains access.
+fn copy_permissions(file: &File, metadata: &Metadata, acl: Option<Vec<u8>>) -> io::Result<()> {
+    // The file has inherited any default ACL of its directory.
+    match rustix::fs::fremovexattr(file, ACL_ATTRIBUTE) {
+        Ok(()) | Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
+        Err(errno) => return Err(errno.into()),
+    }
+    let has_group = fchown(file, None, Some(metadata.gid())).is_ok();
+    let mode = metadata.mode();
+    let shared_bits = match (&acl, has_group) {
+        // With an ACL, the group's bits are its mask.
+        (Some(_), _) => 0,
+        (None, true) => mode & 0o077,
+        // Another group gets only what both the replaced file's group and all others had.
+        (None, false) => (mode & (mode >> 3) & 0o007) * 0o011,
+    };
+    // Some file systems, such as FAT, refuse a change of the mode.
+    let _ = file.set_permissions(Permissions::from_mode(mode & 0o700 | shared_bits));
+    if let Some(acl) = acl.filter(|_| has_group) {
+        // This also sets the mode. After a failure, only the owner has access.
+        let _ = rustix::fs::fsetxattr(file, ACL_ATTRIBUTE, &acl, XattrFlags::empty());
+    }
+    Ok(())
+}
+
+/// Creates a file to which only its owner has access.
+fn create_temporary_file(directory: &Path) -> io::Result<(File, Option<TempPath>)> {
+    let permissions = Permissions::from_mode(0o600);
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
     match rustix::fs::open(directory, flags, Mode::from_raw_mode(permissions.mode())) {
         Ok(descriptor) => Ok((descriptor.into(), None)),
