@@ -1,7 +1,6 @@
 """One follower fills completely, and must catch up once a drop has expired. --control gives it a large disk.
 
-As docs/store.md requires, its disk has room for the live data (58 MiB), the Raft log and twice max_unapplied_log.
-With the default max_unapplied_log it does not always, which is the case of small-follower-stays-full.py.
+Its disk has room for the live data and the Raft log, about 115 MiB, and for min_free_space.
 """
 
 from disks_harness import *
@@ -12,8 +11,9 @@ INSERT = "CREATE TABLE large AS SELECT payload FROM generate_series(1, 100), ran
 def run_follower(testbed):
     volume = testbed.create_volume("small", "tmpfs", 1000 if IS_CONTROL else 200)
     directories = [f"{testbed.root}/store-0", f"{testbed.root}/store-1", volume.path + "/data"]
-    settings = SMALL_STORE | {"database.retention": "15s", "replication.max_unapplied_log": "4 MiB"}
-    store = testbed.create_store(settings=settings, data_directories=directories).start_nodes()
+    store = testbed.create_store(
+        settings=SMALL_STORE | {"database.retention": "15s"}, data_directories=directories
+    ).start_nodes()
     server = testbed.create_server(store).initialize()
     server.create_random_rows(1000, 1600)
     # A fix may also make the writer wait before the follower is full.

@@ -24,9 +24,8 @@ def run_follower(testbed):
     def list_groups():
         return json.loads(store.run_cli("cluster", "status", "--json").stdout)["groups"]
 
-    # A follower that has caught up can have as little as 24 MiB free.
     is_recovered = wait_until(
-        lambda: volume.get_free_mib() > 10 and not any(group["lagging_replicas"] for group in list_groups()), 70, 1
+        lambda: volume.get_free_mib() > 30 and not any(group["lagging_replicas"] for group in list_groups()), 70, 1
     )
     return (
         not is_recovered,
