@@ -11,7 +11,8 @@ Until its replay is complete, the replica accepts no transfer of leadership, and
 A ban on its campaigns stalled 2 of 10 runs without a leader: after a restart of all nodes, its peers can need the end of its log. With the rule, 12 of 12 runs of four restarts on full disks passed; 4 of 4 stalled before the fix.
 Skipping the write of `metadata` for an empty entry was rejected, because it leaves the same stall for every other entry.
 
-**Tests.** `check_node_starts_while_its_replay_lacks_space` and `check_leader_resigns_while_its_replay_lacks_space` in `disk_faults.rs`.
+**Tests.** `check_node_starts_while_its_replay_lacks_space` and `check_leader_resigns_while_its_replay_lacks_space` in `disk_faults.rs`,
+and the scenario `full-disk-blocks-repeated-restart`. The fix first left such a node [ready](ready-before-replay.md).
 
 **Cost.** The remaining entries stay in memory until they are applied. They can exceed `max_unapplied_log`, up to the log after the last checkpoint.
 Until then that replica lags, like any replica on a full disk.

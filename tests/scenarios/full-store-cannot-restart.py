@@ -1,4 +1,4 @@
-"""Usage: full-store-cannot-restart.py [--control] [--shared-disk] [--with-replay]
+"""Usage: full-store-cannot-restart.py [--control] [--shared-disk] [--with-replay | --with-kills]
 
 Another program fills the data disks of all three nodes; the logs have a device of their own with free space. All nodes restart
 without reserves. Reads and a drop must work again. --control restarts them while they have reserves. Requires root.
@@ -17,7 +17,7 @@ SETTINGS = {
     "bulk.min_free_space": "16 MiB",
     "database.retention": "2s",
 }
-if "--with-replay" not in sys.argv:
+if "--with-replay" not in sys.argv and "--with-kills" not in sys.argv:
     # The replay at a start then needs no space.
     SETTINGS["database.checkpoint_interval"] = "1s"
 
@@ -50,6 +50,18 @@ def restart_with_replay(cluster, filler_paths, is_control):
         cluster.start_store(node)
 
 
+def restart_with_kills(cluster, filler_paths, is_control):
+    """The first restart releases the reserves, and the other program then takes that space."""
+    fill_disks(filler_paths)
+    for _ in range(1 if is_control else 4):
+        for node in cluster.members:
+            cluster.stop_store(node)
+        for node in cluster.members:
+            cluster.start_store(node)
+        time.sleep(3)
+        fill_disks(filler_paths)
+
+
 def run_scenario(is_control):
     with create_cluster(3, settings=SETTINGS, has_log_directory="--shared-disk" not in sys.argv) as cluster:
         for node in cluster.members:
@@ -63,6 +75,8 @@ def run_scenario(is_control):
         filler_paths = [cluster.get_data_directory(node) / "filler" for node in cluster.members]
         if "--with-replay" in sys.argv:
             restart_with_replay(cluster, filler_paths, is_control)
+        elif "--with-kills" in sys.argv:
+            restart_with_kills(cluster, filler_paths, is_control)
         else:
             restart_without_replay(cluster, filler_paths, is_control)
         is_readable = wait_until(lambda: cluster.verify_relation(0, 1, timeout_s=4)[0] == 0, 30)

@@ -497,10 +497,10 @@ impl Groups {
         for id in std::iter::once(GroupId::Metadata)
             .chain(local_databases.map(|(database, _)| GroupId::Database(database)))
         {
-            let status = self
+            let group = self
                 .get_group(id)
-                .ok_or_else(|| format!("the replica of {id} is not created yet"))?
-                .get_status();
+                .ok_or_else(|| format!("the replica of {id} is not created yet"))?;
+            let status = group.get_status();
             if !status.missing_peers.is_empty() {
                 let peers: Vec<_> = status
                     .missing_peers
@@ -516,6 +516,11 @@ impl Groups {
                 return Err(format!(
                     "store node {node_id} has an empty disk and has heard of no cluster; mount its disk or \
                      reconnect the other members, or run `pagestage cluster bootstrap` if the cluster is new"
+                ));
+            }
+            if !group.has_replayed_log() {
+                return Err(format!(
+                    "the replica of {id} needs space on the data disk to replay its log"
                 ));
             }
             if status.voters.is_empty() && id == GroupId::Metadata {

@@ -69,6 +69,7 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.rewrite.committed",
     "store.election.skip_tick",
     "store.membership.skip_removal",
+    "store.membership.skip_transfer",
     "store.recovery.open",
     "store.recovery.replay",
     "store.snapshot.send",

@@ -249,6 +249,13 @@ fn check_node_starts_while_its_replay_lacks_space(faults: &FaultController) {
                     replica.applied_index + 30 <= replica.last_index,
                     "{replica:?}"
                 );
+                // A rolling restart must stop at this node, even once its database has a leader.
+                wait_for_replica(&cluster, node, GROUP, |replica| replica.leader.is_some());
+                wait_until(|| match cluster.get_node(node).check_readiness() {
+                    Ok(()) => panic!("node {node} is ready before the end of its replay"),
+                    Err(reason) if reason.contains("to replay its log") => Ok(()),
+                    Err(reason) => Err(reason),
+                });
             }
             // The state before the replay's end must not answer a linearizable read.
             let mut client = create_client(&cluster);
@@ -256,6 +263,7 @@ fn check_node_starts_while_its_replay_lacks_space(faults: &FaultController) {
             client.get_latest_lsn(DATABASE).unwrap_err();
         }
         drop(fault);
+        cluster.wait_until_ready();
         writer.verify_replicas(0..node_count as u32);
         writer.append_pages(1);
         writer.verify_replicas(0..node_count as u32);
@@ -268,9 +276,24 @@ fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
     writer.append_pages(10);
     // The stored commit index of each node then covers the pages.
     let relation = writer.relation;
-    let last_lsn = writer.append_records(vec![Record::ExposeRelation { relation }]);
+    writer.append_records(vec![Record::ExposeRelation { relation }]);
+    // Node 0 must keep the longest log. It is the preferred leader, so it campaigns without ticks.
+    let (election_faults, last_lsn) = wait_until(|| {
+        let election_faults =
+            ["store.election.skip_tick", "store.membership.skip_transfer"].map(|name| {
+                faults
+                    .arm_point(name, Rule::always(Action::Trigger))
+                    .unwrap()
+            });
+        // An append waits for the end of a transfer that has already started.
+        let last_lsn = writer.append_records(Vec::new());
+        match wait_for_replica(&cluster, 0, GROUP, |_| true).role {
+            ReplicaRole::Leader => Ok((election_faults, last_lsn)),
+            role => Err(format!("node 0 has the role {role:?}")),
+        }
+    });
     writer.verify_replicas(0..3);
-    for node in 0..3 {
+    for node in (0..3).rev() {
         cluster.stop_node(node);
         // All nodes are low on space, so none counts as slower than the others.
         cluster.get_config_mut(node).replication.min_free_space = ByteSize::pib(1024);
@@ -278,8 +301,18 @@ fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
     (1..3).for_each(|node| cluster.start_node(node));
     let rule = Rule::always(Action::Error(Errno::NOSPC.raw_os_error()));
     let fault = faults.arm_point("database.images.write", rule).unwrap();
-    // It is the preferred leader, so it campaigns first.
     cluster.start_node(0);
+    let leader = wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    assert!(
+        leader.applied_index + 10 <= leader.commit_index,
+        "{leader:?}"
+    );
+    drop(election_faults);
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.leader.is_some_and(|node| node != StoreNodeId(0))
+    });
     assert_eq!(writer.client.get_latest_lsn(DATABASE).unwrap(), last_lsn);
     writer.verify_replicas(1..3);
     drop(fault);

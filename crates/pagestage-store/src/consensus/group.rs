@@ -185,6 +185,11 @@ impl Group {
         self.is_serving.load(Ordering::Acquire)
     }
 
+    /// Returns false while a replay that found the disk full is incomplete.
+    pub(crate) fn has_replayed_log(&self) -> bool {
+        self.replica.lock().has_replayed_log()
+    }
+
     /// Returns the term if this replica considers itself the leader, and a redirect otherwise.
     pub(crate) fn check_leadership(&self) -> Result<u64, StoreError> {
         let replica = self.replica.lock();

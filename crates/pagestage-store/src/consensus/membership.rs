@@ -264,7 +264,10 @@ impl Replica {
         let is_stable = self.preferred_progress.stable_tick_count >= STABILIZATION_TICKS
             && self.tick_count >= self.preferred_progress.slow_episodes.get_recovery_tick()
             && self.tick_count >= self.takeover.end_tick;
-        if self.tick_count >= self.next_transfer_tick && (must_resign || is_stable) {
+        if self.tick_count >= self.next_transfer_tick
+            && (must_resign || is_stable)
+            && !is_triggered("store.membership.skip_transfer")
+        {
             self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
         }
     }
