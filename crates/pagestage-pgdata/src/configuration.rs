@@ -104,8 +104,9 @@ impl Configuration {
     }
 }
 
-/// Removes `.` and `..` without following links, as the server does in the name of an included file.
-pub(crate) fn normalize_path(path: &Path) -> PathBuf {
+/// Removes `.` and `..` without following links, as the server does in the name of an included file
+/// and in a tablespace's location.
+pub fn normalize_path(path: &Path) -> PathBuf {
     let mut output = PathBuf::new();
     for component in path.components() {
         match component {

@@ -18,7 +18,7 @@ pub mod state_file;
 mod tablespace_mapping;
 mod wal_reader;
 
-pub use configuration::Configuration;
+pub use configuration::{Configuration, normalize_path};
 pub use control::{
     Archive, BaseCopy, Control, EndedRun, Fallback, LegacyControl, RunId, StoredControl,
 };

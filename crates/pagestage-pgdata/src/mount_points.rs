@@ -185,12 +185,7 @@ impl MountPoints {
     /// Records durably that the visible files are the current ones.
     pub fn save(&mut self) -> Result<()> {
         if self.saved.as_ref() != Some(&self.next) {
-            let owner = DirectoryId::read(Path::new(state_file::DIRECTORY))?;
-            write_state(
-                Path::new(""),
-                MOUNTS_FILE_NAME,
-                &(MOUNTS_VERSION, owner, &self.next),
-            )?;
+            write_record(Path::new(""), &self.next)?;
             self.saved = Some(self.next.clone());
         }
         Ok(())
@@ -202,6 +197,15 @@ fn read_record(data_directory: &Path) -> Result<Option<DiskRecord>> {
     let state = read_state(data_directory, MOUNTS_FILE_NAME, decode_record)?;
     let path = data_directory.join(state_file::DIRECTORY);
     Ok(state.and_then(|(owner, record)| owner.matches_path(&path).then_some(record)))
+}
+
+fn write_record(data_directory: &Path, record: &DiskRecord) -> Result<()> {
+    let owner = DirectoryId::read(&data_directory.join(state_file::DIRECTORY))?;
+    write_state(
+        data_directory,
+        MOUNTS_FILE_NAME,
+        &(MOUNTS_VERSION, owner, record),
+    )
 }
 
 /// Also returns the identity of the directory in which the file was written.
@@ -220,7 +224,9 @@ fn decode_record(bytes: &[u8]) -> Option<(DirectoryId, DiskRecord)> {
 
 /// Returns whether `path` has no files, and is or contains a mount of the server in
 /// `data_directory`. The redo of DROP TABLESPACE cannot remove such a directory.
-pub(crate) fn is_own_empty_mount(data_directory: &Path, path: &Path) -> Result<bool> {
+///
+/// If so, the caller may fill `path`, so its former mounts durably become mounts that a start requires.
+pub(crate) fn claim_own_empty_mount(data_directory: &Path, path: &Path) -> Result<bool> {
     let Ok(path) = path.canonicalize() else {
         return Ok(false);
     };
@@ -228,9 +234,18 @@ pub(crate) fn is_own_empty_mount(data_directory: &Path, path: &Path) -> Result<b
         let mount_point = data_directory.join(name).canonicalize();
         mount_point.is_ok_and(|other| other.starts_with(&path) && root.matches_path(&other))
     };
-    let record = read_record(data_directory)?.unwrap_or_default();
-    let mut mounts = record.mounts.iter().chain(&record.former_mounts);
-    Ok(mounts.any(is_below_path) && !has_files(&path)?)
+    let mut record = read_record(data_directory)?.unwrap_or_default();
+    let (returned_mounts, missing_mounts): (Mounts, Mounts) =
+        (record.former_mounts.into_iter()).partition(|(name, root)| is_below_path((name, root)));
+    record.former_mounts = missing_mounts;
+    record.mounts.extend(returned_mounts.clone());
+    if !record.mounts.iter().any(is_below_path) || has_files(&path)? {
+        return Ok(false);
+    }
+    if !returned_mounts.is_empty() {
+        write_record(data_directory, &record)?;
+    }
+    Ok(true)
 }
 
 fn has_files(directory: &Path) -> Result<bool> {

@@ -232,6 +232,21 @@ impl OwnLocations {
             Some(_) => Ok(()),
         }
     }
+
+    /// Records the base copy's location of each link in `data_directory`. The copy's own files can be
+    /// older than its links, because the server updates them only after it has stored the copy.
+    fn write_location_files(&self, data_directory: &Path) -> Result<()> {
+        for link in list_tablespaces(data_directory)? {
+            if let (Some(oid), Ok(target)) = (link.file_name(), link.read_link())
+                && let Some(Some(location)) = self.0.get(&target)
+            {
+                let name = format!("{}{}", state_file::LOCATION_PREFIX, oid.display());
+                let path = state_file::get_path(data_directory, &name);
+                state_file::replace_file(&path, location.as_os_str().as_encoded_bytes())?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Writes all files from `snapshot`, and returns its base copy and configuration, and the directories
@@ -276,6 +291,7 @@ fn write_files(
     )?;
 
     options.tablespace_mapping.write(directory)?;
+    locations.write_location_files(directory)?;
     crate::save_tablespace_disks(directory)?;
     let mut state = RunState {
         checkpoint_lsn: snapshot.lsn,

@@ -21,6 +21,9 @@ const VERSION_PREFIX: &str = "v1 ";
 /// The file with the values of the settings that redo from the store's base copy needs.
 pub const RECOVERY_SETTINGS_NAME: &str = "recovery-settings";
 
+/// With a tablespace's OID, the name of the file that has its location in the base copy or WAL.
+pub const LOCATION_PREFIX: &str = "location-";
+
 const RUN_FILE_NAME: &str = "run";
 
 /// Ties a data directory to one state of its store database.

@@ -96,6 +96,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
             )?)
         })?;
         mount_points.save()?;
+        // The refresh has replaced the links to databases' directories with directories.
+        mount_points = tablespace::check_mount_points()?;
+        mount_points.save()?;
         *control_file = base_copy::read_control_file()?.1;
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;

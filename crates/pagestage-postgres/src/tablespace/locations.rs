@@ -7,15 +7,14 @@ use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use pagestage_pgdata::{Snapshot, TablespaceMapping, state_file};
+use pagestage_pgdata::state_file::{self, LOCATION_PREFIX};
+use pagestage_pgdata::{Snapshot, TablespaceMapping, normalize_path};
 use pgrx::pg_sys::{self, Oid};
 
 use super::{get_directory, list_links};
 use crate::error::{Error, Result};
 use crate::node::{self, Flag};
 use crate::{interrupt, standby};
-
-const FILE_PREFIX: &str = "location-";
 
 /// Exists from a standby's start until its first base copy as a primary. Meanwhile, the store's base
 /// copy has the locations of another server, which the other files may lack.
@@ -32,7 +31,7 @@ pub fn mark_base_copy_own() -> Result<()> {
 }
 
 fn get_path(tablespace: Oid) -> PathBuf {
-    let name = format!("{FILE_PREFIX}{}", tablespace.to_u32());
+    let name = format!("{LOCATION_PREFIX}{}", tablespace.to_u32());
     state_file::get_path(Path::new(""), &name)
 }
 
@@ -54,7 +53,7 @@ pub fn reconcile_files() -> Result<()> {
         state_file::replace_file(Path::new(FOREIGN_COPY_PATH), &[])?;
     }
     for name in state_file::list_directory(state_file::DIRECTORY)? {
-        if let Some(Ok(oid)) = name.strip_prefix(FILE_PREFIX).map(str::parse::<u32>)
+        if let Some(Ok(oid)) = name.strip_prefix(LOCATION_PREFIX).map(str::parse::<u32>)
             && !get_directory(oid.into()).is_symlink()
         {
             state_file::remove_file(&get_path(oid.into()))?;
@@ -92,8 +91,10 @@ pub fn check_moves_stored() -> Result<()> {
         for (tablespace, link) in list_links()? {
             let recorded = state_file::read_file(&get_path(tablespace))?;
             let is_previous = mapping.map_location(&location) == link
-                || recorded.is_some_and(|bytes| location == OsStr::from_bytes(&bytes));
-            if is_previous && location != link {
+                || recorded.is_some_and(|bytes| {
+                    is_same_directory(&location, OsStr::from_bytes(&bytes).as_ref())
+                });
+            if is_previous && !is_same_directory(&location, &link) {
                 return refuse(tablespace);
             }
         }
@@ -103,14 +104,21 @@ pub fn check_moves_stored() -> Result<()> {
     {
         let stored_links = read_stored_links()?;
         for (tablespace, link) in list_links()? {
-            if location != link
-                && stored_links.contains(&(get_directory(tablespace), location.clone()))
-            {
+            let is_stored = stored_links.iter().any(|(name, target)| {
+                *name == get_directory(tablespace) && is_same_directory(&location, target)
+            });
+            if is_stored && !is_same_directory(&location, &link) {
                 return refuse(tablespace);
             }
         }
     }
     Ok(())
+}
+
+/// Returns whether `path` and `other_path` are equal, or resolve to one directory on this machine.
+fn is_same_directory(path: &Path, other_path: &Path) -> bool {
+    path == other_path
+        || matches!((path.canonicalize(), other_path.canonicalize()), (Ok(path), Ok(other_path)) if path == other_path)
 }
 
 /// Returns the links of the store's base copy, with their targets.
@@ -129,7 +137,7 @@ fn read_stored_links() -> Result<Vec<(PathBuf, PathBuf)>> {
         })
 }
 
-/// Returns the `LOCATION` of the running statement, if that is a `CREATE TABLESPACE`.
+/// Returns the `LOCATION` of the running statement as the WAL will have it, if that is a `CREATE TABLESPACE`.
 fn get_statement_location() -> Option<PathBuf> {
     // SAFETY: the active portal owns its statement, whose tag is checked before the cast.
     unsafe {
@@ -137,7 +145,7 @@ fn get_statement_location() -> Option<PathBuf> {
         let statement = pg_sys::PortalGetPrimaryStmt(portal).as_ref()?.utilityStmt;
         pgrx::is_a(statement, pg_sys::NodeTag::T_CreateTableSpaceStmt).then(|| {
             let location = (*statement.cast::<pg_sys::CreateTableSpaceStmt>()).location;
-            OsStr::from_bytes(CStr::from_ptr(location).to_bytes()).into()
+            normalize_path(OsStr::from_bytes(CStr::from_ptr(location).to_bytes()).as_ref())
         })
     }
 }
