@@ -410,3 +410,34 @@ fn snapshot_of_a_standby_slot_omits_skipped_ids() -> Result<()> {
     assert!(output.status.success(), "{error}");
     Ok(())
 }
+
+/// A page of `pg_commit_ts` can be written before a commit record that a crash then loses.
+#[test]
+fn aborted_transaction_has_no_commit_timestamp() -> Result<()> {
+    const ENTRY_BYTES: usize = 10;
+    const ENTRIES_PER_PAGE: usize = 8192 / ENTRY_BYTES;
+    let get_offset = |id: i64| {
+        id as usize / ENTRIES_PER_PAGE * 8192 + id as usize % ENTRIES_PER_PAGE * ENTRY_BYTES
+    };
+    let mut testbed = Testbed::start("autovacuum = off\ntrack_commit_timestamp = on")?;
+    let mut session = testbed.connect()?;
+    session.run_statement("BEGIN")?;
+    let aborted_id: i64 = session.query_value("SELECT txid_current()")?;
+    session.run_statement("ROLLBACK")?;
+    let committed_id: i64 = session.query_value("SELECT txid_current()")?;
+    testbed.server.stop()?;
+    let path = (testbed.server.get_data_directory()).join("pg_commit_ts/0000");
+    let (mut bytes, offset) = (fs::read(&path)?, get_offset(committed_id));
+    bytes.copy_within(offset..offset + ENTRY_BYTES, get_offset(aborted_id));
+    fs::write(&path, bytes)?;
+    testbed.server.start()?;
+
+    let mut session = testbed.connect()?;
+    for (id, expected_count) in [(committed_id, 2), (aborted_id, 0)] {
+        let count: i32 = session.query_value(&format!(
+            "SELECT num_nonnulls(pg_xact_commit_timestamp('{id}'), (pg_xact_commit_timestamp_origin('{id}')).timestamp)"
+        ))?;
+        assert_eq!(count, expected_count, "transaction {id}");
+    }
+    Ok(())
+}
