@@ -11,6 +11,9 @@ where the store had the primary's content. The promoted server saw nothing to up
 
 **Cost.** `CREATE DATABASE` logs a whole page where the free space is not zeroed. Not measured.
 
+**Repair.** The upgrade asks for a dump and restore of a damaged copy. An independent test by a model showed that `VACUUM (DISABLE_PAGE_SKIPPING)` is not enough.
+It fails if an earlier `VACUUM` has advanced `relfrozenxid` past a skipped row, and it leaves the bit of a pinned page set.
+
 **Other page images.** A model read the callers of `log_newpage*` and `smgr_bulk_write`, and the standard images of BRIN, hash, GIN and generic WAL, and found no second case. It also compared a primary's
 pages with a standby's after builds, insertions, deletions, `VACUUM`, tablespace moves and a rewrite, with B-tree, hash, GIN, GiST, SP-GiST, BRIN, bloom, HNSW and IVFFlat indexes. The visibility maps and the
 main forks of BRIN, bloom, HNSW and IVFFlat were equal after the page header. Other pages differed in their free space; so did free space maps, SP-GiST's unlogged cache of pages and its empty pages, and GIN pages after a cleanup of the pending list.
