@@ -118,6 +118,32 @@ fn wait_for_received_wal(wal_end: u64) {
     }
 }
 
+/// The WAL that the receiver has written to `pg_wal`.
+struct ReceivedHistory {
+    wal_end: u64,
+    run: Option<FollowedRun>,
+}
+
+impl ReceivedHistory {
+    /// The receiver advances both fields, so they are read in this order.
+    fn read() -> Result<Self> {
+        let wal_end = super::get_received_wal();
+        let run = FollowedRun::read(Path::new(""))?;
+        Ok(Self { wal_end, run })
+    }
+
+    /// Fails unless the store has all of this WAL. `control` and `store_wal_end` must be from after
+    /// [`Self::read`], or from a fence.
+    fn check_continuation(&self, control: &Control, store_wal_end: u64) -> Result<()> {
+        match self.run {
+            Some(run) if !run.is_continued_by(control, store_wal_end, self.wal_end) => {
+                Err(Error::HistoryDiverged(node::get_node().config.database))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 /// The result of the attach that has ended the primary's epoch.
 struct Fence {
     client: StoreClient,
@@ -137,20 +163,17 @@ fn fence_primary() -> Result<Fence> {
     // One request for all attempts, so that none fences a server that has attached since.
     let request =
         retry_on_timeout(|| Ok(client.prepare_attach(config.database, writer_id, true)?))?;
-    // The receiver advances both, so they are read in this order and before the control page.
-    let (followed_end, followed_run) =
-        (super::get_received_wal(), FollowedRun::read(Path::new(""))?);
+    let history = ReceivedHistory::read()?;
     // A standby that is about to be reset must leave the primary running.
     let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(&mut client, config.database)?))?;
     let (database, position) = (config.database, super::get_received_wal());
     let control = get_restorable_control(&latest, system_id)?;
-    if followed_run.is_some_and(|run| !run.is_continued_by(&control, u64::MAX, followed_end)) {
-        return Err(Error::HistoryDiverged(database));
-    }
+    let wal_end = retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?;
+    history.check_continuation(&control, wal_end)?;
     if position < control.wal_start {
         return Err(pagestage_pgdata::Error::WalReclaimed { database, position }.into());
     }
-    wait_for_received_wal(retry_on_timeout(|| Ok(latest.find_wal_end(&mut client)?))?);
+    wait_for_received_wal(wal_end);
     let wal = check_remaining_wal(None)?;
     pagestage_fault::hit("postgres.promotion.checked");
     retry_on_timeout(|| Ok(check_store_space(&mut client, database)?))?;
@@ -172,6 +195,8 @@ fn fence_primary() -> Result<Fence> {
     pagestage_fault::hit("postgres.promotion.attached");
     let control = get_restorable_control(&attachment.snapshot, system_id)?;
     let wal_end = retry_on_timeout(|| Ok(attachment.snapshot.find_wal_end(&mut client)?))?;
+    // An override can have lost WAL while a request waited for the store.
+    ReceivedHistory::read()?.check_continuation(&control, wal_end)?;
     wait_for_received_wal(wal_end);
     // The primary was still writing during the first check.
     check_remaining_wal(Some(wal))?;

@@ -1,8 +1,12 @@
 //! Servers after an override of the quarantine has lost acknowledged writes, and on a full store.
 
+use nix::sys::signal::Signal;
+use pagestage_fault::Rule;
+use pagestage_postgres_harness::send_signal;
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 
+use super::base_copies::wait_for_log_text;
 use super::*;
 
 const MOVE_ROWS: &str = "WITH moved AS (DELETE FROM pending WHERE id <= 100 RETURNING id)
@@ -140,6 +144,45 @@ fn paused_standby_resets_although_the_new_history_is_longer() -> Result<()> {
     let mut session = standby.wait_for_replay(&mut primary)?;
     assert_eq!(count_moved_rows(&mut session)?, (1000, 0));
     Ok(())
+}
+
+/// The standby's service is paused, so only the promotion can notice the override.
+fn check_promotion_after_override(is_requested_first: bool) -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let fault = (standby.enable_faults()?)
+        .arm_point("postgres.promotion.checked", Rule::once(Action::Pause))?;
+    stop_third_node(&testbed, &mut primary)?;
+    primary.run_statement(MOVE_ROWS)?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    testbed.server.kill()?;
+    if is_requested_first {
+        session.run_statement("SELECT pg_promote(false)")?;
+        fault.wait_for_hit(TIMEOUT)?;
+    }
+    let service_pid = standby.find_process("pagestage service")?;
+    send_signal(service_pid, Signal::SIGSTOP)?;
+    lose_recent_writes(&testbed)?;
+    drop(fault);
+    if !is_requested_first {
+        session.run_statement("SELECT pg_promote(false)")?;
+    }
+    let result = wait_for_log_text(&standby, "The promotion is refused");
+    send_signal(service_pid, Signal::SIGCONT)?;
+    result?;
+    let log = standby.read_log();
+    assert!(log.contains("does not continue the WAL"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn promotion_after_an_override_is_refused() -> Result<()> {
+    check_promotion_after_override(false)
+}
+
+#[test]
+fn promotion_during_an_override_is_refused() -> Result<()> {
+    check_promotion_after_override(true)
 }
 
 #[test]
