@@ -270,7 +270,10 @@ fn check_node_starts_while_its_replay_lacks_space(faults: &FaultController) {
     }
 }
 
-fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
+fn check_leader_resigns_while_its_replay_lacks_space(
+    faults: &FaultController,
+    full_node_count: usize,
+) {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(10);
@@ -297,11 +300,13 @@ fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
         cluster.stop_node(node);
         // All nodes are low on space, so none counts as slower than the others.
         cluster.get_config_mut(node).replication.min_free_space = ByteSize::pib(1024);
+        // The unreplayed pages exceed twice this limit. With two full nodes, a commit needs one of them.
+        cluster.get_config_mut(node).replication.max_unapplied_log = ByteSize::kib(8);
     }
-    (1..3).for_each(|node| cluster.start_node(node));
+    (full_node_count..3).for_each(|node| cluster.start_node(node));
     let rule = Rule::always(Action::Error(Errno::NOSPC.raw_os_error()));
     let fault = faults.arm_point("database.images.write", rule).unwrap();
-    cluster.start_node(0);
+    (0..full_node_count).for_each(|node| cluster.start_node(node));
     let leader = wait_for_replica(&cluster, 0, GROUP, |replica| {
         replica.role == ReplicaRole::Leader
     });
@@ -314,9 +319,9 @@ fn check_leader_resigns_while_its_replay_lacks_space(faults: &FaultController) {
         replica.leader.is_some_and(|node| node != StoreNodeId(0))
     });
     assert_eq!(writer.client.get_latest_lsn(DATABASE).unwrap(), last_lsn);
-    writer.verify_replicas(1..3);
+    writer.verify_replicas(full_node_count as u32..3);
     drop(fault);
-    writer.verify_replicas([0]);
+    writer.verify_replicas(0..3);
 }
 
 fn check_shutdown_is_witnessed_after_a_slow_fsync(faults: &FaultController) {
@@ -455,7 +460,8 @@ fn disk_faults_lose_no_acknowledged_page() {
     check_space_is_measured_while_the_log_compaction_waits(&faults);
     check_log_is_kept_during_a_long_snapshot(&faults);
     check_node_starts_while_its_replay_lacks_space(&faults);
-    check_leader_resigns_while_its_replay_lacks_space(&faults);
+    check_leader_resigns_while_its_replay_lacks_space(&faults, 1);
+    check_leader_resigns_while_its_replay_lacks_space(&faults, 2);
     check_shutdown_is_witnessed_after_a_slow_fsync(&faults);
     check_shutdown_is_witnessed_on_a_full_disk(&faults);
     check_saturated_leader_proposes_the_horizon(&faults);

@@ -314,10 +314,13 @@ impl Replica {
     }
 
     /// Returns whether a follower must drop appends to bound its memory. A backlog that only waits
-    /// for its commit does not count, because a new leader needs one more entry to commit it.
+    /// for its commit does not count, because a new leader needs one more entry to commit it. Nor do
+    /// the entries of an incomplete replay: a new leader needs that entry before it serves reads.
     fn is_overloaded(&self) -> bool {
         let log = &self.node.raft.raft_log;
-        self.count_unapplied_bytes() / 2 > self.context.config.max_unapplied_log.as_u64()
+        let index = log.applied.max(self.recovered_commit_index);
+        self.node.store().count_bytes_after(index) / 2
+            > self.context.config.max_unapplied_log.as_u64()
             && (log.applied < log.committed || log.persisted < log.last_index())
     }
 
