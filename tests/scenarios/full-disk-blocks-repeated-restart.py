@@ -1,7 +1,7 @@
 """Usage: full-disk-blocks-repeated-restart.py [--control]
 
-Runs full-store-cannot-restart.py with four kills on full disks, so that a start finds committed entries that it has no space to apply.
-Requires root.
+Runs full-store-cannot-restart.py with four kills on full disks, so that a start finds metadata entries that it has no space to apply.
+The pages are checkpointed: a replay of page images can lack space on all nodes, which is full-disk-blocks-replay.py. Requires root.
 """
 
 import os

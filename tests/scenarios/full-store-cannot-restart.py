@@ -17,8 +17,8 @@ SETTINGS = {
     "bulk.min_free_space": "16 MiB",
     "database.retention": "2s",
 }
-if "--with-replay" not in sys.argv and "--with-kills" not in sys.argv:
-    # The replay at a start then needs no space.
+if "--with-replay" not in sys.argv:
+    # The database's replay at a start then needs no space.
     SETTINGS["database.checkpoint_interval"] = "1s"
 
 
