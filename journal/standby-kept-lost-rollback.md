@@ -13,4 +13,4 @@ A refresh of every crashed standby whose run has ended was rejected, because a f
 
 **Cost.** One sync of `pg_control` for each of these records. `COMMIT PREPARED` needs one only if the transaction has outlived a restartpoint.
 
-A standby's logical slot saves its position without advancing the minimum recovery point. The procedure for an override therefore drops those slots after a power loss.
+A standby's logical slot had [the same defect](standby-slot-kept-lost-position.md).
