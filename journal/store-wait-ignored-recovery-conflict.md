@@ -4,9 +4,12 @@
 
 **Cause.** The interrupt callback checked only cancel and termination requests. PostgreSQL 17 keeps a pending recovery conflict in private variables.
 
-**Fix.** Patch 0322 exports that state. The wait ends, and the backend raises the server's own error. A conflict that ends the session, as in a subtransaction, first raises the error
-of a cancelled wait, because an exit would not unwind the extension's frames.
+**Fix.** Patch 0322 exports that state. The wait ends, and the backend raises the server's own error. A conflict that ends the session, as in a subtransaction, first raises an error
+with the conflict's SQLSTATE, because an exit would not unwind the extension's frames. A review by a model found that this error had the SQLSTATE of a cancel, 57014, on which clients do not retry.
 
 **Test.** The scenario `blocked-read-ignores-recovery-conflict`.
+
+**Open.** The same review found that replay still waits if a record changes the page that the blocked backend is reading (`blocked-read-stalls-replay-of-same-page`). The startup process then waits for that buffer's I/O,
+which signals no conflict. It takes a fault that blocks both the backend's connections and new ones, but not the WAL's. No fix was tried.
 
 **Cost.** One more flag in each interrupt check.

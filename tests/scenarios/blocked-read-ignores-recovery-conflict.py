@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from postgres_harness import *
 
 
-def check_conflict(primary, standby, table, begin_statement, expected_states):
+def check_conflict(primary, standby, table, begin_statement):
     """Returns a description of the failure, or None."""
     connection = standby.open_connection()
     pid = connection.info.backend_pid
@@ -25,26 +25,15 @@ def check_conflict(primary, standby, table, begin_statement, expected_states):
             return f"the query of {table} still waits after 30 s"
         standby.wait_for_replay(primary)
     state = getattr(future.exception(), "sqlstate", None)
-    return None if state in expected_states else f"the query of {table} ended with {future.exception()!r}"
-
-
-@contextlib.contextmanager
-def block_store(standby, pid):
-    """Drops the packets of the backend's connections, and of all new ones."""
-    standby.block_connections([pid])
-    rule = f"meta skgid {standby.group_id} tcp flags & (syn | ack) == syn drop"
-    rules = f"table inet killed {{ chain output {{ {rule}; }}; }}\n"
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    yield
-    subprocess.run(["nft", "delete", "table", "inet", "killed"], check=True)
+    return None if state == "40001" else f"the query of {table} ended with {future.exception()!r}"
 
 
 def run_case():
     enter_network_namespace()
     with Testbed() as testbed:
         primary = testbed.create_primary()
-        cases = [("places", "BEGIN", ["40001"]), ("events", "BEGIN; SAVEPOINT first", ["40001", "57014"])]
-        for table, *_ in cases:
+        cases = [("places", "BEGIN"), ("events", "BEGIN; SAVEPOINT first")]
+        for table, _ in cases:
             primary.run_sql(f"CREATE TABLE {table} AS SELECT n, repeat('x', 900) FROM generate_series(1, 20000) n")
         primary.run_sql("VACUUM", "CHECKPOINT")
         standby = testbed.restore_server("standby", {"max_standby_streaming_delay": "1s"})

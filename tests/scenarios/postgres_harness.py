@@ -321,6 +321,17 @@ class Testbed:
         return server.start_server() if start else server
 
 
+@contextlib.contextmanager
+def block_store(standby, pid):
+    """Drops the packets of the backend's connections, and of all new ones."""
+    standby.block_connections([pid])
+    rule = f"meta skgid {standby.group_id} tcp flags & (syn | ack) == syn drop"
+    rules = f"table inet killed {{ chain output {{ {rule}; }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    yield
+    subprocess.run(["nft", "delete", "table", "inet", "killed"], check=True)
+
+
 def run_script(run_case):
     """`run_case` returns (has_bug, summary). Exits with 1 for the bug, 0 without it, 2 for a harness failure."""
     try:

@@ -1,11 +1,11 @@
 //! Pipelined, idempotent appends to a database's log (R1).
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     AppendRequest, AppendResponse, Backlog, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record,
-    Request, StoreError, StoreNodeId,
+    RelationId, Request, StoreError, StoreNodeId,
 };
 use pagestage_transport::{Channel, Connection, Refusal, TransportError, Waker, wait_readable};
 
@@ -269,11 +269,11 @@ impl LogAppender {
         self.disconnect_leader();
         self.is_store_full = true;
         self.next_leader_check_time += FULL_STORE_DELAY;
-        let frees_space = |record: &Record| {
-            matches!(
-                record,
-                Record::DropRelation { .. } | Record::AbortBuild { .. }
-            )
+        let unstored_builds = self.list_unstored_builds();
+        let frees_space = |record: &Record| match record {
+            Record::DropRelation { .. } => true,
+            Record::AbortBuild { relation, .. } => !unstored_builds.contains(relation),
+            _ => false,
         };
         let last_indexes = [
             (self.in_flight.iter())
@@ -295,8 +295,20 @@ impl LogAppender {
         }
     }
 
+    /// Returns the builds whose first record is unacknowledged. Their aborts free no space.
+    fn list_unstored_builds(&self) -> HashSet<RelationId> {
+        (self.in_flight.iter())
+            .flat_map(|batch| &batch.request.records)
+            .filter_map(|record| match record {
+                Record::BeginBuild { relation } => Some(*relation),
+                _ => None,
+            })
+            .collect()
+    }
+
     /// Describes the unacknowledged batches up to `last_index`.
     fn describe_backlog(&self, last_index: usize) -> Backlog {
+        let unstored_builds = self.list_unstored_builds();
         let mut backlog = Backlog {
             database: self.database,
             epoch: self.epoch,
@@ -312,7 +324,9 @@ impl LogAppender {
         {
             match record {
                 Record::DropRelation { relation } => backlog.dropped_relations.push(*relation),
-                Record::AbortBuild { .. } => backlog.has_abort = true,
+                Record::AbortBuild { relation, .. } => {
+                    backlog.has_abort |= !unstored_builds.contains(relation)
+                }
                 _ => backlog.page_count += record.count_pages() as u64,
             }
         }

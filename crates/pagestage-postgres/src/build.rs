@@ -7,7 +7,7 @@
 use std::ffi::{CStr, c_void};
 
 use pagestage::{Build, BuildOptions, BuildReport, Persistence};
-use pagestage_proto::{RelationNumber, Visibility};
+use pagestage_proto::{MAX_BUILD_NAME_BYTES, RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
 
@@ -135,7 +135,12 @@ unsafe extern "C-unwind" fn begin_build(
         let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
         let name =
             pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());
-        let name = decode_name(CStr::from_ptr(name));
+        let mut name = decode_name(CStr::from_ptr(name));
+        if name.len() > MAX_BUILD_NAME_BYTES {
+            // Without its schema, a name fits even if each byte needs an escape.
+            let unqualified = pg_sys::quote_identifier((*(*index).rd_rel).relname.data.as_ptr());
+            name = decode_name(CStr::from_ptr(unqualified));
+        }
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
         let Some(staged) = stage_index(locator, (*index).rd_id, &name, owner).or_raise() else {

@@ -1,9 +1,11 @@
 //! A node whose store is full, changes its members or admits another writer.
 
+use std::time::{Duration, Instant};
+
 use bytesize::ByteSize;
 use pagestage_client::{Route, StoreClient};
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{StoreNodeId, WriterId};
+use pagestage_proto::{StoreNodeId, WaitReason, WriterId};
 
 use crate::assert_error;
 use crate::support::*;
@@ -15,23 +17,67 @@ fn a_build_that_begins_behind_refused_pages_aborts_at_the_timeout() {
         PublishMode::Streamed,
         PublishMode::Overlapped,
     ] {
-        let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
-            config.publish.mode = mode;
-            config.upload.store_full_timeout = std::time::Duration::from_millis(200);
-        });
-        let table = node.stage_build(RelationNumber(1), 1).finish(|_| Ok(()));
-        node.cluster.stop_node(0);
-        node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
-        node.cluster.start_node(0);
-        write_pages(&node.manager, table.unwrap().relation, 0..1, 2).unwrap();
-        wait_until(|| node.manager.is_store_full().then_some(()).ok_or(()));
-
-        let build = node.stage_build(NUMBER, 30);
-        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
-        (node.manager).set_interrupt_callback(move || std::time::Instant::now() > deadline);
-        let error = build.finish(|_| Ok(())).unwrap_err();
-        assert!(format!("{error:?}").contains("StoreFull"), "{error:?}");
+        let (node, _) = start_node_with_refused_page(mode, Duration::from_millis(200));
+        finish_on_full_store(&node, node.stage_build(NUMBER, 30));
     }
+}
+
+#[test]
+fn the_abort_of_a_build_that_the_store_lacks_admits_no_refused_page() {
+    let (node, table) =
+        start_node_with_refused_page(PublishMode::Streamed, Duration::from_millis(200));
+    finish_on_full_store(&node, node.stage_build(NUMBER, 30));
+    // The log writer repeats its request several times in this interval.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(node.read_published(table.number, MAIN), Some(vec![1]));
+
+    node.manager.drop_relation(table).unwrap();
+    node.manager.flush_log().unwrap();
+    assert_eq!(node.read_published(table.number, MAIN), None);
+}
+
+/// A known issue: see `journal/overlapped-build-doubles-timeout.md`.
+#[test]
+#[should_panic(expected = "finish waited longer than store_full_timeout")]
+fn known_issue_overlapped_build_doubles_its_timeout() {
+    let timeout = Duration::from_secs(8);
+    let (node, _) = start_node_with_refused_page(PublishMode::Overlapped, timeout);
+    let build = node.stage_build(NUMBER, 512);
+    wait_until(
+        || match node.manager.list_builds().unwrap()[0].wait_reason {
+            Some(WaitReason::StoreFull) => Ok(()),
+            other => Err(other),
+        },
+    );
+    let start_time = Instant::now();
+    finish_on_full_store(&node, build);
+    assert!(
+        start_time.elapsed() < timeout + Duration::from_secs(1),
+        "finish waited longer than store_full_timeout"
+    );
+}
+
+/// Returns a node whose full store has refused version 2 of the returned relation's only page.
+fn start_node_with_refused_page(mode: PublishMode, timeout: Duration) -> (TestNode, RelationId) {
+    let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
+        config.publish.mode = mode;
+        config.upload.store_full_timeout = timeout;
+    });
+    let report = node.stage_build(RelationNumber(1), 1).finish(|_| Ok(()));
+    let table = report.unwrap().relation;
+    node.cluster.stop_node(0);
+    node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+    node.cluster.start_node(0);
+    write_pages(&node.manager, table, 0..1, 2).unwrap();
+    wait_until(|| node.manager.is_store_full().then_some(()).ok_or(()));
+    (node, table)
+}
+
+fn finish_on_full_store(node: &TestNode, build: Build) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    (node.manager).set_interrupt_callback(move || Instant::now() > deadline);
+    let error = build.finish(|_| Ok(())).unwrap_err();
+    assert!(format!("{error:?}").contains("StoreFull"), "{error:?}");
 }
 
 #[test]

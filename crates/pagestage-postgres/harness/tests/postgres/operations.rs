@@ -114,6 +114,19 @@ fn build_history_has_byte_escapes_for_a_name_in_another_encoding() -> Result<()>
             .query_column("SELECT index_name FROM pagestage_build_history WHERE datname = 'latin'")
     })?;
     assert_eq!(names, [r#"public."Gr\xf6\xdfe""#]);
+
+    let schema = "ö".repeat(63);
+    testbed.server.connect_to("latin")?.run_script(&format!(
+        r#"SET default_tablespace = pagestage; CREATE SCHEMA "{schema}";
+           CREATE TABLE "{schema}".items (id int); CREATE INDEX long_id ON "{schema}".items (id)"#
+    ))?;
+    let name: String = pagestage_postgres_harness::retry_until_ok(|| {
+        session.query_value(
+            "SELECT index_name FROM pagestage_build_history
+             WHERE datname = 'latin' AND index_name NOT LIKE 'public.%'",
+        )
+    })?;
+    assert_eq!(name, "long_id");
     Ok(())
 }
 
