@@ -68,6 +68,8 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
 
 #[test]
 fn only_a_paced_scan_takes_credits() {
+    // A scan's smallest grant: a step of 1 MiB at half a byte each. A node's maintenance also takes credits.
+    const MIN_SCAN_COST_BYTES: u64 = 512 << 10;
     let cluster = TestCluster::start();
     let pages = generate_pages(1, 2048);
     cluster.import_pages(7, &pages);
@@ -87,7 +89,8 @@ fn only_a_paced_scan_takes_credits() {
     let command = "relation export --database 0 --relation 7 --output -";
     assert!(cluster.run_command(command).assert_success().stdout == pages);
     cluster.run_json("relation verify --database 0 --relation 7");
-    assert_eq!(count_granted_bytes(), 0);
+    let granted_bytes = count_granted_bytes();
+    assert!(granted_bytes < MIN_SCAN_COST_BYTES, "{granted_bytes}");
 
     assert!(
         cluster
@@ -96,7 +99,9 @@ fn only_a_paced_scan_takes_credits() {
             .stdout
             == pages
     );
-    wait_until("a node has granted credit", || count_granted_bytes() > 0);
+    wait_until("a node has granted credit", || {
+        count_granted_bytes() >= granted_bytes + MIN_SCAN_COST_BYTES
+    });
 }
 
 #[test]
