@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use pagestage_pgdata::{TablespaceMapping, create_private_directory};
 use pagestage_proto::RelationNumber;
-use pgrx::pg_sys::{Oid, RelFileLocator, XLogReaderState};
+use pgrx::pg_sys::{Oid, RelFileLocator, RmgrIds, XLogReaderState};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
@@ -23,7 +23,7 @@ use crate::intent::{self, Intent};
 use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
 use crate::wal_scan::{PendingTransactions, RelationHistory, WalSummary};
-use crate::{node, relation, resolve, tablespace};
+use crate::{node, relation, resolve, tablespace, wal_files};
 
 thread_local! {
     static HISTORIES: RefCell<HashMap<RelationNumber, RelationHistory>> = RefCell::default();
@@ -91,6 +91,12 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
     if node::get_node().read_only.is_none() {
         // SAFETY: as above.
         unsafe { stale_slots::invalidate_conflicting_slots(reader) };
+    }
+    // SAFETY: as above.
+    let resource_manager = unsafe { (*(*reader).record).header.xl_rmid };
+    if resource_manager == RmgrIds::RM_DBASE_ID as u8 && standby::is_active() {
+        // After a power loss, only this record distinguishes a dropped database from a missing disk.
+        wal_files::sync_segments().or_raise();
     }
     let record = record.or_raise();
     // SAFETY: as above.
