@@ -9,4 +9,4 @@ so the store had nothing of them, and their aborts freed no space.
 
 **Test.** `the_abort_of_a_build_that_the_store_lacks_admits_no_refused_page`.
 
-**Cost.** The store records such an abort only once it has space, or with the next drop.
+**Cost.** The store records such an abort only once it has space, or with the next drop. Until then, `get_build_status` answers `BuildNotFound`, as a review by a model showed.

@@ -16,6 +16,10 @@ const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub fn sync_segments() -> pagestage_pgdata::Result<()> {
     for name in state_file::list_directory(DIRECTORY)? {
         let path = Path::new(DIRECTORY).join(name);
+        // A subdirectory has no segment, and the `lost+found` of a file system's root is unreadable.
+        if path.is_dir() {
+            continue;
+        }
         match File::open(&path).and_then(|file| file.sync_all()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result.with_path("fsync", &path)?,
