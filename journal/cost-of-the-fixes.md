@@ -12,16 +12,16 @@ An earlier VM published vector pages at 860 to 920 MB/s with the release's code.
 ## PostgreSQL
 
 `postgres/run-bench --configurations staged --repeats 1 --indexes btree --operations commits,load,scans --places 3000000` ran in the same way, with the store
-on that machine. Every range overlaps the release's. Unlogged relations were not measured.
+on that machine. Every range overlaps the release's. The median commit is 11% slower with 1 client and 15% slower with 64. Unlogged relations were not measured.
 
-| Measure | d935cb3 | 0039ce9 |
+| Measure | d935cb3 | 00509ba |
 |---|---|---|
-| Rebuild of a 177 MB B-tree under load, s | 3.53, 2.55, 2.72 | 2.51, 2.58, 2.88 |
-| Commit with 1 client, p50, ms | 1.20, 0.96, 1.00 | 1.01, 1.01, 1.10 |
-| Commit with 64 clients, p50, ms | 2.47, 2.08, 2.12 | 2.40, 2.24, 2.58 |
-| The same, p99 | 4.14, 3.11, 3.43 | 4.22, 3.40, 4.62 |
-| `COPY` of 379 MB, s | 3.70, 2.59, 2.32 | 2.85, 2.34, 2.53 |
-| Sequential scan of it, s | 0.20, 0.19, 0.21 | 0.21, 0.21, 0.20 |
+| Rebuild of a 177 MB B-tree under load, s | 3.36, 3.10, 2.85 | 3.12, 3.04, 2.90 |
+| Commit with 1 client, p50, ms | 0.96, 1.36, 1.01 | 1.12, 1.20, 1.02 |
+| Commit with 64 clients, p50, ms | 2.01, 2.44, 1.98 | 2.32, 2.42, 2.08 |
+| The same, p99 | 3.06, 3.87, 2.98 | 3.71, 3.89, 3.26 |
+| `COPY` of 379 MB, s | 3.21, 3.20, 2.58 | 2.63, 2.77, 2.23 |
+| Sequential scan of it, s | 0.20, 0.23, 0.19 | 0.22, 0.23, 0.22 |
 
 ## Commits, standbys and recovery at cc3cb95
 
