@@ -17,9 +17,12 @@ build_directory=$(realpath -m "${PAGESTAGE_POSTGRES_BUILD_DIR:-$default_cache/pa
 packages=$build_directory/packages
 source_directory=$build_directory/source
 prefix=$build_directory/install
+download_directory=$build_directory/download
+patch_directory=$repository/postgres/patches
 
-readonly UPSTREAM_VERSION=17.12
-readonly UPSTREAM_SHA256=9cf136a703d8ee2f83465c43be4e9e8e7930c82b0bfba13be7e2537be769ac55
+# shellcheck source-path=SCRIPTDIR
+source "$repository/postgres/sources.sh"
+
 readonly CONDA_PACKAGES=(postgresql=17 postgis=3.6 pgvector=0.8 bison flex libclang shellcheck)
 
 print_step() { echo "==> $*" >&2; }
@@ -60,54 +63,17 @@ install_packages() {
         --override-channels --channel conda-forge "${CONDA_PACKAGES[@]}"
 }
 
-# Prints the configured APT repositories of this Debian release.
-list_debian_mirrors() {
-    local codename
-    codename=$(sed -n 's/^VERSION_CODENAME=//p' /etc/os-release)
-    # shellcheck disable=SC2016 # APT expands these fields.
-    apt-get indextargets --no-release-info --format '$(RELEASE) $(REPO_URI)' 'Component: main' |
-        sed -En "s/^($codename|oldstable|stable|testing|unstable|sid) //p" | sort -u
-}
+list_patches() { cat "$patch_directory/series"; }
 
-# Uses private package lists, so it needs no privileges and leaves the system's lists unchanged.
-download_debian_source() {
-    local mirror keyring=/usr/share/keyrings/debian-archive-keyring.gpg
-    local options=(-o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
-        -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
-    [[ -f $keyring ]] || return
-    mkdir -p lists/partial cache
-    for mirror in $(list_debian_mirrors); do
-        echo "deb-src [signed-by=$keyring] $mirror trixie main" >sources.list
-        apt-get "${options[@]}" update &&
-            apt-get "${options[@]}" source --download-only postgresql-17 &&
-            mv postgresql-17_*.orig.tar.bz2 postgresql.tar.bz2 &&
-            return
-    done
-    return 1
-}
-
-download_source() {
-    rm -rf "$build_directory/download"
-    mkdir "$build_directory/download"
-    cd "$build_directory/download"
-    if [[ -n ${PAGESTAGE_POSTGRES_TARBALL:-} ]]; then
-        cp "$PAGESTAGE_POSTGRES_TARBALL" postgresql.tar.bz2
-    elif ! download_debian_source; then
-        curl -fsSL -o postgresql.tar.bz2 \
-            "https://ftp.postgresql.org/pub/source/v$UPSTREAM_VERSION/postgresql-$UPSTREAM_VERSION.tar.bz2"
-        sha256sum --check <<<"$UPSTREAM_SHA256  postgresql.tar.bz2"
-    fi
-    rm -rf lists cache
-}
+print_patches() { list_patches | (cd "$patch_directory" && xargs cat); }
 
 build_server() {
     local patch_file module
     rm -rf "$source_directory" "$prefix"
-    mkdir "$source_directory"
+    extract_source postgresql "$source_directory"
     cd "$source_directory"
-    tar -xf "$build_directory/download/postgresql.tar.bz2" --strip-components=1 --no-same-owner
-    for patch_file in "$repository"/postgres/patches/*.patch; do
-        patch -p1 <"$patch_file"
+    for patch_file in $(list_patches); do
+        patch --strip=1 --fuzz=0 --no-backup-if-mismatch --input="$patch_directory/$patch_file"
     done
     # DT_RPATH, unlike DT_RUNPATH, also resolves the dependencies of PostGIS's libraries.
     export M4=$packages/bin/m4
@@ -146,9 +112,7 @@ build_extension() {
 build_dependencies() {
     local inputs
     run_step install_packages "${CONDA_PACKAGES[*]}" "Installing PostGIS, pgvector and build tools"
-    run_step download_source "${PAGESTAGE_POSTGRES_TARBALL:-$UPSTREAM_VERSION}" "Downloading PostgreSQL 17"
-    inputs=$(cat "$build_directory"/{install_packages,download_source}.stamp \
-        "$repository"/postgres/patches/*.patch <(declare -f build_server) | sha256sum)
+    inputs=$({ declare -p CONDA_PACKAGES SOURCE_CHECKSUMS && print_patches && declare -f build_server; } | sha256sum)
     run_step build_server "$inputs${PAGESTAGE_POSTGRES_ASSERTIONS:-}" "Patching and building PostgreSQL"
 }
 
@@ -173,5 +137,5 @@ export LIBCLANG_PATH=$packages/lib
 # The libclang package has no compiler headers (stddef.h), so bindgen uses those of cc.
 BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include)"
 # pgrx does not watch the server's headers, but generates its bindings again if this variable changes.
-BINDGEN_EXTRA_CLANG_ARGS+=" -DPATCHES_CHECKSUM=$(cat "$repository"/postgres/patches/*.patch | cksum | cut -d' ' -f1)"
+BINDGEN_EXTRA_CLANG_ARGS+=" -DPATCHES_CHECKSUM=$(print_patches | cksum | cut -d' ' -f1)"
 export BINDGEN_EXTRA_CLANG_ARGS
