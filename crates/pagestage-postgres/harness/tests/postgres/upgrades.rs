@@ -10,9 +10,10 @@ use pagestage_postgres_harness::{RunDirectory, get_build_directory};
 use super::*;
 
 /// They are embedded because the tests' user may be unable to read the source tree.
-const FIXTURES: [&[u8]; 2] = [
+const FIXTURES: [&[u8]; 3] = [
     include_bytes!("../fixtures/b8b6a62.tar.zst"),
     include_bytes!("../fixtures/d935cb3.tar.zst"),
+    include_bytes!("../fixtures/a92209c.tar.zst"),
 ];
 const CLUSTER_ID: i64 = 1;
 const CRASHED_ID_FILTER: &str = "id <= 11200 AND (id % 100 <> 0 OR id > 11000)";
