@@ -5,7 +5,6 @@
 set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
-extension_workspace=$repository/crates/pagestage-postgres
 
 # PostgreSQL refuses to run as root, and another user usually cannot read root's home directory.
 if ((EUID == 0)); then
@@ -94,19 +93,16 @@ get_target_directory() {
     cargo metadata --format-version 1 --no-deps | sed 's/.*"target_directory":"\([^"]*\)".*/\1/'
 }
 
-build_command_line() {
-    cd "$repository"
-    cargo build --quiet --release --package pagestage-cli
-}
-
-build_extension() {
+# One Cargo command builds all programs, so that they share their compiled dependencies.
+build_programs() {
+    local output_directory
     print_step "Building pagestage and the extension"
-    cd "$extension_workspace"
+    cd "$repository"
     cargo build --quiet --release --workspace
-    install "$(get_target_directory)/release/pagestage-postgres-harness" "$prefix/bin"
-    install "$(get_target_directory)/release/libpagestage_postgres.so" \
-        "$("$prefix/bin/pg_config" --pkglibdir)/pagestage.so"
-    install -m 644 sql/* "$("$prefix/bin/pg_config" --sharedir)/extension"
+    output_directory=$(get_target_directory)/release
+    install "$output_directory"/pagestage{,-postgres-harness,-scenario-host} "$prefix/bin"
+    install "$output_directory/libpagestage_postgres.so" "$("$prefix/bin/pg_config" --pkglibdir)/pagestage.so"
+    install -m 644 crates/pagestage-postgres/sql/* "$("$prefix/bin/pg_config" --sharedir)/extension"
 }
 
 build_dependencies() {
@@ -116,20 +112,22 @@ build_dependencies() {
     run_step build_server "$inputs${PAGESTAGE_POSTGRES_ASSERTIONS:-}" "Patching and building PostgreSQL"
 }
 
-build_all() (
+# Usage: run_with_build_lock FUNCTION
+run_with_build_lock() (
     check_tools
     umask 022
     mkdir -p "$build_directory"
     exec {lock}>"$build_directory/lock"
     flock "$lock"
-    build_command_line &
-    local command_line_job=$!
-    build_dependencies
-    build_extension
-    wait "$command_line_job"
-    cd "$repository"
-    install "$(get_target_directory)/release/pagestage" "$prefix/bin"
+    "$1"
 )
+
+build_postgres() { run_with_build_lock build_dependencies; }
+
+build_all() {
+    build_postgres
+    run_with_build_lock build_programs
+}
 
 export PAGESTAGE_POSTGRES_BUILD_DIR=$build_directory
 export PGRX_PG_CONFIG_PATH=$prefix/bin/pg_config
