@@ -53,6 +53,7 @@ pub enum IndexKind {
 }
 
 /// Measurements of one statement that builds an index.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct BuildMeasurement {
     pub interval: Range<SystemTime>,
     pub seconds: f64,

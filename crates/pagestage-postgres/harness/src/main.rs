@@ -10,6 +10,9 @@ enum Command {
     Demo(demo::DemoOptions),
     /// Compare index rebuilds, queries and bulk operations with stock PostgreSQL.
     Bench(bench::BenchOptions),
+    /// Measure many servers that rebuild at the same time, on one machine or on several.
+    #[command(subcommand)]
+    Night(bench::night::NightCommand),
     /// Measure the standbys of a running primary.
     StandbyBench(standby_bench::StandbyBenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
@@ -24,6 +27,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Bench(options) => bench::run_bench(&options),
+        Command::Night(command) => command.run(),
         Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
         Command::Schedules(options) => differential::run_schedules(&options),

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use crate::{Server, retry_until_ok, run_command, send_signal};
@@ -17,9 +18,10 @@ pub struct Pgbench {
     log_directory: TempDir,
 }
 
+#[derive(Default, Serialize, Deserialize)]
 pub struct TrafficReport(Vec<Transaction>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Transaction {
     script_index: usize,
     /// The scheduled start, from which `latency` counts.
@@ -150,6 +152,10 @@ impl TrafficReport {
         self.0.len()
     }
 
+    pub fn extend(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+    }
+
     /// Returns the transactions of one script.
     pub fn select_script(&self, script_index: usize) -> Self {
         let mut transactions = self.0.clone();
@@ -169,7 +175,7 @@ impl TrafficReport {
             .collect();
         latencies.sort_unstable();
         latencies
-            .get(latencies.len() * percentile / 100)
+            .get((latencies.len() * percentile / 100).min(latencies.len().saturating_sub(1)))
             .map_or(f64::NAN, |latency| latency.as_secs_f64() * 1e3)
     }
 }

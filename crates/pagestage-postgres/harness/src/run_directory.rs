@@ -65,7 +65,8 @@ impl Drop for RunDirectory {
     }
 }
 
-fn drop_privileges() -> Result<()> {
+/// Switches a process that runs as root to the user `nobody`.
+pub(crate) fn drop_privileges() -> Result<()> {
     static LOCK: Mutex<()> = Mutex::new(());
     let _guard = LOCK.lock();
     if unistd::geteuid().is_root() {

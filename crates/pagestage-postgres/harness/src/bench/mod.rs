@@ -1,7 +1,9 @@
 //! Compares index rebuilds, queries and bulk operations in the store with stock PostgreSQL.
 
 mod deployment;
+pub mod night;
 mod operations;
+mod phases;
 mod rebuild;
 mod report;
 
@@ -10,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::ValueEnum;
 
-use self::deployment::{Configuration, Deployment};
+use self::deployment::Configuration;
 use self::operations::Operation;
 use self::report::Report;
 use crate::dataset::{self, IndexKind};
@@ -39,6 +41,23 @@ pub struct BenchOptions {
     /// this machine].
     #[arg(long)]
     standby_network: Option<String>,
+    #[command(flatten)]
+    dataset: DatasetOptions,
+    #[arg(long, default_value = "128MB")]
+    shared_buffers: String,
+    /// A line for postgresql.conf. Can be repeated.
+    #[arg(long)]
+    setting: Vec<String>,
+    /// Transactions per second on the indexed table during a rebuild; 0 for none.
+    #[arg(long, default_value_t = 1000)]
+    rate: u32,
+    /// Runs of each index and operation in each configuration. The configurations alternate.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    repeats: u32,
+}
+
+#[derive(clap::Args)]
+struct DatasetOptions {
     /// Rows of the spatial table, and of the tables of `--operations load,scans`.
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1000..))]
     places: u32,
@@ -51,17 +70,6 @@ pub struct BenchOptions {
     /// Seed of the tables' contents, from -1 to 1.
     #[arg(long, default_value_t = dataset::DEFAULT_SEED)]
     seed: f64,
-    #[arg(long, default_value = "128MB")]
-    shared_buffers: String,
-    /// A line for postgresql.conf. Can be repeated.
-    #[arg(long)]
-    setting: Vec<String>,
-    /// Transactions per second on the indexed table during a rebuild; 0 for none.
-    #[arg(long, default_value_t = 1000)]
-    rate: u32,
-    /// Runs of each index and operation in each configuration. The configurations alternate.
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
-    repeats: u32,
 }
 
 /// The name and the value of each figure of one run.
@@ -77,7 +85,7 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
     if !indexes.is_empty() {
         eprintln!("Loading the tables");
         run_on_all(&deployments, |deployment| {
-            rebuild::create_tables(&deployment.server, options, indexes)
+            rebuild::create_tables(&deployment.server, &options.dataset, indexes)
         })?;
     }
     for &index in indexes {
@@ -101,16 +109,18 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
     Ok(())
 }
 
-/// Runs an untimed `step` on all deployments at once.
-fn run_on_all(
-    deployments: &[Deployment],
-    step: impl Fn(&Deployment) -> Result<()> + Sync,
-) -> Result<()> {
+/// Runs `step` on all `items` at once, and returns its results in their order.
+fn run_on_all<T: Sync, R: Send>(
+    items: &[T],
+    step: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (deployments.iter())
-            .map(|deployment| scope.spawn(|| step(deployment)))
+        let threads: Vec<_> = (items.iter())
+            .map(|item| scope.spawn(|| step(item)))
             .collect();
-        (threads.into_iter()).try_for_each(|thread| thread.join().expect("a step does not panic"))
+        (threads.into_iter())
+            .map(|thread| thread.join().expect("a step does not panic"))
+            .collect()
     })
 }
 

@@ -46,8 +46,8 @@ impl Operation {
         };
         match self {
             Self::Commits => run.measure_commits(server)?,
-            Self::Load => run.measure_load(server, options.places)?,
-            Self::Scans => run.measure_scans(options.places)?,
+            Self::Load => run.measure_load(server, options.dataset.places)?,
+            Self::Scans => run.measure_scans(options.dataset.places)?,
             Self::Toast => run.measure_toast()?,
             Self::Partitions => run.measure_partitions()?,
             Self::Redo => run.measure_redo(server)?,

@@ -1,11 +1,11 @@
 //! One concurrent rebuild under traffic: its phases, the foreground latency and the first queries.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 
-use super::{BenchOptions, Figures};
+use super::phases::{Phase, Timeline, rebuild_with_timeline};
+use super::{DatasetOptions, Figures};
 use crate::dataset::{self, BuildMeasurement, IndexKind};
 use crate::{Pgbench, Server, Session, TrafficReport};
 
@@ -13,20 +13,16 @@ use crate::{Pgbench, Server, Session, TrafficReport};
 const CONTROL_INTERVAL: Duration = Duration::from_secs(3);
 /// Each client loads libraries and plans its statements in this time.
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(4);
-const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECALL: f64 = 0.7;
 const ZIPF_EXPONENT: f64 = 1.05;
 
 /// The name and the weight of each script of [`create_scripts`].
-const SCRIPTS: [(&str, u32); 2] = [("read", 9), ("commit", 1)];
-
-/// The name of each phase of a rebuild, with the time at which it was first seen.
-type Timeline = Vec<(&'static str, SystemTime)>;
+pub(super) const SCRIPTS: [(&str, u32); 2] = [("read", 9), ("commit", 1)];
 
 /// Loads the tables of `indexes`, with the key and the counter that the traffic uses.
 pub(super) fn create_tables(
     server: &Server,
-    options: &BenchOptions,
+    options: &DatasetOptions,
     indexes: &[IndexKind],
 ) -> Result<()> {
     let mut session = server.connect()?;
@@ -51,7 +47,7 @@ pub(super) fn create_tables(
 
 /// Returns pgbench scripts that read one row and update its indexed columns. Each fails unless it
 /// finds exactly that row.
-fn create_scripts(session: &mut Session, table: &str) -> Result<Vec<(String, u32)>> {
+pub(super) fn create_scripts(session: &mut Session, table: &str) -> Result<Vec<(String, u32)>> {
     let row_count: i32 = session.query_value(&format!("SELECT max(id) FROM {table}"))?;
     let choose_id = format!(
         "\\set id 1 + permute(random_zipfian(1, {row_count}, {ZIPF_EXPONENT}) - 1, {row_count}, 1)"
@@ -77,10 +73,7 @@ fn create_scripts(session: &mut Session, table: &str) -> Result<Vec<(String, u32
 /// Rebuilds the existing `index` under `rate` transactions per second, and checks every result.
 pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> Result<Figures> {
     let (mut session, table) = (server.connect()?, index.get_table());
-    let count_updates = |session: &mut Session| {
-        session.query_value::<i64>(&format!("SELECT sum(update_count) FROM {table}"))
-    };
-    let initial_update_count = count_updates(&mut session)?;
+    let initial_update_count = count_updates(&mut session, table)?;
     let scripts = create_scripts(&mut session, table)?;
     session.run_statement("CHECKPOINT")?;
     let pgbench = (rate > 0)
@@ -99,7 +92,9 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
         ("WAL, MB".into(), wal_bytes as f64 / 1e6),
         ("rebuild, s".into(), build.seconds),
     ];
-    figures.extend(sum_phases(&timeline, build.interval.end));
+    for (phase, duration) in timeline.sum_phases() {
+        figures.push((format!("- {phase}, s"), duration.as_secs_f64()));
+    }
     figures.push((
         "first queries, ms".into(),
         first_query_time.as_secs_f64() * 1e3,
@@ -114,15 +109,25 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
         ));
         expected_update_count += traffic.select_script(1).count_transactions() as i64;
     }
-    let update_count = count_updates(&mut session)?;
+    check_results(&mut session, index, expected_update_count).map(|()| figures)
+}
+
+pub(super) fn count_updates(session: &mut Session, table: &str) -> Result<i64> {
+    session.query_value(&format!("SELECT sum(update_count) FROM {table}"))
+}
+
+/// Checks the table against the acknowledged updates, and `index` against the table.
+pub(super) fn check_results(
+    session: &mut Session,
+    index: IndexKind,
+    expected_update_count: i64,
+) -> Result<()> {
+    let table = index.get_table();
+    let update_count = count_updates(session, table)?;
     ensure!(
         update_count == expected_update_count,
         "{table} has {update_count} updates, expected {expected_update_count}"
     );
-    check_index(&mut session, index).map(|()| figures)
-}
-
-fn check_index(session: &mut Session, index: IndexKind) -> Result<()> {
     if !index.is_approximate() {
         return index.compare_with_table(session).map(drop);
     }
@@ -141,8 +146,7 @@ fn compute_latencies(
     build: &BuildMeasurement,
     timeline: &Timeline,
 ) -> Figures {
-    let publish = (timeline.windows(2).find(|pair| pair[0].0 == "publish"))
-        .map_or(control_start..control_start, |pair| pair[0].1..pair[1].1);
+    let publish = (timeline.find_interval(Phase::Publish)).unwrap_or(control_start..control_start);
     let mut figures = Figures::new();
     for (script, (name, _)) in SCRIPTS.iter().enumerate() {
         let traffic = traffic.select_script(script);
@@ -156,69 +160,4 @@ fn compute_latencies(
         }
     }
     figures
-}
-
-/// Rebuilds `index` while another session polls the phase.
-fn rebuild_with_timeline(
-    server: &Server,
-    session: &mut Session,
-    index: IndexKind,
-) -> Result<(BuildMeasurement, Timeline)> {
-    let mut monitor = server.connect()?;
-    let mut query = "SELECT phase FROM pg_stat_progress_create_index".to_owned();
-    if monitor.count_rows("pg_extension WHERE extname = 'pagestage'")? > 0 {
-        query += " UNION ALL SELECT 'publish' FROM pagestage_builds WHERE phase <> 'writing'";
-    }
-    let is_finished = AtomicBool::new(false);
-    let poll_phases = || -> Result<Timeline> {
-        let mut timeline = Timeline::new();
-        while !is_finished.load(SeqCst) {
-            let phases: Vec<String> = monitor.query_column(&query)?;
-            let phase = classify_phase(phases.last().map_or("", String::as_str));
-            if timeline.last().is_none_or(|(last, _)| *last != phase) {
-                timeline.push((phase, SystemTime::now()));
-            }
-            std::thread::sleep(PHASE_POLL_INTERVAL);
-        }
-        Ok(timeline)
-    };
-    std::thread::scope(|scope| {
-        let poller = scope.spawn(poll_phases);
-        let build = index.rebuild_index(session);
-        is_finished.store(true, SeqCst);
-        Ok((build?, poller.join().expect("polling does not panic")?))
-    })
-}
-
-/// Each phase in order, with the texts of the progress views that belong to it. The first match
-/// counts. An access method that reports no steps has only `build`.
-const PHASES: [(&str, &[&str]); 9] = [
-    ("table scan", &["index: scanning table", "assigning tuples"]),
-    ("sampling", &["index: initializing", "k-means"]),
-    ("sort", &["sorting live", "sorting dead"]),
-    ("build", &["building index"]),
-    ("publish", &["publish"]),
-    ("validation: index scan", &["validation: scanning index"]),
-    ("validation: sort", &["validation: sorting"]),
-    ("validation: table scan", &["validation: scanning table"]),
-    ("waits and commits", &[""]),
-];
-
-fn classify_phase(text: &str) -> &'static str {
-    let is_match = |patterns: &[&str]| patterns.iter().any(|pattern| text.contains(pattern));
-    let phase = PHASES.iter().find(|(_, patterns)| is_match(patterns));
-    phase.expect("the last pattern matches any text").0
-}
-
-/// Returns the total time of each phase that was seen.
-fn sum_phases(timeline: &Timeline, end_time: SystemTime) -> Figures {
-    let sum_phase = |name| {
-        let end_times = (timeline.iter().skip(1).map(|(_, time)| *time)).chain([end_time]);
-        let durations = (timeline.iter().zip(end_times))
-            .filter(|((phase, _), _)| *phase == name)
-            .map(|((_, start), end)| end.duration_since(*start).unwrap_or_default());
-        let total = durations.reduce(|total, duration| total + duration)?;
-        Some((format!("- {name}, s"), total.as_secs_f64()))
-    };
-    (PHASES.iter().filter_map(|(name, _)| sum_phase(*name))).collect()
 }

@@ -1,0 +1,84 @@
+//! The kernel's counters of a machine's CPUs, network and disks over time.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use procfs::{CurrentSI, KernelStats};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::phases::get_duration;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const SECTOR_SIZE: f64 = 512.0;
+
+/// The unit of each counter's rate per second.
+pub(super) const RATE_NAMES: [&str; 8] = [
+    "cores in user mode",
+    "cores in the kernel",
+    "cores stolen",
+    "MB/s received",
+    "MB/s sent",
+    "MB/s read from disk",
+    "MB/s written to disk",
+    "busy disks",
+];
+
+pub(super) type Counters = [f64; RATE_NAMES.len()];
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct MachineRecord {
+    pub core_count: usize,
+    samples: Vec<(SystemTime, Counters)>,
+}
+
+impl MachineRecord {
+    /// Samples the counters until `is_finished` returns true.
+    pub fn record_until(is_finished: impl Fn() -> bool) -> Result<Self> {
+        let mut samples = vec![(SystemTime::now(), read_counters()?)];
+        while !is_finished() {
+            std::thread::sleep(SAMPLE_INTERVAL);
+            samples.push((SystemTime::now(), read_counters()?));
+        }
+        Ok(Self {
+            core_count: std::thread::available_parallelism()?.get(),
+            samples,
+        })
+    }
+
+    /// Returns the mean rates between the samples that enclose `interval`.
+    pub fn compute_rates(&self, interval: &Range<SystemTime>) -> Result<Counters> {
+        let first = (self.samples.iter()).rfind(|(time, _)| *time <= interval.start);
+        let last = (self.samples.iter()).find(|(time, _)| *time > interval.end);
+        let (first, last) = (first.zip(last))
+            .with_context(|| format!("a machine's record does not cover {interval:?}"))?;
+        let seconds = get_duration(&(first.0..last.0)).as_secs_f64();
+        Ok(std::array::from_fn(|index| {
+            (last.1[index] - first.1[index]) / seconds
+        }))
+    }
+}
+
+fn read_counters() -> Result<Counters> {
+    let cpu = KernelStats::current()?.total;
+    let kernel_ms = cpu.system_ms() + cpu.irq_ms().unwrap_or(0) + cpu.softirq_ms().unwrap_or(0);
+    // A tunnel's traffic also passes the interface below it, so only the busiest one counts.
+    let interface = (procfs::net::dev_status()?.into_values())
+        .max_by_key(|interface| interface.recv_bytes + interface.sent_bytes)
+        .context("the machine has no network interface")?;
+    let mut disks = procfs::diskstats()?;
+    // Partitions and loop devices repeat the traffic of their disk.
+    disks.retain(|disk| std::path::Path::new(&format!("/sys/block/{}/device", disk.name)).exists());
+    let sum_disks =
+        |get_value: fn(&procfs::DiskStat) -> u64| disks.iter().map(get_value).sum::<u64>() as f64;
+    Ok([
+        (cpu.user_ms() + cpu.nice_ms()) as f64 / 1e3,
+        kernel_ms as f64 / 1e3,
+        cpu.steal_ms().unwrap_or(0) as f64 / 1e3,
+        interface.recv_bytes as f64 / 1e6,
+        interface.sent_bytes as f64 / 1e6,
+        sum_disks(|disk| disk.sectors_read) * SECTOR_SIZE / 1e6,
+        sum_disks(|disk| disk.sectors_written) * SECTOR_SIZE / 1e6,
+        sum_disks(|disk| disk.time_in_progress) / 1e3,
+    ])
+}
