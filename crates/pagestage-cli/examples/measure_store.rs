@@ -89,9 +89,9 @@ fn start_writer(
     mut client: StoreClient,
     database: DatabaseId,
 ) -> Result<(LogAppender, impl Fn(usize, usize) -> Vec<Record>)> {
-    let (epoch, last_lsn) = client.attach_writer(database, WriterId(1), true)?;
-    let mut appender = LogAppender::new(&client, database, epoch, last_lsn);
-    let generation = Generation::new(epoch, 1);
+    let (writer_epoch, last_lsn) = client.attach_writer(database, WriterId(1), true)?;
+    let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
+    let generation = Generation::new(writer_epoch.epoch, 1);
     let relation = RelationId {
         number: RelationNumber(generation.0),
         generation,

@@ -4,13 +4,13 @@ use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    AppendRequest, AppendResponse, Backlog, DatabaseId, Epoch, Lsn, MAX_APPEND_BYTES, Record,
-    RelationId, Request, StoreError, StoreNodeId,
+    AppendRequest, AppendResponse, Backlog, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, RelationId,
+    Request, StoreError, StoreNodeId, WriterEpoch,
 };
 use pagestage_transport::{Channel, Connection, Refusal, TransportError, Waker, wait_readable};
 
 use crate::log_compression::LogCompressor;
-use crate::{ClientError, Route, StoreClient};
+use crate::{ClientError, Route, StoreClient, SubmittedLog};
 
 /// Silence after which the appender first checks whether the leader has changed. The check costs a
 /// healthy leader one linearizable read, and otherwise returns as soon as there is a successor.
@@ -28,7 +28,7 @@ const FULL_STORE_DELAY: Duration = Duration::from_millis(100);
 
 impl StoreClient {
     /// A store cannot lose acknowledged writes during a shorter silence, because that takes restarts,
-    /// an override and an election. After a longer one, call [`Self::check_log_end`].
+    /// an override and an election. After a longer one, a reader calls [`Self::check_log_end`].
     pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
     /// Fails with [`ClientError::LogLost`] if the log of `database` ends before `durable_lsn`, which
@@ -38,23 +38,16 @@ impl StoreClient {
         database: DatabaseId,
         durable_lsn: Lsn,
     ) -> Result<(), ClientError> {
-        check_last_lsn(database, self.get_latest_lsn(database)?, durable_lsn)
+        let last_lsn = self.get_latest_lsn(database)?;
+        if last_lsn < durable_lsn {
+            return Err(ClientError::LogLost {
+                database,
+                last_lsn,
+                durable_lsn,
+            });
+        }
+        Ok(())
     }
-}
-
-fn check_last_lsn(
-    database: DatabaseId,
-    last_lsn: Lsn,
-    durable_lsn: Lsn,
-) -> Result<(), ClientError> {
-    if last_lsn < durable_lsn {
-        return Err(ClientError::LogLost {
-            database,
-            last_lsn,
-            durable_lsn,
-        });
-    }
-    Ok(())
 }
 
 struct Batch {
@@ -64,12 +57,12 @@ struct Batch {
 }
 
 /// Sends one epoch's records to the leader in order, and resends the unacknowledged ones after a
-/// failover. It retries until the store refuses the epoch, or lacks an acknowledged record.
+/// failover. It retries until the store refuses the epoch, or its log is not this writer's.
 pub struct LogAppender {
     client: StoreClient,
     compressor: LogCompressor,
     database: DatabaseId,
-    epoch: Epoch,
+    log: SubmittedLog,
     submitted_lsn: Lsn,
     durable_lsn: Lsn,
     in_flight: VecDeque<Batch>,
@@ -86,14 +79,14 @@ pub struct LogAppender {
 
 impl LogAppender {
     /// Continues the log after `last_lsn`, as returned by [`StoreClient::attach_writer`].
-    pub fn new(client: &StoreClient, database: DatabaseId, epoch: Epoch, last_lsn: Lsn) -> Self {
+    pub fn new(client: &StoreClient, writer: WriterEpoch, last_lsn: Lsn) -> Self {
         let mut client = client.clone();
         client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
         Self {
             client,
             compressor: LogCompressor::new(),
-            database,
-            epoch,
+            database: writer.database,
+            log: SubmittedLog::new(writer, last_lsn),
             submitted_lsn: last_lsn,
             durable_lsn: last_lsn,
             in_flight: VecDeque::new(),
@@ -111,6 +104,11 @@ impl LogAppender {
     /// Returns the LSN up to which the store has acknowledged all records.
     pub fn get_durable_lsn(&self) -> Lsn {
         self.durable_lsn
+    }
+
+    /// Returns the handle through which another thread renews the read lease.
+    pub fn get_submitted_log(&self) -> SubmittedLog {
+        self.log.clone()
     }
 
     /// Returns the node to which the appender is connected.
@@ -162,12 +160,12 @@ impl LogAppender {
     }
 
     fn submit_batch(&mut self, records: Vec<Record>, size_bytes: usize) {
-        let first_lsn = self.submitted_lsn.next();
-        self.submitted_lsn.0 += records.len() as u64;
+        // It precedes the send, because the answer to a heartbeat can then name the batch's end.
+        let (start, end) = self.log.add_batch(&records);
+        self.submitted_lsn = end.lsn;
         let request = AppendRequest {
-            database: self.database,
-            epoch: self.epoch,
-            first_lsn,
+            writer: self.log.get_writer(),
+            start,
             records,
         };
         if let Some((_, connection)) = &mut self.leader
@@ -232,20 +230,18 @@ impl LogAppender {
         while let Some((node, connection)) = &mut self.leader {
             match connection.try_receive::<AppendResponse>() {
                 Ok(None) => break,
-                Ok(Some(Ok(lsn))) if lsn > self.submitted_lsn => {
-                    return Err(ClientError::UnexpectedResponse);
+                Ok(Some(Ok(log_end))) => {
+                    self.log.acknowledge_position(log_end)?;
+                    self.acknowledge_lsn(log_end.lsn);
                 }
-                Ok(Some(Ok(lsn))) => self.acknowledge_lsn(lsn),
                 Ok(Some(Err(StoreError::StoreFull))) => self.handle_full_store(),
-                // The append was applied after every one that has been acknowledged.
-                Ok(Some(Err(StoreError::LogGap { expected_lsn }))) => {
-                    let last_lsn = Lsn(expected_lsn.0.saturating_sub(1));
-                    check_last_lsn(self.database, last_lsn, self.durable_lsn)?;
-                    self.disconnect_leader();
-                }
-                Ok(Some(Err(error))) if !error.is_retryable() => {
-                    return Err(error.into());
-                }
+                Ok(Some(Err(error))) => match self.log.convert_error(error) {
+                    ClientError::Store(error) if error.is_retryable() => {
+                        tracing::debug!(database = %self.database, %node, %error, "resending the log");
+                        self.disconnect_leader();
+                    }
+                    error => return Err(error),
+                },
                 Err(cause @ TransportError::Refused(Refusal::ChannelDenied { .. })) => {
                     return Err(ClientError::Transport { node: *node, cause });
                 }
@@ -278,8 +274,7 @@ impl LogAppender {
         let last_indexes = [
             (self.in_flight.iter())
                 .rposition(|batch| batch.request.records.iter().any(frees_space)),
-            (self.in_flight.iter())
-                .rposition(|batch| batch.request.first_lsn <= self.admission_lsn),
+            (self.in_flight.iter()).rposition(|batch| batch.request.start.lsn < self.admission_lsn),
         ];
         for last_index in last_indexes.into_iter().flatten() {
             let backlog = self.describe_backlog(last_index);
@@ -311,7 +306,7 @@ impl LogAppender {
         let unstored_builds = self.list_unstored_builds();
         let mut backlog = Backlog {
             database: self.database,
-            epoch: self.epoch,
+            epoch: self.log.get_writer().epoch,
             last_lsn: self.in_flight[last_index].last_lsn,
             page_count: 0,
             dropped_relations: Vec::new(),
@@ -335,7 +330,7 @@ impl LogAppender {
 
     fn acknowledge_lsn(&mut self, lsn: Lsn) {
         self.has_acknowledgement |= lsn > self.durable_lsn;
-        self.durable_lsn = self.durable_lsn.max(lsn);
+        self.durable_lsn = lsn;
         while let Some(batch) = self.in_flight.pop_front_if(|batch| batch.last_lsn <= lsn) {
             self.in_flight_bytes -= batch.size_bytes;
             self.is_store_full = false;

@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{DatabaseId, Epoch, Lsn, Request, Response, StoreError, WriterId};
+use pagestage_proto::{
+    DatabaseId, Epoch, Lsn, Request, Response, StoreError, WriterEpoch, WriterId,
+};
 
 use crate::client::{call_expecting, generate_token};
 use crate::{ClientError, Route, StoreClient};
@@ -63,10 +65,13 @@ impl StoreClient {
     ///
     /// It also waits, up to [`pagestage_proto::READ_LEASE_WAIT`], until the previous writer has
     /// stopped answering reads. That wait does not count towards the client's timeout.
-    pub fn send_attach(&mut self, attach: &AttachRequest) -> Result<(Epoch, Lsn), ClientError> {
+    pub fn send_attach(
+        &mut self,
+        attach: &AttachRequest,
+    ) -> Result<(WriterEpoch, Lsn), ClientError> {
         loop {
             match self.send_request(Route::Leader(attach.database), &attach.request) {
-                Ok(Response::Attached { epoch, last_lsn }) => return Ok((epoch, last_lsn)),
+                Ok(Response::Attached { writer, last_lsn }) => return Ok((writer, last_lsn)),
                 Ok(_) => return Err(ClientError::UnexpectedResponse),
                 Err(ClientError::Store(StoreError::ReadLeaseLive(_))) => {}
                 Err(error) => return Err(error),
@@ -76,14 +81,10 @@ impl StoreClient {
         }
     }
 
-    /// Lets the next writer start at once. The node of `epoch` must have stopped answering.
-    pub fn release_read_lease(
-        &mut self,
-        database: DatabaseId,
-        epoch: Epoch,
-    ) -> Result<(), ClientError> {
-        let request = Request::ReleaseReadLease { database, epoch };
-        call_expecting!(self, Route::Leader(database), request, Response::Done => ())
+    /// Lets the next writer start at once. The node of `writer` must have stopped answering.
+    pub fn release_read_lease(&mut self, writer: WriterEpoch) -> Result<(), ClientError> {
+        let request = Request::ReleaseReadLease(writer);
+        call_expecting!(self, Route::Leader(writer.database), request, Response::Done => ())
     }
 
     fn check_interrupt(&self) -> Result<(), ClientError> {
@@ -99,7 +100,7 @@ impl StoreClient {
         database: DatabaseId,
         writer: WriterId,
         force: bool,
-    ) -> Result<(Epoch, Lsn), ClientError> {
+    ) -> Result<(WriterEpoch, Lsn), ClientError> {
         let attach = self.prepare_attach(database, writer, force)?;
         self.send_attach(&attach)
     }
@@ -114,7 +115,7 @@ impl StoreClient {
         writer: WriterId,
         should_wait_for: impl Fn(WriterId) -> bool,
         mut check: impl FnMut(&mut Self) -> Result<(), E>,
-    ) -> Result<(Epoch, Lsn), E> {
+    ) -> Result<(WriterEpoch, Lsn), E> {
         let mut wait_start_time = None;
         loop {
             let attach = self.prepare_attach(database, writer, false)?;

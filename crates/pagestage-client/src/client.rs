@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
-    BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId, Epoch,
-    Generation, GenerationInfo, Lsn, Manifest, ReadPoint, RelationId, RelationInfo, RelationNumber,
-    Request, Response, StoreNodeId,
+    BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId,
+    Generation, GenerationInfo, LogPosition, Lsn, Manifest, ReadPoint, RelationId, RelationInfo,
+    RelationNumber, Request, Response, StoreNodeId, WriterEpoch,
 };
 use pagestage_transport::{Connector, NameResolver};
 
@@ -192,19 +192,15 @@ impl StoreClient {
         self.pool.routing.leaders.insert(database, leader);
     }
 
-    /// Renews the writer's lease, reports `builds`, and returns pending operator controls.
+    /// Renews the writer's lease, reports `builds`, and returns the end of the log and pending
+    /// operator controls. A node that answers reads uses [`crate::SubmittedLog::renew_read_lease`].
     pub fn send_heartbeat(
         &mut self,
-        database: DatabaseId,
-        epoch: Epoch,
+        writer: WriterEpoch,
         builds: Vec<BuildProgress>,
-    ) -> Result<Vec<(BuildId, BuildControl)>, ClientError> {
-        let request = Request::Heartbeat {
-            database,
-            epoch,
-            builds,
-        };
-        call_expecting!(self, Route::Leader(database), request, Response::Controls(controls) => controls)
+    ) -> Result<(LogPosition, Vec<(BuildId, BuildControl)>), ClientError> {
+        let request = Request::Heartbeat { writer, builds };
+        call_expecting!(self, Route::Leader(writer.database), request, Response::LeaseRenewed { log_end, controls } => (log_end, controls))
     }
 
     /// Has the store keep `histories` with the outcomes of those builds of `database`.

@@ -32,10 +32,12 @@ pub enum ClientError {
     NoStoreNodes,
     #[error("the store's response does not fit the request")]
     UnexpectedResponse,
-    /// Follows only an override of the quarantine. What the caller knows of the database is void.
+    /// Follows an override of the quarantine, or a clone of a running writer. What the caller knows
+    /// of the database is void.
     #[error(
-        "the store has lost acknowledged writes: the log of database {database} ends at LSN {last_lsn}, \
-         but had reached LSN {durable_lsn}"
+        "the store has lost acknowledged writes, or has those of a clone of this node: the log of \
+         database {database} ends at LSN {last_lsn}, and is not the one that this node knows up to \
+         LSN {durable_lsn}"
     )]
     LogLost {
         database: DatabaseId,

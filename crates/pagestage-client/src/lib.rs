@@ -16,6 +16,7 @@ mod pool;
 mod read;
 mod reader_lease;
 mod routing;
+mod submitted_log;
 mod verification;
 
 pub use appender::LogAppender;
@@ -27,3 +28,4 @@ pub use pagestage_transport::{NameResolver, SystemResolver, TlsConfig, TlsCreden
 pub use pool::MAX_PREFETCH_COUNT;
 pub use reader_lease::LeaseKeeper;
 pub use routing::Route;
+pub use submitted_log::SubmittedLog;

@@ -13,6 +13,11 @@ use pagestage_transport::{Channel, Connection, Server, ServerConfig};
 use parking_lot::Mutex;
 
 const DATABASE: DatabaseId = DatabaseId(0);
+const WRITER: WriterEpoch = WriterEpoch {
+    database: DATABASE,
+    epoch: Epoch(1),
+    token: 1,
+};
 const RELATION: RelationId = RelationId {
     number: RelationNumber(1),
     generation: Generation(1),
@@ -412,17 +417,16 @@ fn appender_resends_unacknowledged_batches_to_the_new_leader() {
             });
         }
         while let Ok(request) = connection.receive::<AppendRequest>(Instant::now() + TIMEOUT) {
-            log.lock().push((node, request.first_lsn.0));
-            if (node, request.first_lsn) == (0, Lsn(12)) {
+            let log_end = request.start.add_records(&request.records);
+            log.lock().push((node, log_end.lsn.0));
+            if (node, log_end.lsn) == (0, Lsn(12)) {
                 return leader.store(2, SeqCst);
             }
-            connection
-                .enqueue::<AppendResponse>(&Ok(request.first_lsn))
-                .unwrap();
+            connection.enqueue::<AppendResponse>(&Ok(log_end)).unwrap();
         }
     });
     let records = vec![Record::DropRelation { relation: RELATION }];
-    let mut appender = LogAppender::new(&client, DATABASE, Epoch(1), Lsn(10));
+    let mut appender = LogAppender::new(&client, WRITER, Lsn(10));
     assert_eq!(
         appender.append_records(records.clone(), TIMEOUT).unwrap(),
         Lsn(11)
@@ -453,7 +457,8 @@ fn appender_outlives_a_leader_that_refuses_new_connections() {
             });
         }
         while let Ok(request) = connection.receive::<AppendRequest>(Instant::now() + TIMEOUT) {
-            (connection.enqueue::<AppendResponse>(&Ok(request.first_lsn))).unwrap();
+            let log_end = request.start.add_records(&request.records);
+            (connection.enqueue::<AppendResponse>(&Ok(log_end))).unwrap();
         }
     });
     // The first connection to node 0 is the appender's lookup. Node 1 refuses the later ones.
@@ -464,7 +469,7 @@ fn appender_outlives_a_leader_that_refuses_new_connections() {
     map.version += 1;
     client.update_cluster_map(&map);
     client.set_name_resolver(SequenceResolver(addresses, resolved_count));
-    let mut appender = LogAppender::new(&client, DATABASE, Epoch(1), Lsn(10));
+    let mut appender = LogAppender::new(&client, WRITER, Lsn(10));
     let records = vec![Record::DropRelation { relation: RELATION }];
     assert_eq!(appender.append_records(records, TIMEOUT).unwrap(), Lsn(11));
     assert_ne!(appender.get_leader(), Some(StoreNodeId(0)));

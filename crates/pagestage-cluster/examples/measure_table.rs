@@ -207,8 +207,8 @@ fn main() -> Result<()> {
     };
     let thread_count = thread_count.first().map_or(Ok(4), |count| count.parse())?;
     let mut client = StoreClient::new(&load_client_config(directory)?)?;
-    let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), true)?;
-    let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+    let (writer_epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), true)?;
+    let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
     let relation = match client
         .lookup_relation(DATABASE, NUMBER, ReadPoint::Latest)?
         .1
@@ -217,7 +217,7 @@ fn main() -> Result<()> {
         None => {
             let relation = RelationId {
                 number: NUMBER,
-                generation: Generation::new(epoch, 1),
+                generation: Generation::new(writer_epoch.epoch, 1),
             };
             let visibility = Visibility::Public;
             appender.submit_records(vec![Record::CreateRelation {
@@ -230,7 +230,7 @@ fn main() -> Result<()> {
     let mut heartbeat_client = client.clone();
     thread::spawn(move || {
         while heartbeat_client
-            .send_heartbeat(DATABASE, epoch, Vec::new())
+            .send_heartbeat(writer_epoch, Vec::new())
             .is_ok()
         {
             thread::sleep(Duration::from_secs(1));
@@ -242,7 +242,7 @@ fn main() -> Result<()> {
         block_count: size_gib.parse::<u32>()? * ((1 << 30) / PAGE_SIZE as u32),
         random_bytes: random_bytes.parse::<usize>()?.min(PAGE_SIZE),
         at: ReadPoint::Writer {
-            epoch,
+            epoch: writer_epoch.epoch,
             min_lsn: last_lsn,
         },
     };

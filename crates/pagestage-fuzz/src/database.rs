@@ -45,7 +45,7 @@ impl Replica {
         for command in [
             Command::Attach {
                 writer: WriterId(1),
-                token: 1,
+                token: fixture.first_append.writer.token,
                 expected_epoch: Epoch(0),
             },
             Command::Append(fixture.first_append.clone()),
@@ -109,8 +109,9 @@ pub fn create_commands_target() -> Target {
             let mut command = generate_value(input, &dictionary).unwrap();
             if let Command::Append(request) = &mut command
                 && input.take_index(4) < 3
+                && let Ok(log_end) = replica.database.get_log_end(request.writer)
             {
-                request.first_lsn = replica.database.get_last_lsn().next();
+                request.start = log_end;
             }
             replica.apply_command(command);
             read_database(&replica.database, range, at);

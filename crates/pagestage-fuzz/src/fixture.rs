@@ -21,10 +21,10 @@ pub(crate) struct Fixture {
 }
 
 impl Fixture {
-    pub fn new(epoch: Epoch, last_lsn: Lsn, encoder: &mut ExtentEncoder) -> Self {
+    pub fn new(writer_epoch: WriterEpoch, start: LogPosition, encoder: &mut ExtentEncoder) -> Self {
         let relations = [1, 2, 3].map(|counter| RelationId {
             number: RelationNumber(counter.into()),
-            generation: Generation::new(epoch, counter),
+            generation: Generation::new(writer_epoch.epoch, counter),
         });
         let [logged, built, building] = relations;
         let build = BuildId {
@@ -77,10 +77,9 @@ impl Fixture {
             replaces: None,
             visibility,
         };
-        let create_append = |first_lsn, records| AppendRequest {
-            database: DATABASE,
-            epoch,
-            first_lsn,
+        let create_append = |start, records| AppendRequest {
+            writer: writer_epoch,
+            start,
             records,
         };
         Self {
@@ -96,25 +95,38 @@ impl Fixture {
                 extents: vec![header.to_descriptor(vec![NODE])],
                 digest,
             },
-            commit_append: create_append(Lsn(last_lsn.0 + 1 + records.len() as u64), vec![commit]),
-            first_append: create_append(last_lsn.next(), records),
+            commit_append: create_append(start.add_records(&records), vec![commit]),
+            first_append: create_append(start, records),
         }
     }
 
     pub fn for_empty_database(codec: Codec) -> Self {
-        Self::new(Epoch(1), Lsn(0), &mut ExtentEncoder::new(codec))
+        let writer = WriterEpoch {
+            database: DATABASE,
+            epoch: Epoch(1),
+            token: 1,
+        };
+        Self::new(
+            writer,
+            LogPosition::from_attach(writer, Lsn(0)),
+            &mut ExtentEncoder::new(codec),
+        )
     }
 
     /// Returns the identifiers and structures that exist after both appends.
     pub fn create_dictionary(&self) -> Vec<(&'static str, Vec<u8>)> {
         let AppendRequest {
-            epoch,
-            first_lsn: commit_lsn,
-            ..
+            writer,
+            start,
+            ref records,
         } = self.commit_append;
+        let (epoch, commit_lsn) = (writer.epoch, start.lsn.next());
         let mut dictionary = vec![
             ("DatabaseId", encode(&DATABASE)),
             ("Epoch", encode(&epoch)),
+            ("WriterEpoch", encode(&writer)),
+            ("LogPosition", encode(&start)),
+            ("LogPosition", encode(&start.add_records(records))),
             ("Lsn", encode(&commit_lsn)),
             ("Lsn", encode(&commit_lsn.next())),
             ("Fork", encode(&Fork::MAIN)),

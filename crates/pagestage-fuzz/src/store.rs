@@ -88,7 +88,7 @@ fn reset_database(config: &StoreConfig, token: u64, encoder: &mut ExtentEncoder)
     let database = DATABASE;
     let send_request = |request| execute_request::<Response>(config, Channel::Foreground, &request);
     let append_records =
-        |request: &AppendRequest| execute_request::<Lsn>(config, Channel::Log, request);
+        |request: &AppendRequest| execute_request::<LogPosition>(config, Channel::Log, request);
 
     // An abandoned request can start an epoch at any time.
     let response = wait_until(|| {
@@ -107,11 +107,11 @@ fn reset_database(config: &StoreConfig, token: u64, encoder: &mut ExtentEncoder)
             expected_epoch,
         })
     });
-    let Response::Attached { epoch, last_lsn } = response else {
+    let Response::Attached { writer, last_lsn } = response else {
         panic!("expected Response::Attached");
     };
     let at = ReadPoint::Writer {
-        epoch,
+        epoch: writer.epoch,
         min_lsn: last_lsn,
     };
     let Response::Relations { relations, .. } = send_request(Request::ListRelations {
@@ -127,14 +127,13 @@ fn reset_database(config: &StoreConfig, token: u64, encoder: &mut ExtentEncoder)
             relation: info.relation,
         })
         .collect();
-    let last_lsn = append_records(&AppendRequest {
-        database,
-        epoch,
-        first_lsn: last_lsn.next(),
+    let log_end = append_records(&AppendRequest {
+        writer,
+        start: LogPosition::from_attach(writer, last_lsn),
         records,
     });
 
-    let fixture = Fixture::new(epoch, last_lsn, encoder);
+    let fixture = Fixture::new(writer, log_end, encoder);
     append_records(&fixture.first_append);
     let request = BulkRequest::AcquireExtentCredit(fixture.credit);
     wait_until(|| {
@@ -221,7 +220,7 @@ pub fn create_data_directory_target() -> Target {
     let requests = [
         Request::ReadPages {
             range: fixture.list_ranges()[0],
-            at: ReadPoint::At(fixture.commit_append.first_lsn),
+            at: ReadPoint::At(fixture.commit_append.start.lsn.next()),
         },
         Request::ReadExtent {
             extent: fixture.manifest.extents[0].id,

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use pagestage_client::{AttachRequest, ClientError, LogAppender, StoreClient};
 use pagestage_proto::{
-    BlockNumber, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange,
-    ReadPoint, Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility,
+    BlockNumber, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE, PageImage, PageRange, ReadPoint,
+    Record, RelationId, RelationInfo, RelationNumber, StoreError, Visibility, WriterEpoch,
 };
 
 use crate::layout::{self, CONTROL_RELATION, WAL_RELATION_BYTES};
@@ -180,7 +180,7 @@ impl Read for RelationReader<'_> {
 
 /// A writer epoch in which a start or a restore begins its run.
 pub struct Attachment {
-    epoch: Epoch,
+    writer: WriterEpoch,
     /// The state after all records of the previous writer.
     pub snapshot: Snapshot,
 }
@@ -188,19 +188,14 @@ pub struct Attachment {
 impl Attachment {
     /// Fences the previous writer. After a timeout, it can be called again with the same `request`.
     pub fn attach(client: &mut StoreClient, request: &AttachRequest) -> Result<Self> {
-        let (epoch, last_lsn) = client.send_attach(request)?;
-        Self::read(client, request.get_database(), epoch, last_lsn)
+        let (writer, last_lsn) = client.send_attach(request)?;
+        Self::read(client, writer, last_lsn)
     }
 
-    /// `epoch` and `last_lsn` are the result of an attach.
-    pub fn read(
-        client: &mut StoreClient,
-        database: DatabaseId,
-        epoch: Epoch,
-        last_lsn: Lsn,
-    ) -> Result<Self> {
-        let snapshot = Snapshot::read(client, database, last_lsn)?;
-        Ok(Self { epoch, snapshot })
+    /// `writer` and `last_lsn` are the result of an attach.
+    pub fn read(client: &mut StoreClient, writer: WriterEpoch, last_lsn: Lsn) -> Result<Self> {
+        let snapshot = Snapshot::read(client, writer.database, last_lsn)?;
+        Ok(Self { writer, snapshot })
     }
 
     /// Renews the writer lease while `operation` runs, so that the previous writer cannot attach again.
@@ -209,7 +204,7 @@ impl Attachment {
         client: &mut StoreClient,
         operation: impl FnOnce(&mut StoreClient) -> T,
     ) -> T {
-        let (database, epoch) = (self.snapshot.database, self.epoch);
+        let writer = self.writer;
         let mut lease_client = client.clone();
         lease_client.set_timeout(Some(HEARTBEAT_TIMEOUT));
         std::thread::scope(|scope| {
@@ -218,10 +213,10 @@ impl Attachment {
             scope.spawn(move || {
                 // If the epoch has ended, the write of the control page fails.
                 while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    let _ = lease_client.send_heartbeat(database, epoch, Vec::new());
+                    let _ = lease_client.send_heartbeat(writer, Vec::new());
                 }
                 // A heartbeat also takes the read lease. After an error, the next writer waits for it.
-                let _ = lease_client.release_read_lease(database, epoch);
+                let _ = lease_client.release_read_lease(writer);
             });
             operation(client)
         })
@@ -290,7 +285,7 @@ impl Attachment {
         control: &Control,
     ) -> ControlWrite {
         let mut create_relation = |number| {
-            let generation = Generation::new(self.epoch, records.len() as u32 + 1);
+            let generation = Generation::new(self.writer.epoch, records.len() as u32 + 1);
             let relation = RelationId { number, generation };
             let visibility = Visibility::Provisional;
             records.push(Record::CreateRelation {
@@ -310,12 +305,7 @@ impl Attachment {
             first_block: BlockNumber(0),
             images: vec![PageImage::new(control.encode().to_vec().into())],
         });
-        let mut appender = LogAppender::new(
-            client,
-            self.snapshot.database,
-            self.epoch,
-            self.snapshot.lsn,
-        );
+        let mut appender = LogAppender::new(client, self.writer, self.snapshot.lsn);
         let lsn = appender.submit_records(records);
         ControlWrite { appender, lsn }
     }

@@ -285,14 +285,14 @@ impl<'a> DataDirectory<'a> {
         } else {
             pagestage::load_writer_id(&config.data_directory)?
         };
-        let (epoch, last_lsn) = retry_on_timeout(|| {
+        let (writer, last_lsn) = retry_on_timeout(|| {
             let check = |client: &mut StoreClient| check_latest(client).map(drop);
             client.attach_after_check(config.database, writer_id, |_| true, check)
         })?;
         if is_new_writer {
             pagestage::save_writer_id(&config.data_directory, writer_id)?;
         }
-        retry_on_timeout(|| Ok(Attachment::read(client, config.database, epoch, last_lsn)?))
+        retry_on_timeout(|| Ok(Attachment::read(client, writer, last_lsn)?))
     }
 
     fn get_segment_start(&self, position: u64) -> u64 {

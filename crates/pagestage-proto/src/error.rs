@@ -91,6 +91,9 @@ pub enum StoreError {
         build: BuildId,
         nodes: Vec<StoreNodeId>,
     },
+    /// The request has changed nothing, and the epoch stays open for the writer whose log it is.
+    #[error("the log of database {database}, which ends at LSN {last_lsn}, is not this writer's")]
+    LogDiverged { database: DatabaseId, last_lsn: Lsn },
 }
 
 impl StoreError {

@@ -14,6 +14,7 @@ pub mod duration;
 mod error;
 pub mod extent_format;
 mod ids;
+mod log_digest;
 mod page;
 mod reader_lease;
 mod record;
@@ -25,6 +26,7 @@ pub use codec::*;
 pub use compression::{Codec, PageCompressor};
 pub use error::*;
 pub use ids::*;
+pub use log_digest::*;
 pub use page::*;
 pub use reader_lease::*;
 pub use record::*;
@@ -32,4 +34,4 @@ pub use request::*;
 pub use zone::*;
 
 /// Version of the wire protocol, exchanged when a connection opens.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;

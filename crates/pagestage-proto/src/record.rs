@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, BlockNumber, DatabaseId, Digest, Epoch, Fork, ForkSizes, Generation, Lsn,
-    PAGE_SIZE, PageHash, PageImage, RelationId, StoreError,
+    AbortReason, BlockNumber, Digest, Fork, ForkSizes, Generation, LogPosition, PAGE_SIZE,
+    PageHash, PageImage, RelationId, StoreError, WriterEpoch,
 };
 
 /// Upper bound on the sum of [`Record::estimate_size`] over one [`AppendRequest`].
@@ -127,20 +127,22 @@ impl Record {
     }
 }
 
-/// Request on the log channel: records with consecutive LSNs from `first_lsn`.
+/// Request on the log channel: records with consecutive LSNs after `start`.
 ///
 /// Appends are idempotent: records at or below the log's end are skipped. A batch that starts past
-/// the end fails with [`StoreError::LogGap`] and changes nothing. A client may send further
-/// requests before it has the responses.
+/// the end fails with [`StoreError::LogGap`], and one that has another digest at the end with
+/// [`StoreError::LogDiverged`]; both change nothing. A client may send further requests before it has
+/// the responses.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendRequest {
-    pub database: DatabaseId,
-    pub epoch: Epoch,
-    pub first_lsn: Lsn,
+    pub writer: WriterEpoch,
+    /// The position before the first record.
+    pub start: LogPosition,
     pub records: Vec<Record>,
 }
 
-/// Response on the log channel: every record of the request's epoch up to this LSN is durable on a
-/// quorum and accepted. Acknowledgements are cumulative, so one may answer several requests.
-/// After an error the client closes the connection.
-pub type AppendResponse = Result<Lsn, StoreError>;
+/// Response on the log channel: the end of the log, which is durable on a quorum. It acknowledges
+/// the writer's records up to its LSN only if the writer has the same digest there.
+/// Acknowledgements are cumulative, so one may answer several requests. After an error the client
+/// closes the connection.
+pub type AppendResponse = Result<LogPosition, StoreError>;

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
     BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseId,
-    Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, Lsn, Manifest,
-    PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId,
-    Visibility, WriterId,
+    Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, LogPosition, Lsn,
+    Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError,
+    StoreNodeId, Visibility, WriterEpoch, WriterId,
 };
 
 /// Most blocks in one read request.
@@ -186,10 +186,9 @@ pub enum Request {
         force: bool,
         expected_epoch: Epoch,
     },
-    /// Renews the lease and reports running builds; answers [`Response::Controls`].
+    /// Renews the lease and reports running builds; answers [`Response::LeaseRenewed`].
     Heartbeat {
-        database: DatabaseId,
-        epoch: Epoch,
+        writer: WriterEpoch,
         builds: Vec<BuildProgress>,
     },
     /// Verifies the manifest with its holders and logs it (R3); answers [`Response::Done`]. A later
@@ -266,9 +265,9 @@ pub enum Request {
     },
     /// Linearizable; answers [`Response::Epoch`] with the last epoch, or `Epoch(0)` before the first.
     GetEpoch { database: DatabaseId },
-    /// Confirms that the node of `epoch` has stopped, so that its successor need not wait for
+    /// Confirms that the writer's node has stopped, so that its successor need not wait for
     /// [`READ_LEASE_DURATION`]; answers [`Response::Done`].
-    ReleaseReadLease { database: DatabaseId, epoch: Epoch },
+    ReleaseReadLease(WriterEpoch),
     /// Tells a follower that the client cannot connect to `unreachable_leader`. If that node still
     /// leads `database`, the follower asks it for the leadership. Answers [`Response::Done`] at once.
     TakeOverLeadership {
@@ -290,10 +289,14 @@ pub enum Response {
     ClusterMap(ClusterMap),
     /// The epoch's first record takes the LSN after `last_lsn`.
     Attached {
-        epoch: Epoch,
+        writer: WriterEpoch,
         last_lsn: Lsn,
     },
-    Controls(Vec<(BuildId, BuildControl)>),
+    /// The writer has the read lease only if `log_end` is a position of its own log.
+    LeaseRenewed {
+        log_end: LogPosition,
+        controls: Vec<(BuildId, BuildControl)>,
+    },
     Pages {
         lsn: Lsn,
         runs: Vec<PageRun>,

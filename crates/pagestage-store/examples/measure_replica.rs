@@ -9,16 +9,19 @@ use pagestage_store::database::{Command, Database, DatabaseConfig};
 
 const DATABASE: DatabaseId = DatabaseId(0);
 const EPOCH: Epoch = Epoch(1);
+const WRITER: WriterEpoch = WriterEpoch {
+    database: DATABASE,
+    epoch: EPOCH,
+    token: 1,
+};
 const PAGE_COUNT: u32 = 1 << 18;
 const BATCH_PAGE_COUNT: u32 = 128;
 const SAMPLE_COUNT: usize = 20_000;
 
 fn append_record(database: &Database, record: Record) {
-    let first_lsn = database.get_last_lsn().next();
     let request = AppendRequest {
-        database: DATABASE,
-        epoch: EPOCH,
-        first_lsn,
+        writer: WRITER,
+        start: database.get_log_end(WRITER).expect("the epoch is open"),
         records: vec![record],
     };
     let result = database.apply(database.get_applied_index() + 1, Command::Append(request));
@@ -60,7 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         1,
         Command::Attach {
             writer: WriterId(1),
-            token: 1,
+            token: WRITER.token,
             expected_epoch: Epoch(0),
         },
     )??;

@@ -58,13 +58,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         cluster.cluster_id(),
         cluster.list_addresses(),
     ))?;
-    let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false)?;
+    let (writer_epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false)?;
     println!("first start and attach: {:.0?}", start.elapsed());
 
-    let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+    let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
     let relation = RelationId {
         number: RelationNumber(1),
-        generation: Generation::new(epoch, 1),
+        generation: Generation::new(writer_epoch.epoch, 1),
     };
     appender.append_records(
         vec![Record::CreateRelation {

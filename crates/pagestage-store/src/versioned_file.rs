@@ -12,9 +12,9 @@ use crate::NodeError;
 use crate::disk::sync_parent;
 
 /// Version of the directory layout, of the versioned files and of the Raft log's contents.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 /// Version 1 has no compressed page images in the Raft log, and no zones in the metadata. Version 2
-/// has no addresses of former members.
+/// has no addresses of former members. Version 3 has no digests in the appends of the Raft log.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
 /// Atomically replaces `path` with the format version, the body's CRC-32C and the body.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, READ_LEASE_WAIT,
-    Response, StoreError, WriterId,
+    Response, StoreError, WriterEpoch, WriterId,
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -98,14 +98,15 @@ impl DatabaseReplica {
         Ok(lease)
     }
 
-    /// Ends the read lease if the stopped node of `epoch` was the last to hold it.
+    /// Ends the read lease if the stopped node of `writer` was the last to hold it.
     pub(crate) fn release_read_lease(
         &self,
-        epoch: Epoch,
+        writer: WriterEpoch,
         deadline: Instant,
     ) -> Result<(), StoreError> {
         let mut lease = self.lock_latest_lease(deadline)?;
-        if (lease.read_lease.holder).map_or(lease.epoch, |holder| holder.epoch) == epoch {
+        let holder = (lease.read_lease.holder).or_else(|| self.database.get_writer());
+        if holder.is_some_and(|holder| holder.is_same_attach(writer)) {
             lease.read_lease.end_time = Instant::now();
         }
         Ok(())
@@ -176,26 +177,27 @@ impl DatabaseReplica {
         };
         // Only now can the previous writer renew its lease no more.
         check_read_lease(&*self.lock_lease(epoch)?)?;
-        Ok(Response::Attached { epoch, last_lsn })
+        let writer = WriterEpoch {
+            database: self.id,
+            epoch,
+            token,
+        };
+        Ok(Response::Attached { writer, last_lsn })
     }
 
-    /// Renews the lease, records `builds`, and returns the controls of the running builds.
+    /// Renews the lease, records `builds`, and returns the end of the log and the controls of the
+    /// running builds.
     pub(crate) fn renew_lease(
         &self,
-        epoch: Epoch,
+        writer: WriterEpoch,
         builds: Vec<BuildProgress>,
         deadline: Instant,
-    ) -> Result<Vec<(BuildId, BuildControl)>, StoreError> {
+    ) -> Result<Response, StoreError> {
         // A new leader may not have applied the attach yet, and would wrongly report its end.
         let mut lease = self.lock_latest_lease(deadline)?;
         // Checked under the lock, so an attach that ends the epoch afterwards sees this renewal.
         let current = self.database.get_writer();
-        if !current.is_some_and(|current| current.is_open && current.epoch == epoch) {
-            return Err(StoreError::EpochEnded {
-                database: self.id,
-                epoch,
-            });
-        }
+        let log_end = self.database.get_log_end(writer)?;
         lease.renewal_time = Instant::now();
         lease.read_lease = ReadLease::new(current);
         lease.progress = builds
@@ -207,7 +209,8 @@ impl DatabaseReplica {
                 .get_build_status(*build)
                 .is_ok_and(|status| status.outcome == BuildOutcome::Running)
         });
-        Ok(lease.controls.clone())
+        let controls = lease.controls.clone();
+        Ok(Response::LeaseRenewed { log_end, controls })
     }
 
     /// Queues `control` for the writer. An abort that no live writer can receive ends the epoch.

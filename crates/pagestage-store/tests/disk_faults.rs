@@ -411,8 +411,9 @@ fn check_full_store_acknowledges_earlier_appends_before_its_refusal(faults: &Fau
     let cluster = TestCluster::start_with_config(1, |config| {
         config.replication.min_free_space = ByteSize::pib(1024);
     });
-    let writer = Writer::attach(&cluster, DATABASE);
-    let (relation, lsn) = (writer.relation, writer.appender.get_durable_lsn().next());
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let (relation, start) = (writer.relation, writer.fetch_log_end());
+    let log_end = start.add_record(&Record::DropRelation { relation });
     let deadline = Instant::now() + TIMEOUT;
     let StoreAddress { id, address } = &cluster.list_addresses()[0];
     let mut connection = (writer.client.connector())
@@ -425,16 +426,15 @@ fn check_full_store_acknowledges_earlier_appends_before_its_refusal(faults: &Fau
         images: vec![PageImage::new(build_page(DATABASE, 0).into())],
     };
     let pause = (faults.arm_point("store.apply.before", Rule::always(Action::Pause))).unwrap();
-    for (first_lsn, record) in [
-        (lsn, Record::DropRelation { relation }),
-        (lsn.next(), refused_record),
+    for (start, record) in [
+        (start, Record::DropRelation { relation }),
+        (log_end, refused_record),
         // An append behind the refused one must not be proposed.
-        (lsn.next(), Record::DropRelation { relation }),
+        (log_end, Record::DropRelation { relation }),
     ] {
         let request = AppendRequest {
-            database: DATABASE,
-            epoch: writer.epoch,
-            first_lsn,
+            writer: writer.writer_epoch,
+            start,
             records: vec![record],
         };
         connection.send(&request, deadline).unwrap();
@@ -442,7 +442,7 @@ fn check_full_store_acknowledges_earlier_appends_before_its_refusal(faults: &Fau
     let result = connection.receive::<AppendResponse>(Instant::now() + Duration::from_secs(1));
     drop(pause);
     assert!(matches!(result, Err(TransportError::Timeout)), "{result:?}");
-    for expected in [Ok(lsn), Err(StoreError::StoreFull)] {
+    for expected in [Ok(log_end), Err(StoreError::StoreFull)] {
         let response = connection.receive::<AppendResponse>(deadline).unwrap();
         assert_eq!(response, expected);
     }

@@ -117,6 +117,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
     create_client(&cluster, WRITER).attach_writer(DATABASE, WriterId(1), false).unwrap();
     // The requests name an epoch, a build and a node that do not exist, so they change nothing.
     let (database, epoch, lsn, absent_node) = (DATABASE, Epoch(9), Lsn(0), StoreNodeId(9));
+    let writer_epoch = WriterEpoch { database, epoch, token: 0 };
     let build = BuildId { database, generation: Generation::new(Epoch(1), 9) };
     let relation = RelationId { number: RelationNumber(7), generation: build.generation };
     let (fork, first_block, block_count, digest) = (Fork::MAIN, BlockNumber(0), 1, Digest(0));
@@ -140,8 +141,8 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::GetClusterMap, CLIENTS),
         (Request::Attach { database, writer: WriterId(2), token: 0, force: false, expected_epoch: epoch }, &[WRITER]),
         (Request::GetEpoch { database }, &[WRITER]),
-        (Request::Heartbeat { database, epoch, builds: Vec::new() }, &[WRITER]),
-        (Request::ReleaseReadLease { database, epoch }, &[WRITER]),
+        (Request::Heartbeat { writer: writer_epoch, builds: Vec::new() }, &[WRITER]),
+        (Request::ReleaseReadLease(writer_epoch), &[WRITER]),
         (Request::PrepareBuild { build, manifest }, &[WRITER]),
         (Request::AdmitBacklog(backlog), &[WRITER]),
         (Request::RecordBuildHistories { database, histories: Vec::new() }, &[WRITER]),
@@ -174,7 +175,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
     assert_all_variants(cases.iter().map(|(request, _)| request));
     check_permissions(&cluster, Channel::Foreground, &cases, ResponseResult::err);
 
-    let append = AppendRequest { database, epoch, first_lsn: Lsn(1), records: vec![Record::DropRelation { relation }] };
+    let append = AppendRequest { writer: writer_epoch, start: LogPosition::from_attach(writer_epoch, lsn), records: vec![Record::DropRelation { relation }] };
     check_permissions(&cluster, Channel::Log, &[(append, &[WRITER])], AppendResponse::err);
 
     let credit = CreditRequest { build, byte_count: 4096, priority: 1 };
@@ -227,14 +228,14 @@ fn writer_of_another_database_reads_only_the_extents_of_public_relations() {
     // With five nodes, a replica refers the reader to other holders for some extents.
     let cluster = start_cluster(5);
     let mut writer = create_client(&cluster, WRITER);
-    let (epoch, last_lsn) = writer.attach_writer(DATABASE, WriterId(1), false).unwrap();
-    let mut appender = LogAppender::new(&writer, DATABASE, epoch, last_lsn);
+    let (writer_epoch, last_lsn) = writer.attach_writer(DATABASE, WriterId(1), false).unwrap();
+    let mut appender = LogAppender::new(&writer, writer_epoch, last_lsn);
     let page = Vec::from_iter((0..PAGE_SIZE).map(|_| rand::random::<u8>()));
     let [public, provisional] =
         [(1, Visibility::Public), (2, Visibility::Provisional)].map(|(counter, visibility)| {
             let relation = RelationId {
                 number: RelationNumber(counter.into()),
-                generation: Generation::new(epoch, counter),
+                generation: Generation::new(writer_epoch.epoch, counter),
             };
             let fork = Fork::MAIN;
             let records = vec![

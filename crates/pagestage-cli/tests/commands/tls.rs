@@ -69,9 +69,13 @@ fn only_the_certificate_of_a_database_can_write_it() {
         assert_eq!(is_denied(result), role != Role::Admin, "{role}");
         let result = client.control_build(build, BuildControl::SetPriority(2));
         assert_eq!(is_denied(result), role != Role::Admin, "{role}");
-        let epoch = build.generation.epoch();
+        let writer_epoch = pagestage_proto::WriterEpoch {
+            database: DATABASE,
+            epoch: build.generation.epoch(),
+            token: 0,
+        };
         assert!(
-            is_denied(client.send_heartbeat(DATABASE, epoch, Vec::new())),
+            is_denied(client.send_heartbeat(writer_epoch, Vec::new())),
             "{role}"
         );
         let manifest = Manifest {
@@ -86,7 +90,7 @@ fn only_the_certificate_of_a_database_can_write_it() {
             generation: build.generation,
         };
         let last_lsn = client.get_latest_lsn(DATABASE).unwrap();
-        let result = LogAppender::new(&client, DATABASE, epoch, last_lsn)
+        let result = LogAppender::new(&client, writer_epoch, last_lsn)
             .append_records(vec![Record::DropRelation { relation }], config.timeout);
         // The handshake refuses the log channel to a role that writes no database.
         match role {

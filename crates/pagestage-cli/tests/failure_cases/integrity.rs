@@ -112,10 +112,10 @@ fn reverted_staged_page_aborts_the_build(mode: PublishMode) {
 /// Attaches as a new writer and builds relation 1 with the store client, sending each record twice.
 fn rebuild_with_duplicates(cluster: &TestCluster, page_count: u32, version: Version) -> RelationId {
     let mut client = cluster.get_client();
-    let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), true).unwrap();
+    let (writer_epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), true).unwrap();
     let relation = RelationId {
         number: RelationNumber(1),
-        generation: Generation::new(epoch, 1),
+        generation: Generation::new(writer_epoch.epoch, 1),
     };
     let (mut records, mut digest) = (vec![Record::BeginBuild { relation }], Digest::default());
     for block in (0..page_count).map(BlockNumber) {
@@ -139,7 +139,7 @@ fn rebuild_with_duplicates(cluster: &TestCluster, page_count: u32, version: Vers
     });
     // Each connection starts again from the first record, as after a lost acknowledgement.
     for record_count in [records.len() / 2, records.len(), records.len()] {
-        let mut appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+        let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
         appender
             .append_records(records[..record_count].to_vec(), TIMEOUT)
             .unwrap();
@@ -179,12 +179,12 @@ pub fn check_late_attempt(cluster: &TestCluster, point: &str) {
         },
     ];
     let last_lsn = cluster.get_client().get_latest_lsn(DATABASE).unwrap();
-    let mut appender = LogAppender::new(
-        &cluster.get_client(),
-        DATABASE,
-        late_relation.generation.epoch(),
-        last_lsn,
-    );
+    let late_writer = pagestage_proto::WriterEpoch {
+        database: DATABASE,
+        epoch: late_relation.generation.epoch(),
+        token: 0,
+    };
+    let mut appender = LogAppender::new(&cluster.get_client(), late_writer, last_lsn);
     appender
         .append_records(late_records, TIMEOUT)
         .expect_err("R1 violated");

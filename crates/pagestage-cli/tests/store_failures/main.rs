@@ -56,13 +56,13 @@ impl Store {
         cluster.up().unwrap();
         let mut client = cluster.create_client().unwrap();
         client.set_timeout(Some(TIMEOUT));
-        let (epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
-        let appender = LogAppender::new(&client, DATABASE, epoch, last_lsn);
+        let (writer_epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+        let appender = LogAppender::new(&client, writer_epoch, last_lsn);
         let mut store = Self {
             cluster,
             client,
             appender,
-            epoch,
+            epoch: writer_epoch.epoch,
             record_count: 0,
         };
         store.append_records();

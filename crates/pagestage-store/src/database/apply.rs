@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{
-    AbortReason, AppendRequest, BlockNumber, BuildId, BuildOutcome, BuildPage, Digest, Epoch, Fork,
-    ForkSizes, Generation, Lsn, Manifest, PageImage, Record, RelationId, StoreError, Visibility,
-    WriterId,
+    AbortReason, AppendRequest, BlockNumber, BuildId, BuildOutcome, BuildPage, DatabaseId, Digest,
+    Epoch, Fork, ForkSizes, Generation, Lsn, Manifest, PageImage, Record, RelationId, StoreError,
+    Visibility, WriterId,
 };
 
 use super::build::{CompletenessError, OpenBuild};
@@ -61,6 +61,12 @@ impl State {
                 expected_epoch,
             } => return self.attach_writer(writer, token, expected_epoch),
             Command::Append(request) => return self.append_records(&request, batch),
+            Command::AppendWithoutDigest {
+                database,
+                epoch,
+                first_lsn,
+                records,
+            } => self.append_without_digest(database, epoch, first_lsn, &records, batch)?,
             Command::Prepare { build, manifest } => self.prepare_build(build, manifest)?,
             Command::RelocateExtents(relocations) => {
                 relocations
@@ -132,6 +138,7 @@ impl State {
                 epoch,
                 is_open: true,
             });
+            self.reset_log_digest();
         }
         Ok(Reply::Attached {
             epoch,
@@ -155,44 +162,74 @@ impl State {
         }
     }
 
+    /// Applies the records that follow the end of the log, if the request has the log's digest there
+    /// (R1). One that ends earlier is left to its writer, which compares the digest in the reply.
     fn append_records(&mut self, request: &AppendRequest, batch: &mut ImageBatch) -> CommandResult {
-        self.check_database(request.database)?;
-        self.check_epoch(request.epoch)?;
-        let expected_lsn = self.last_lsn.next();
-        let duplicate_count = expected_lsn
-            .0
-            .checked_sub(request.first_lsn.0)
-            .ok_or(StoreError::LogGap { expected_lsn })?;
-        for record in request.records.iter().skip(duplicate_count as usize) {
-            let lsn = self.last_lsn.next();
-            if let Err(rejection) = self.apply_record(lsn, record, batch) {
-                let error = StoreError::RecordRejected {
-                    lsn,
-                    detail: rejection.to_string(),
-                };
-                self.end_epoch();
-                self.rejection = Some(Arc::new(error.clone()));
-                return Err(error);
-            }
-            self.last_lsn = lsn;
-            self.count_changed_pages(lsn, record);
+        let AppendRequest {
+            writer,
+            start,
+            ref records,
+        } = *request;
+        if let Some(rejection) = &self.rejection
+            && (self.writer).is_some_and(|current| current.is_same_attach(writer))
+        {
+            return Err((**rejection).clone());
         }
-        Ok(Reply::Appended(self.last_lsn))
+        let mut log_end = self.get_log_end(writer)?;
+        let expected_lsn = log_end.lsn.next();
+        let duplicate_count =
+            (log_end.lsn.0.checked_sub(start.lsn.0)).ok_or(StoreError::LogGap { expected_lsn })?;
+        if let Some((duplicates, new_records)) = records.split_at_checked(duplicate_count as usize)
+        {
+            let position = start.add_records(duplicates);
+            if position != log_end && !is_mutated(Mutation::SkipEpochCheck) {
+                return Err(self.build_divergence_error());
+            }
+            log_end = position;
+            for record in new_records {
+                self.append_record(record, batch)?;
+                log_end = log_end.add_record(record);
+                self.log_digest = log_end.digest;
+            }
+        }
+        Ok(Reply::Appended(log_end))
     }
 
-    /// Fences a replaced writer (R1). Its LSNs overlap the new epoch's, so without this check its
-    /// records would be acknowledged as duplicates or displace those of the new writer.
-    fn check_epoch(&self, epoch: Epoch) -> Result<(), StoreError> {
-        if self.is_epoch_open(epoch) || is_mutated(Mutation::SkipEpochCheck) {
-            return Ok(());
+    /// Has the effect that the entry had in the release that logged it.
+    fn append_without_digest(
+        &mut self,
+        database: DatabaseId,
+        epoch: Epoch,
+        first_lsn: Lsn,
+        records: &[Record],
+        batch: &mut ImageBatch,
+    ) -> Result<(), StoreError> {
+        self.check_database(database)?;
+        if !self.is_epoch_open(epoch) {
+            return Err(StoreError::EpochEnded { database, epoch });
         }
-        match (&self.rejection, self.writer) {
-            (Some(rejection), Some(writer)) if writer.epoch == epoch => Err((**rejection).clone()),
-            _ => Err(StoreError::EpochEnded {
-                database: self.database,
-                epoch,
-            }),
+        let expected_lsn = self.last_lsn.next();
+        let duplicate_count =
+            (expected_lsn.0.checked_sub(first_lsn.0)).ok_or(StoreError::LogGap { expected_lsn })?;
+        (records.iter().skip(duplicate_count as usize))
+            .try_for_each(|record| self.append_record(record, batch))
+    }
+
+    /// Gives `record` the next LSN, or rejects it and ends the epoch.
+    fn append_record(&mut self, record: &Record, batch: &mut ImageBatch) -> Result<(), StoreError> {
+        let lsn = self.last_lsn.next();
+        if let Err(rejection) = self.apply_record(lsn, record, batch) {
+            let error = StoreError::RecordRejected {
+                lsn,
+                detail: rejection.to_string(),
+            };
+            self.end_epoch();
+            self.rejection = Some(Arc::new(error.clone()));
+            return Err(error);
         }
+        self.last_lsn = lsn;
+        self.count_changed_pages(lsn, record);
+        Ok(())
     }
 
     fn apply_record(&mut self, lsn: Lsn, record: &Record, batch: &mut ImageBatch) -> RecordResult {

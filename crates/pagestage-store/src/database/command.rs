@@ -1,8 +1,8 @@
 //! The entries of a database's Raft log, and their results.
 
 use pagestage_proto::{
-    AppendRequest, BuildHistory, BuildId, Epoch, ExtentDescriptor, Generation, Lsn, Manifest,
-    StoreError, StoreNodeId, WriterId,
+    AppendRequest, BuildHistory, BuildId, DatabaseId, Epoch, ExtentDescriptor, Generation,
+    LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +25,13 @@ pub enum Command {
         token: u64,
         expected_epoch: Epoch,
     },
-    /// Appends log records.
-    Append(AppendRequest),
+    /// An append in a Raft log of directory version 3 or earlier. Nothing proposes it.
+    AppendWithoutDigest {
+        database: DatabaseId,
+        epoch: Epoch,
+        first_lsn: Lsn,
+        records: Vec<Record>,
+    },
     /// Records the manifest of an open build, after the leader has verified it with the holders.
     Prepare { build: BuildId, manifest: Manifest },
     /// Changes the holders of extents of prepared or committed builds (R7).
@@ -49,6 +54,8 @@ pub enum Command {
     },
     /// Attaches each well-formed history to its build, if that is known.
     RecordBuildHistories(Vec<(Generation, BuildHistory)>),
+    /// Appends log records.
+    Append(AppendRequest),
 }
 
 /// A compare-and-set of one extent's holders.
@@ -69,8 +76,8 @@ pub enum Reply {
         epoch: Epoch,
         last_lsn: Lsn,
     },
-    /// Every record up to this LSN is accepted.
-    Appended(Lsn),
+    /// The end of the log.
+    Appended(LogPosition),
     /// The reader lease holds this LSN.
     Leased(Lsn),
     /// The rewrite's extents belong to this build.

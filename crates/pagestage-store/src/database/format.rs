@@ -4,12 +4,12 @@
 //! header | body length u64 | CRC-32C of the body u32 | body (postcard)
 //! ```
 //!
-//! The body is the catalog, followed by the extents of its rewrites.
+//! The body is the catalog, followed by the extents of its rewrites and by the digest of the log.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use pagestage_proto::{DatabaseId, Lsn, decode, try_encode_to};
+use pagestage_proto::{DatabaseId, LogDigest, Lsn, decode, try_encode_to};
 use serde::Serialize;
 
 use super::error::{IoContext, StorageError, StorageResult};
@@ -73,7 +73,7 @@ pub(super) fn write_state(
     chunk_bytes: usize,
     write_chunk: impl FnMut(&[u8]) -> StorageResult<()>,
 ) -> StorageResult<()> {
-    let body = (state, state.list_rewrites());
+    let body = (state, state.list_rewrites(), state.log_digest);
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
         length += chunk.len() as u64;
@@ -117,8 +117,15 @@ pub(super) fn read_state(
         );
         pagestage_proto::encode_into(&fields, &mut body);
     }
-    let (mut state, rewrites): (State, RewriteList) =
+    if version < 4 {
+        pagestage_proto::encode_into(&LogDigest::default(), &mut body);
+    }
+    let (mut state, rewrites, log_digest): (State, RewriteList, LogDigest) =
         decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
+    state.log_digest = log_digest;
+    if version < 4 {
+        state.reset_log_digest();
+    }
     if state.database != database {
         let detail = format!("it holds database {}, expected {database}", state.database);
         return Err(StorageError::new_corrupt(path, detail));

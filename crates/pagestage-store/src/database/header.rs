@@ -9,8 +9,8 @@ use std::path::Path;
 
 use super::error::{IoContext, StorageError, StorageResult};
 
-const FORMAT_VERSION: u32 = 3;
-/// Version 2 has no compressed images, reader leases or rewrites.
+const FORMAT_VERSION: u32 = 4;
+/// Version 2 has no compressed images, reader leases or rewrites. Version 3 has no log digest.
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 
 pub(super) type Magic = [u8; 8];

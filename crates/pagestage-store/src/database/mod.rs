@@ -45,8 +45,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, Lsn, Manifest,
-    PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError, Visibility,
+    BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, LogPosition, Lsn,
+    Manifest, PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError,
+    Visibility, WriterEpoch,
 };
 use parking_lot::Mutex;
 
@@ -205,6 +206,11 @@ impl Database {
     /// Returns the LSN of the last applied record.
     pub fn get_last_lsn(&self) -> Lsn {
         self.storage.get_version().state.last_lsn
+    }
+
+    /// Returns the end of the log, or fails unless `writer` is that of the open epoch (R1).
+    pub fn get_log_end(&self, writer: WriterEpoch) -> Result<LogPosition, StoreError> {
+        self.storage.get_version().state.get_log_end(writer)
     }
 
     /// Returns the oldest LSN at which the whole database is readable.

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
+use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{
     AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation,
-    Lsn, Manifest, PageImage, RelationId, RelationNumber, StoreError, WriterId,
+    LogDigest, LogPosition, Lsn, Manifest, PageImage, RelationId, RelationNumber, StoreError,
+    WriterEpoch, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,13 @@ pub struct WriterInfo {
     pub epoch: Epoch,
     /// False after a rejected record or an expired lease.
     pub is_open: bool,
+}
+
+impl WriterInfo {
+    /// Returns whether `writer` comes from the attach that started this epoch.
+    pub fn is_same_attach(&self, writer: WriterEpoch) -> bool {
+        (self.epoch, self.token) == (writer.epoch, writer.token)
+    }
 }
 
 /// What a holder may do with the extents of a build (R5).
@@ -73,6 +82,9 @@ pub(super) struct State {
     /// Expires with `ended_builds`.
     #[serde(deserialize_with = "super::map_format::deserialize_map")]
     pub build_histories: OrdMap<Generation, Arc<BuildHistory>>,
+    /// That of the newest epoch up to `last_lsn` (R1). [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    pub log_digest: LogDigest,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]
@@ -94,6 +106,36 @@ impl State {
 
     pub fn has_epoch_ended(&self, epoch: Epoch) -> bool {
         self.writer.is_some_and(|writer| epoch <= writer.epoch) && !self.is_epoch_open(epoch)
+    }
+
+    /// Returns the end of the log if `writer` may continue it (R1). The LSNs of a replaced writer
+    /// overlap its successor's, and after an override its epoch number can be the same too.
+    pub fn get_log_end(&self, writer: WriterEpoch) -> Result<LogPosition, StoreError> {
+        self.check_database(writer.database)?;
+        let (database, epoch) = (self.database, writer.epoch);
+        match self.writer {
+            _ if is_mutated(Mutation::SkipEpochCheck) => {}
+            Some(current) if current.is_open && current.is_same_attach(writer) => {}
+            _ if self.is_epoch_open(epoch) => return Err(self.build_divergence_error()),
+            _ => return Err(StoreError::EpochEnded { database, epoch }),
+        }
+        Ok(LogPosition {
+            lsn: self.last_lsn,
+            digest: self.log_digest,
+        })
+    }
+
+    pub fn build_divergence_error(&self) -> StoreError {
+        StoreError::LogDiverged {
+            database: self.database,
+            last_lsn: self.last_lsn,
+        }
+    }
+
+    /// Sets the digest of an epoch without records. An epoch of an earlier release keeps it for
+    /// all its records, so it is the same on every replica, wherever that has its checkpoint.
+    pub fn reset_log_digest(&mut self) {
+        self.log_digest = LogDigest::from_token(self.writer.map_or(0, |writer| writer.token));
     }
 
     /// Returns a generation that is live or was dropped after the horizon.

@@ -19,7 +19,7 @@ use crate::NodeError;
 use crate::database::{Command, Reply};
 
 /// Upper bound on the encoded size of an append command without its records.
-const COMMAND_HEADER_BYTES: usize = 32;
+const COMMAND_HEADER_BYTES: usize = 48;
 
 /// The outcome of one append, on its way from the apply thread to the connection's thread.
 struct Completion {
@@ -95,7 +95,7 @@ impl Service {
         queue: CompletionQueue,
     ) -> Result<(), StoreError> {
         let arrival_time = Instant::now();
-        check_write_permission(role, request.database)?;
+        check_write_permission(role, request.writer.database)?;
         let size_bytes: usize = request.records.iter().map(Record::estimate_size).sum();
         if size_bytes > MAX_APPEND_BYTES {
             let detail =
@@ -103,9 +103,9 @@ impl Service {
             return Err(StoreError::InvalidRequest { detail });
         }
         let replica =
-            (self.groups).route_request(request.database, arrival_time + REQUEST_TIMEOUT)?;
+            (self.groups).route_request(request.writer.database, arrival_time + REQUEST_TIMEOUT)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
-        if self.is_low_on_space(request.database)
+        if self.is_low_on_space(request.writer.database)
             && has_pages_after(
                 &request,
                 replica
@@ -130,7 +130,7 @@ impl Service {
             .group
             .submit_proposal(data, deadline, move |result| {
                 let response = result.map(|reply| match reply {
-                    Reply::Appended(lsn) => lsn,
+                    Reply::Appended(log_end) => log_end,
                     reply => unreachable!("an append command returned {reply:?}"),
                 });
                 if queue
@@ -176,7 +176,7 @@ impl Service {
 
 /// Returns whether `request` has page images after `last_lsn`.
 fn has_pages_after(request: &AppendRequest, last_lsn: Lsn) -> bool {
-    let resent_count = last_lsn.next().0.saturating_sub(request.first_lsn.0);
+    let resent_count = last_lsn.0.saturating_sub(request.start.lsn.0);
     let mut new_records = request.records.iter().skip(resent_count as usize);
     new_records.any(|record| record.count_pages() > 0)
 }

@@ -50,10 +50,10 @@ impl AdmittedBacklogs {
         match self
             .0
             .lock()
-            .get(&request.database)
+            .get(&request.writer.database)
             .map(|admission| admission.end)
         {
-            Some((epoch, lsn)) if epoch == request.epoch => lsn,
+            Some((epoch, lsn)) if epoch == request.writer.epoch => lsn,
             _ => Lsn(0),
         }
     }

@@ -34,7 +34,7 @@ fn is_urgent(request: &Request) -> bool {
             | Request::GetBuildStatus { .. }
             | Request::ControlBuild { .. }
             | Request::Heartbeat { .. }
-            | Request::ReleaseReadLease { .. }
+            | Request::ReleaseReadLease(_)
             | Request::RenewReaderLease(_)
             | Request::TakeOverLeadership { .. }
     )
@@ -147,20 +147,14 @@ impl Service {
                     .get_epoch(deadline)
                     .map(Response::Epoch)
             }
-            Request::Heartbeat {
-                database,
-                epoch,
-                builds,
-            } => {
-                check_write_permission(role, database)?;
-                find_replica(database)?
-                    .renew_lease(epoch, builds, deadline)
-                    .map(Response::Controls)
+            Request::Heartbeat { writer, builds } => {
+                check_write_permission(role, writer.database)?;
+                find_replica(writer.database)?.renew_lease(writer, builds, deadline)
             }
-            Request::ReleaseReadLease { database, epoch } => {
-                check_write_permission(role, database)?;
-                find_replica(database)?
-                    .release_read_lease(epoch, deadline)
+            Request::ReleaseReadLease(writer) => {
+                check_write_permission(role, writer.database)?;
+                find_replica(writer.database)?
+                    .release_read_lease(writer, deadline)
                     .map(|()| Response::Done)
             }
             Request::RecordBuildHistories {

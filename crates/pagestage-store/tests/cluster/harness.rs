@@ -8,9 +8,9 @@ use bytesize::ByteSize;
 use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole, ReplicaStatus};
 use pagestage_proto::{
-    BlockNumber, ClusterMap, DatabaseId, Epoch, Fork, Generation, Lsn, PAGE_SIZE, PageImage,
-    PageRange, ReadPoint, Record, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
-    WriterId,
+    BlockNumber, ClusterMap, DatabaseId, Epoch, Fork, Generation, LogPosition, Lsn, PAGE_SIZE,
+    PageImage, PageRange, ReadPoint, Record, RelationId, RelationNumber, StoreError, StoreNodeId,
+    Visibility, WriterEpoch, WriterId,
 };
 use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -128,6 +128,7 @@ pub struct Writer {
     pub appender: LogAppender,
     pub database: DatabaseId,
     pub epoch: Epoch,
+    pub writer_epoch: WriterEpoch,
     pub relation: RelationId,
     block_count: u32,
     last_lsn: Lsn,
@@ -136,11 +137,11 @@ pub struct Writer {
 impl Writer {
     pub fn attach(cluster: &TestCluster, database: DatabaseId) -> Self {
         let mut client = create_client(cluster);
-        let (epoch, last_lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
-        let mut appender = LogAppender::new(&client, database, epoch, last_lsn);
+        let (writer_epoch, last_lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
+        let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
         let relation = RelationId {
             number: RelationNumber(1),
-            generation: Generation::new(epoch, 1),
+            generation: Generation::new(writer_epoch.epoch, 1),
         };
         let record = Record::CreateRelation {
             relation,
@@ -151,11 +152,19 @@ impl Writer {
             client,
             appender,
             database,
-            epoch,
+            epoch: writer_epoch.epoch,
+            writer_epoch,
             relation,
             block_count: 0,
             last_lsn,
         }
+    }
+
+    /// Returns the end of the store's log.
+    pub fn fetch_log_end(&mut self) -> LogPosition {
+        (self.client.send_heartbeat(self.writer_epoch, Vec::new()))
+            .unwrap()
+            .0
     }
 
     /// Sends one append per page, without waiting.

@@ -114,14 +114,16 @@ fn a_second_writer_needs_force_and_fences_the_first() {
                 .as_millis() as u64,
         }
     );
-    assert_eq!(
-        client.attach_writer(database, WriterId(2), true).unwrap(),
-        (Epoch(2), Lsn(1))
-    );
+    let (successor, last_lsn) = client.attach_writer(database, WriterId(2), true).unwrap();
+    assert_eq!((successor.epoch, last_lsn), (Epoch(2), Lsn(1)));
 
     let expected = StoreError::EpochEnded { database, epoch };
     assert_eq!(
-        get_refusal(writer.client.send_heartbeat(database, epoch, Vec::new())),
+        get_refusal(
+            writer
+                .client
+                .send_heartbeat(writer.writer_epoch, Vec::new())
+        ),
         expected
     );
     writer.submit_pages(1);
@@ -129,10 +131,8 @@ fn a_second_writer_needs_force_and_fences_the_first() {
         get_refusal(writer.appender.append_records(Vec::new(), TIMEOUT)),
         expected
     );
-    assert_eq!(
-        client.attach_writer(database, WriterId(2), false).unwrap(),
-        (Epoch(3), Lsn(1))
-    );
+    let (successor, last_lsn) = client.attach_writer(database, WriterId(2), false).unwrap();
+    assert_eq!((successor.epoch, last_lsn), (Epoch(3), Lsn(1)));
 }
 
 #[test]
@@ -144,16 +144,16 @@ fn a_late_attach_changes_nothing_and_a_repeated_one_returns_its_epoch() {
         let request = client.prepare_attach(DATABASE, WriterId(1), force).unwrap();
         let attached = client.send_attach(&request).unwrap();
         assert_eq!(client.send_attach(&request).unwrap(), attached);
-        let (epoch, _) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+        let (writer_epoch, _) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
         assert_eq!(
             get_refusal(client.send_attach(&request)),
             StoreError::EpochChanged {
                 database: DATABASE,
                 expected_epoch,
-                epoch
+                epoch: writer_epoch.epoch
             }
         );
-        client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+        client.send_heartbeat(writer_epoch, Vec::new()).unwrap();
     }
 }
 
@@ -172,7 +172,7 @@ fn an_attach_repeats_its_check_if_an_epoch_starts_after_it() {
         result,
         Err(pagestage_client::ClientError::Interrupted)
     ));
-    (client.send_heartbeat(DATABASE, other_epoch.unwrap(), Vec::new())).unwrap();
+    (client.send_heartbeat(other_epoch.unwrap(), Vec::new())).unwrap();
 }
 
 #[test]
@@ -225,9 +225,9 @@ fn heartbeats_carry_progress_and_the_latest_controls() {
         priority: 1,
         rate_cap: None,
     };
-    let received = writer
+    let (_, received) = writer
         .client
-        .send_heartbeat(DATABASE, writer.epoch, vec![progress.clone()])
+        .send_heartbeat(writer.writer_epoch, vec![progress.clone()])
         .unwrap();
     assert_eq!(received, [(build, controls[1]), (build, controls[2])]);
     assert_eq!(
@@ -241,11 +241,12 @@ fn a_full_store_refuses_pages_and_serves_reads_aborts_and_drops() {
     let mut cluster = TestCluster::start(1);
     let mut writer = Writer::attach(&cluster, DATABASE);
     let build = begin_build(&mut writer);
-    let last_lsn = writer.append_pages(4);
+    writer.append_pages(4);
+    let log_end = writer.fetch_log_end();
     restart_without_space(&mut cluster, 0);
     writer.verify_replicas([0]);
     assert_eq!(
-        send_page(&cluster, &writer, last_lsn.next()),
+        send_page(&cluster, &writer, log_end),
         Err(StoreError::StoreFull)
     );
 
@@ -309,17 +310,16 @@ fn restart_without_space(cluster: &mut TestCluster, node: usize) {
     cluster.wait_until_ready();
 }
 
-/// Sends node 0 a write of block 0 at `first_lsn`, until it answers as the leader.
-fn send_page(cluster: &TestCluster, writer: &Writer, first_lsn: Lsn) -> AppendResponse {
+/// Sends node 0 a write of block 0 after `start`, until it answers as the leader.
+fn send_page(cluster: &TestCluster, writer: &Writer, start: LogPosition) -> AppendResponse {
     let request = AppendRequest {
-        database: DATABASE,
-        epoch: writer.epoch,
-        first_lsn,
+        writer: writer.writer_epoch,
+        start,
         records: vec![Record::WritePages {
             relation: writer.relation,
             fork: Fork::MAIN,
             first_block: BlockNumber(0),
-            images: vec![PageImage::new(vec![1; PAGE_SIZE].into())],
+            images: vec![PageImage::new(build_page(DATABASE, 0).into())],
         }],
     };
     wait_until(
@@ -356,10 +356,11 @@ fn a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs() {
     let mut writer = Writer::attach(&cluster, DATABASE);
     cluster.wait_until_ready();
     restart_without_space(&mut cluster, 1);
-    let last_lsn = writer.append_pages(1);
+    writer.append_pages(1);
+    let log_end = writer.fetch_log_end();
     restart_without_space(&mut cluster, 2);
     assert_eq!(
-        send_page(&cluster, &writer, last_lsn.next()),
+        send_page(&cluster, &writer, log_end),
         Err(StoreError::StoreFull)
     );
     let record = Record::DropRelation {
@@ -420,10 +421,12 @@ fn the_budget_of_small_drops_stays_spent_under_a_new_leader() {
 fn a_full_store_acknowledges_resent_pages_that_it_has_logged() {
     let mut cluster = TestCluster::start(1);
     let mut writer = Writer::attach(&cluster, DATABASE);
-    let last_lsn = writer.append_pages(1);
+    let start = writer.fetch_log_end();
+    writer.append_pages(1);
+    let log_end = writer.fetch_log_end();
     restart_without_space(&mut cluster, 0);
     writer.verify_replicas([0]);
-    assert_eq!(send_page(&cluster, &writer, last_lsn), Ok(last_lsn));
+    assert_eq!(send_page(&cluster, &writer, start), Ok(log_end));
 }
 
 #[test]
@@ -449,19 +452,29 @@ fn attach_waits_for_the_read_lease_also_after_an_election() {
         config.replication.writer_lease = Duration::from_millis(100)
     });
     let mut client = create_client(&cluster);
-    let mut epoch = Writer::attach(&cluster, DATABASE).epoch;
+    let mut writer_epoch = Writer::attach(&cluster, DATABASE).writer_epoch;
     for (writer, force) in [(WriterId(2), true), (WriterId(3), false)] {
         let send_time = Instant::now();
-        client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+        client.send_heartbeat(writer_epoch, Vec::new()).unwrap();
         // Only the holder can release the lease.
-        client
-            .release_read_lease(DATABASE, Epoch(epoch.0 - 1))
-            .unwrap();
+        let (epoch, token) = (Epoch(writer_epoch.epoch.0 - 1), writer_epoch.token ^ 1);
+        for other in [
+            WriterEpoch {
+                epoch,
+                ..writer_epoch
+            },
+            WriterEpoch {
+                token,
+                ..writer_epoch
+            },
+        ] {
+            client.release_read_lease(other).unwrap();
+        }
         if force {
             (0..3).for_each(|index| cluster.stop_node(index));
             (0..3).for_each(|index| cluster.start_node(index));
         }
-        epoch = wait_until(|| client.attach_writer(DATABASE, writer, force)).0;
+        writer_epoch = wait_until(|| client.attach_writer(DATABASE, writer, force)).0;
         assert!(send_time.elapsed() >= READ_LEASE_WAIT, "force = {force}");
     }
 }
@@ -470,9 +483,13 @@ fn attach_waits_for_the_read_lease_also_after_an_election() {
 fn attach_after_an_interrupted_forced_attach_and_an_election_waits_for_the_read_lease() {
     let mut cluster = TestCluster::start(3);
     let mut client = create_client(&cluster);
-    let epoch = Writer::attach(&cluster, DATABASE).epoch;
+    let Writer {
+        epoch,
+        writer_epoch,
+        ..
+    } = Writer::attach(&cluster, DATABASE);
     let send_time = Instant::now();
-    client.send_heartbeat(DATABASE, epoch, Vec::new()).unwrap();
+    client.send_heartbeat(writer_epoch, Vec::new()).unwrap();
     let request = Request::Attach {
         database: DATABASE,
         writer: WriterId(2),

@@ -14,14 +14,22 @@ fn duplicate_and_overlapping_appends_apply_each_record_once() {
     let first = replica.make_append([make_write(relation, 0, &[2])]);
     let overlapping =
         replica.make_append([make_write(relation, 0, &[2]), make_write(relation, 0, &[3])]);
-    for (request, expected_lsn) in [(&first, 3), (&overlapping, 4), (&first, 4)] {
+    let [third, fourth] =
+        [&first, &overlapping].map(|request| request.start.add_records(&request.records));
+    assert_eq!((third.lsn, fourth.lsn), (Lsn(3), Lsn(4)));
+    for (request, expected_end) in [
+        (&first, third),
+        (&first, third),
+        (&overlapping, fourth),
+        (&first, fourth),
+    ] {
         assert_eq!(
             replica.apply_command(Command::Append(request.clone())),
-            Ok(Reply::Appended(Lsn(expected_lsn)))
+            Ok(Reply::Appended(expected_end))
         );
     }
     let late = AppendRequest {
-        first_lsn: Lsn(6),
+        start: fourth.add_records(&first.records),
         ..first
     };
     assert_eq!(
@@ -35,6 +43,54 @@ fn duplicate_and_overlapping_appends_apply_each_record_once() {
         replica.database.apply(1, Command::Noop),
         Err(StorageError::IndexOutOfOrder { .. })
     ));
+}
+
+#[test]
+fn append_that_does_not_continue_the_log_changes_nothing() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1]);
+    let [stored, other, next] = [2, 3, 4].map(|fill| make_write(relation, 0, &[fill]));
+    let duplicate = replica.make_append([other.clone()]);
+    let overlapping = replica.make_append([other.clone(), next.clone()]);
+    let mut following = replica.make_append([next.clone()]);
+    following.start = following.start.add_record(&other);
+    replica.append_records([stored]);
+    let mut other_attach = replica.make_append([next.clone()]);
+    other_attach.writer.token += 1;
+    for request in [duplicate, overlapping, following, other_attach] {
+        replica = replica.copy_by_snapshot();
+        assert_eq!(
+            replica.apply_command(Command::Append(request)),
+            Err(StoreError::LogDiverged {
+                database: DATABASE,
+                last_lsn: Lsn(3)
+            })
+        );
+        assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![2]));
+    }
+    replica.append_records([next]);
+}
+
+#[test]
+fn append_of_an_earlier_release_is_applied_once_and_only_in_its_epoch() {
+    let mut replica = Replica::new();
+    let relation = replica.create_relation(1, &[1]);
+    for (epoch, first_lsn, fills, expected_fill) in [
+        (1, 3, vec![2], 2),
+        (1, 3, vec![9], 2),
+        (1, 3, vec![2, 3], 3),
+        (1, 6, vec![9], 3),
+        (2, 5, vec![9], 3),
+    ] {
+        let _ = replica.apply_command(Command::AppendWithoutDigest {
+            database: DATABASE,
+            epoch: Epoch(epoch),
+            first_lsn: Lsn(first_lsn),
+            records: Vec::from_iter(fills.iter().map(|fill| make_write(relation, 0, &[*fill]))),
+        });
+        assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![expected_fill]));
+    }
+    assert_eq!(replica.database.get_last_lsn(), Lsn(4));
 }
 
 #[test]

@@ -182,11 +182,14 @@ impl Replica {
     }
 
     pub fn make_append(&self, records: impl Into<Vec<Record>>) -> AppendRequest {
-        let first_lsn = self.database.get_last_lsn().next();
-        AppendRequest {
+        let writer = WriterEpoch {
             database: DATABASE,
             epoch: self.epoch,
-            first_lsn,
+            token: (self.epoch.0 - 1).into(),
+        };
+        AppendRequest {
+            writer,
+            start: self.database.get_log_end(writer).unwrap(),
             records: records.into(),
         }
     }
@@ -195,12 +198,12 @@ impl Replica {
     #[track_caller]
     pub fn append_records(&mut self, records: impl Into<Vec<Record>>) -> Lsn {
         let request = self.make_append(records);
-        let last_lsn = Lsn(request.first_lsn.0 + request.records.len() as u64 - 1);
+        let log_end = request.start.add_records(&request.records);
         assert_eq!(
             self.apply_command(Command::Append(request)),
-            Ok(Reply::Appended(last_lsn))
+            Ok(Reply::Appended(log_end))
         );
-        last_lsn
+        log_end.lsn
     }
 
     /// Asserts that `record` is rejected, takes no LSN and ends the epoch.
@@ -208,9 +211,9 @@ impl Replica {
     pub fn assert_rejected(&mut self, record: Record) {
         let request = self.make_append([record]);
         let result = self.apply_command(Command::Append(request.clone()));
-        let is_rejected = matches!(result, Err(StoreError::RecordRejected { lsn, .. }) if lsn == request.first_lsn);
+        let is_rejected = matches!(result, Err(StoreError::RecordRejected { lsn, .. }) if lsn == request.start.lsn.next());
         assert!(is_rejected, "{request:?} returned {result:?}");
-        assert_eq!(self.database.get_last_lsn().next(), request.first_lsn);
+        assert_eq!(self.database.get_last_lsn(), request.start.lsn);
         assert!(!self.database.get_writer().unwrap().is_open);
     }
 

@@ -26,7 +26,7 @@ pub(super) fn release_read_lease(core: &Core) {
         let mut client = core.create_client();
         client.set_timeout(Some(RELEASE_TIMEOUT));
         // After an error, the lease expires by itself.
-        let _ = client.release_read_lease(core.node.config.database, core.node.get_epoch());
+        let _ = core.submitted_log.release_read_lease(&mut client);
     });
 }
 
@@ -38,31 +38,20 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     client.set_interrupt_check(move || log.is_closed());
     // Reads wait for the first heartbeat.
     let mut delay = Duration::ZERO;
-    let mut contact_time = get_boot_time();
     while !node.wait_for_stop(std::mem::replace(&mut delay, HEARTBEAT_INTERVAL)) {
         pagestage_fault::hit("manager.heartbeat.before_send");
         let send_time = get_boot_time();
-        match client.send_heartbeat(node.config.database, node.get_epoch(), core.list_builds()) {
+        match (core.submitted_log).renew_read_lease(&mut client, core.list_builds()) {
             Ok(controls) => {
                 node.renew_read_lease(send_time);
                 for (build, control) in controls {
                     core.apply_control(build, control);
                 }
-                // A writer without appends would otherwise keep answering from the lost records.
-                let result = match get_boot_time() - contact_time < StoreClient::MIN_OUTAGE_DURATION
-                {
-                    true => Ok(()),
-                    false => client.check_log_end(node.config.database, node.log.get_durable_lsn()),
-                };
-                match result {
-                    Ok(()) => contact_time = send_time,
-                    Err(error @ ClientError::LogLost { .. }) => return Err(error.into()),
-                    Err(error) => tracing::debug!(%error, "cannot check the end of the log"),
-                }
             }
-            Err(ClientError::Store(error @ StoreError::EpochEnded { .. })) => {
-                return Err(error.into());
-            }
+            Err(
+                error @ (ClientError::Store(StoreError::EpochEnded { .. })
+                | ClientError::LogLost { .. }),
+            ) => return Err(error.into()),
             Err(ClientError::Interrupted) => {}
             Err(error) => tracing::warn!(%error, "cannot renew the writer's lease"),
         }

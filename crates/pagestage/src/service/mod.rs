@@ -32,9 +32,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::{ClientError, LogAppender, StoreClient};
+use pagestage_client::{ClientError, LogAppender, StoreClient, SubmittedLog};
 use pagestage_fault::hit;
-use pagestage_proto::{AbortReason, BuildControl, Epoch, Lsn, ReadPoint, WriterId};
+use pagestage_proto::{AbortReason, BuildControl, Epoch, Lsn, ReadPoint, WriterEpoch, WriterId};
 use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_shmem::{ExitWatch, ProcessHandle, ProcessIdentity, Region};
 use parking_lot::{Condvar, Mutex, Once};
@@ -76,6 +76,7 @@ pub(crate) struct Core {
     /// The current value of `publish.rate_cap`.
     publish_rate_cap: Mutex<Option<ByteSize>>,
     log_writer: LogWriter,
+    submitted_log: SubmittedLog,
     /// The source of [`Self::create_client`]. The heartbeat keeps its cluster map current.
     client: Mutex<StoreClient>,
     read_lease_release: Once,
@@ -123,7 +124,7 @@ impl Service {
         region: &Region,
         config: &NodeConfig,
         client: StoreClient,
-        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(Epoch, Lsn), E>,
+        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(WriterEpoch, Lsn), E>,
     ) -> Result<Self, E> {
         let (core, epoch) = Core::recover(Node::attach(region, config)?, client, attach)?;
         let exit_watch = ExitWatch::start(core.node.service_exit.clone()).map_err(|error| {
@@ -245,7 +246,7 @@ impl Core {
     fn recover<E: From<Error>>(
         node: Node,
         mut client: StoreClient,
-        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(Epoch, Lsn), E>,
+        attach: impl FnOnce(&mut StoreClient, WriterId) -> Result<(WriterEpoch, Lsn), E>,
     ) -> Result<(Self, Epoch), E> {
         let identity = ProcessIdentity::get_current();
         node.claim_service_role(
@@ -258,7 +259,8 @@ impl Core {
         // The new epoch comes first. It aborts the earlier builds and fences their late commits,
         // so the catalog is final and no staged file is needed any more.
         let database = node.config.database;
-        let (epoch, last_lsn) = attach(&mut client, directories.writer_id)?;
+        let (writer, last_lsn) = attach(&mut client, directories.writer_id)?;
+        let epoch = writer.epoch;
         hit("manager.start.attached");
         let (_, relations) = client
             .list_relations(
@@ -286,11 +288,11 @@ impl Core {
         client.set_name_resolver(node.store_addresses.clone());
         client.set_descriptor_reclaimer(|| DescriptorBudget::get_current().release_descriptor());
         let mut filter = LateRecordFilter::new(&node.catalog, &relations);
-        let log_writer = LogWriter::start(
-            &node.log,
-            LogAppender::new(&client, database, epoch, last_lsn),
-            move |record| filter.filter_record(record),
-        )
+        let appender = LogAppender::new(&client, writer, last_lsn);
+        let submitted_log = appender.get_submitted_log();
+        let log_writer = LogWriter::start(&node.log, appender, move |record| {
+            filter.filter_record(record)
+        })
         .map_err(|error| Error::NodeStopped {
             detail: format!("cannot start the log writer: {error}"),
         })?;
@@ -305,6 +307,7 @@ impl Core {
                 registry_changed: Condvar::new(),
                 directories,
                 log_writer,
+                submitted_log,
                 client: Mutex::new(client.clone()),
                 read_lease_release: Once::new(),
             },

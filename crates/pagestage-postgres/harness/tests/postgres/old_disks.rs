@@ -83,7 +83,9 @@ fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<
     }
     assert_eq!(fs::read(&control_path)?, control_file);
     // The first start has taken two epochs, and the refused one none.
-    client.send_heartbeat(DATABASE, pagestage_proto::Epoch(2), Vec::new())?;
+    let (epoch, min_lsn) = (pagestage_proto::Epoch(2), client.get_latest_lsn(DATABASE)?);
+    assert_eq!(client.get_epoch(DATABASE)?, epoch);
+    client.list_relations(DATABASE, pagestage_proto::ReadPoint::Writer { epoch, min_lsn })?;
     testbed.server.start()?;
     testbed.check_consistency()
 }
