@@ -190,8 +190,7 @@ fn fence_primary() -> Result<Fence> {
     state.next_run_id = run_id;
     state.write(Path::new(""))?;
     let (writer, last_lsn) = retry_on_timeout(|| Ok(client.send_attach(&request)?))?;
-    let attachment =
-        retry_on_timeout(|| Ok(Attachment::read(&mut client, writer, last_lsn)?))?;
+    let attachment = retry_on_timeout(|| Ok(Attachment::read(&mut client, writer, last_lsn)?))?;
     pagestage_fault::hit("postgres.promotion.attached");
     let control = get_restorable_control(&attachment.snapshot, system_id)?;
     let wal_end = retry_on_timeout(|| Ok(attachment.snapshot.find_wal_end(&mut client)?))?;

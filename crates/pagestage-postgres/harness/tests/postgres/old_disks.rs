@@ -85,7 +85,10 @@ fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<
     // The first start has taken two epochs, and the refused one none.
     let (epoch, min_lsn) = (pagestage_proto::Epoch(2), client.get_latest_lsn(DATABASE)?);
     assert_eq!(client.get_epoch(DATABASE)?, epoch);
-    client.list_relations(DATABASE, pagestage_proto::ReadPoint::Writer { epoch, min_lsn })?;
+    client.list_relations(
+        DATABASE,
+        pagestage_proto::ReadPoint::Writer { epoch, min_lsn },
+    )?;
     testbed.server.start()?;
     testbed.check_consistency()
 }
