@@ -13,16 +13,17 @@ else
     default_cache=${XDG_CACHE_HOME:-$HOME/.cache}
 fi
 build_directory=$(realpath -m "${PAGESTAGE_POSTGRES_BUILD_DIR:-$default_cache/pagestage-postgres}")
-packages=$build_directory/packages
 source_directory=$build_directory/source
 prefix=$build_directory/install
-download_directory=$build_directory/download
 patch_directory=$repository/postgres/patches
+# All build directories share what does not depend on the patches.
+cache_directory=$(realpath -m "${PAGESTAGE_POSTGRES_CACHE_DIR:-$default_cache/pagestage-dependencies}")
+download_directory=$cache_directory/download
 
 # shellcheck source-path=SCRIPTDIR
 source "$repository/postgres/sources.sh"
-
-readonly CONDA_PACKAGES=(postgresql=17 postgis=3.6 pgvector=0.8 bison flex libclang shellcheck)
+source "$repository/postgres/compile.sh"
+source "$repository/postgres/dependencies.sh"
 
 print_step() { echo "==> $*" >&2; }
 
@@ -33,60 +34,41 @@ exit_with_error() {
 
 check_tools() {
     local tool
-    for tool in cargo cc make patch perl tar bzip2 curl flock; do
+    for tool in cargo cc c++ make patch perl tar bzip2 xz curl flock; do
         command -v "$tool" >/dev/null || exit_with_error "required program '$tool' is not on PATH"
     done
 }
 
-# Usage: run_step FUNCTION INPUTS DESCRIPTION. Prints the function's output only if it fails.
-run_step() {
-    local stamp=$build_directory/$1.stamp log=$build_directory/$1.log
-    [[ -f $stamp && $(<"$stamp") == "$2" ]] && return
-    print_step "$3"
+# Usage: run_step DIRECTORY FUNCTION INPUTS DESCRIPTION. Prints the function's output only if it fails.
+# DIRECTORY receives the step's log, and the stamp that records its inputs.
+run_step() (
+    local stamp=$1/$2.stamp log=$1/$2.log
+    mkdir -p "$1"
+    exec {lock}>"$1/$2.lock"
+    flock "$lock"
+    [[ -f $stamp && $(<"$stamp") == "$3" ]] && return
+    print_step "$4"
     rm -f "$stamp"
     # A background job keeps errexit in effect; the left side of || would not.
-    "$1" >"$log" 2>&1 &
+    "$2" >"$log" 2>&1 &
     wait $! || {
         tail -n 30 "$log" >&2
-        exit_with_error "$1 failed; the full output is in $log"
+        exit_with_error "$2 failed; the full output is in $log"
     }
-    echo "$2" >"$stamp"
-}
-
-install_packages() {
-    local installer
-    installer=$(command -v micromamba || command -v mamba || command -v conda) ||
-        exit_with_error "PostGIS and pgvector come from conda-forge: put micromamba, mamba or conda on PATH"
-    rm -rf "$packages"
-    CONDA_PKGS_DIRS=$build_directory/package-cache "$installer" create --yes --prefix "$packages" \
-        --override-channels --channel conda-forge "${CONDA_PACKAGES[@]}"
-}
-
-list_patches() { cat "$patch_directory/series"; }
-
-print_patches() { list_patches | (cd "$patch_directory" && xargs cat); }
+    echo "$3" >"$stamp"
+)
 
 build_server() {
-    local patch_file module
-    rm -rf "$source_directory" "$prefix"
+    rm -rf "$source_directory"
     extract_source postgresql "$source_directory"
     cd "$source_directory"
-    for patch_file in $(list_patches); do
-        patch --strip=1 --fuzz=0 --no-backup-if-mismatch --input="$patch_directory/$patch_file"
-    done
-    # DT_RPATH, unlike DT_RUNPATH, also resolves the dependencies of PostGIS's libraries.
-    export M4=$packages/bin/m4
-    ./configure --prefix="$prefix" --with-includes="$packages/include" --with-libraries="$packages/lib" \
-        ${PAGESTAGE_POSTGRES_ASSERTIONS:+--enable-cassert --enable-debug} \
-        BISON="$packages/bin/bison" FLEX="$packages/bin/flex" \
-        ICU_CFLAGS=" " ICU_LIBS="-licui18n -licuuc -licudata" \
-        LDFLAGS="-Wl,-rpath,$prefix/lib:$packages/lib,--disable-new-dtags" --disable-rpath
-    make --silent -j"$(nproc)"
-    for module in . contrib/{amcheck,bloom,pg_buffercache,pg_prewarm,pg_surgery,pg_visibility} src/test/regress; do
-        make --silent -j"$(nproc)" -C "$module" install
-    done
-    ln -s "$packages"/lib/{postgis*,vector}.so "$("$prefix/bin/pg_config" --pkglibdir)"
-    ln -s "$packages"/share/extension/{postgis,vector}* "$("$prefix/bin/pg_config" --sharedir)/extension"
+    apply_patches
+    install_server "$prefix" ${PAGESTAGE_POSTGRES_ASSERTIONS:+--enable-cassert --enable-debug}
+}
+
+link_extensions() {
+    cp --recursive --symbolic-link --force "$dependency_directory"/extensions/* "$prefix"
+    ln --symbolic --force "$dependency_directory"/{reference,postgis,pgvector} "$build_directory"
 }
 
 get_target_directory() {
@@ -106,10 +88,14 @@ build_programs() {
 }
 
 build_dependencies() {
-    local inputs
-    run_step install_packages "${CONDA_PACKAGES[*]}" "Installing PostGIS, pgvector and build tools"
-    inputs=$({ declare -p CONDA_PACKAGES SOURCE_CHECKSUMS && print_patches && declare -f build_server; } | sha256sum)
-    run_step build_server "$inputs${PAGESTAGE_POSTGRES_ASSERTIONS:-}" "Patching and building PostgreSQL"
+    local inputs reference_job
+    run_step "$dependency_directory" install_packages "" "Installing libraries and build tools"
+    build_reference_and_extensions &
+    reference_job=$!
+    inputs="$dependency_directory $(hash_patches "") $(declare -f build_server apply_patches | cksum)"
+    run_step "$build_directory" build_server "$inputs${PAGESTAGE_POSTGRES_ASSERTIONS:-}" "Patching and building PostgreSQL"
+    wait "$reference_job"
+    run_step "$build_directory" link_extensions "$(stat --format=%y "$build_directory/build_server.stamp")" "Adding PostGIS and pgvector"
 }
 
 # Usage: run_with_build_lock FUNCTION
@@ -135,5 +121,5 @@ export LIBCLANG_PATH=$packages/lib
 # The libclang package has no compiler headers (stddef.h), so bindgen uses those of cc.
 BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include)"
 # pgrx does not watch the server's headers, but generates its bindings again if this variable changes.
-BINDGEN_EXTRA_CLANG_ARGS+=" -DPATCHES_CHECKSUM=$(print_patches | cksum | cut -d' ' -f1)"
+BINDGEN_EXTRA_CLANG_ARGS+=" -DPATCHES_CHECKSUM=x$(hash_patches src/include/)"
 export BINDGEN_EXTRA_CLANG_ARGS

@@ -34,9 +34,9 @@ impl Server {
         })
     }
 
-    /// Selects conda-forge's unpatched server for the next start.
+    /// Selects the unpatched server of the same source and options for the next start.
     pub fn use_unpatched_program(&mut self) {
-        self.program = crate::get_build_directory().join("packages/bin/postgres");
+        self.program = crate::get_build_directory().join("reference/bin/postgres");
     }
 
     /// Sets `RLIMIT_NOFILE` for the next start.

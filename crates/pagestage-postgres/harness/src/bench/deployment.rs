@@ -54,7 +54,7 @@ pub fn start_deployments(options: &BenchOptions) -> Result<Vec<Deployment>> {
         let Some(store_settings) = configuration.get_store_settings() else {
             return match configuration {
                 Configuration::Standbys => start_with_standbys(&settings, options),
-                _ => Deployment::create(&settings)?.start(),
+                _ => Deployment::create_stock(&settings)?.start(),
             };
         };
         let settings = format!("{settings}\n{store_settings}");
@@ -89,13 +89,19 @@ impl Deployment {
         Ok(Self { server, directory })
     }
 
+    fn create_stock(settings: &str) -> Result<Self> {
+        let mut deployment = Self::create(settings)?;
+        deployment.server.use_unpatched_program();
+        Ok(deployment)
+    }
+
     fn start(mut self) -> Result<Self> {
         self.server.start().map(|()| self)
     }
 }
 
 fn start_with_standbys(settings: &str, options: &BenchOptions) -> Result<Deployment> {
-    let deployment = Deployment::create(&format!(
+    let deployment = Deployment::create_stock(&format!(
         "{settings}\nsynchronous_standby_names = 'ANY {STANDBY_COUNT} (*)'"
     ))?;
     if let Some(network) = &options.standby_network {
@@ -129,6 +135,7 @@ fn start_with_standbys(settings: &str, options: &BenchOptions) -> Result<Deploym
 
 fn start_local_standby(primary: &Deployment, name: &str) -> Result<()> {
     let mut standby = Server::new(primary.directory.get_path().join(name))?;
+    standby.use_unpatched_program();
     run_command(
         (primary.server.create_client_command("pg_basebackup"))
             .args(["--write-recovery-conf", "--checkpoint=fast"])
