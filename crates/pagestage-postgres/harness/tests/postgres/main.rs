@@ -9,6 +9,7 @@ mod commands;
 mod concurrent_builds;
 mod descriptors;
 mod differential;
+mod distribution;
 mod drops;
 mod file_checks;
 mod index_moves;
