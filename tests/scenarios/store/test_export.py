@@ -52,7 +52,7 @@ def test_export_lost_at_power_loss(testbed, cluster, is_control, file_system):
     volume, pages = testbed.create_disk("backups", file_system, 320), os.urandom(64 * PAGE_SIZE)
     (volume.path / "replaced.pages").write_bytes(b"old")
     volume.sync_files()
-    arguments = ["build", "import", "--database", 0, "--relation", 1, "-"]
+    arguments = ["build", "import", "--database", 0, "--relation", 1, "--page-count", 64, "-"]
     cluster.run_cli(*arguments, input_bytes=pages, timeout_s=120, check=True)
     for path in (volume.path / "new.pages", volume.path / "replaced.pages"):
         export_relation(cluster, path, check=True)

@@ -17,7 +17,9 @@ use pagestage_proto::{
 };
 use serde_json::json;
 
-use super::input::{CHUNK_PAGE_COUNT, InputFile, Stripe, count_known_pages, split_into_stripes};
+use super::input::{
+    CHUNK_PAGE_COUNT, InputFile, Stripe, check_page_count, resolve_page_count, split_into_stripes,
+};
 use super::status::format_detail;
 use crate::cluster_directory::ClusterDirectory;
 use crate::interrupt::InterruptFlag;
@@ -47,6 +49,9 @@ pub struct ImportArguments {
     /// How the pages reach the store [default: the node's publish.mode]
     #[arg(long, value_name = "MODE", value_parser = create_mode_parser())]
     publish_mode: Option<PublishMode>,
+    /// The page count of all inputs together; required if one is a pipe or a device
+    #[arg(long, value_name = "COUNT")]
+    page_count: Option<u32>,
     /// Files whose pages are concatenated in this order; - is standard input
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -64,7 +69,8 @@ pub fn import_files(arguments: &ImportArguments) -> Result<Report> {
         .iter()
         .map(|path| InputFile::inspect(path))
         .collect::<Result<Vec<_>>>()?;
-    let declared_size = convert_pages_to_bytes(count_known_pages(&inputs)?.into());
+    let page_count = resolve_page_count(&inputs, arguments.page_count)?;
+    let declared_size = convert_pages_to_bytes(page_count.into());
     let node = arguments.cluster.attach_compute_node(arguments.database)?;
     let interrupt = InterruptFlag::install()?;
     node.storage().set_interrupt_callback({
@@ -83,6 +89,7 @@ pub fn import_files(arguments: &ImportArguments) -> Result<Report> {
         node: &node,
         build_id,
         relation,
+        page_count,
         interrupt: &interrupt,
         progress_bar,
     };
@@ -161,6 +168,8 @@ struct Stager<'a> {
     node: &'a Attachment,
     build_id: BuildId,
     relation: RelationId,
+    /// The build commits only if the inputs have exactly this many pages.
+    page_count: u32,
     interrupt: &'a InterruptFlag,
     progress_bar: ProgressBar,
 }
@@ -169,15 +178,11 @@ impl Stager<'_> {
     fn stage_inputs(self, inputs: &[InputFile]) -> Result<()> {
         let segment_page_count = self.node.config().staging.segment_size.0 / PAGE_SIZE as u64;
         match split_into_stripes(inputs, segment_page_count) {
-            Some(stripes) if !stripes.is_empty() => {
-                self.node.storage().zero_extend(
-                    self.relation,
-                    Fork::MAIN,
-                    count_known_pages(inputs)?,
-                )?;
+            Some(stripes) => {
+                (self.node.storage()).zero_extend(self.relation, Fork::MAIN, self.page_count)?;
                 self.stage_in_parallel(&stripes)
             }
-            _ => self.stage_in_order(inputs),
+            None => self.stage_in_order(inputs),
         }
     }
 
@@ -191,14 +196,17 @@ impl Stager<'_> {
         let mut next_block = BlockNumber(0);
         for input in inputs {
             input.read_sequentially(check_build, |pages| {
+                ensure!(
+                    pages.len() as u32 <= self.page_count - next_block.0,
+                    "the input has more pages than --page-count, which is {}",
+                    self.page_count
+                );
                 self.stage_pages(storage, next_block, pages)?;
                 next_block.0 += pages.len() as u32;
                 Ok(())
             })?;
         }
-        // A failed producer of a pipe must not replace a live relation with an empty one.
-        ensure!(next_block.0 > 0, "the input is empty");
-        Ok(())
+        check_page_count(next_block.0, self.page_count)
     }
 
     fn stage_in_parallel(&self, stripes: &[Stripe<'_>]) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The input files of an import.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::resume_unwind;
@@ -23,7 +23,7 @@ const STRIPE_PAGE_COUNT: u32 = 2048;
 #[derive(Clone)]
 pub struct InputFile {
     path: PathBuf,
-    /// `None` for standard input, a pipe or a device, which is read once, in order.
+    /// `None` for a pipe or a device.
     page_count: Option<u32>,
     /// That of a regular file at the start of the import.
     version: Option<FileVersion>,
@@ -59,12 +59,17 @@ impl InputFile {
     /// Checks that `path`, or standard input for `-`, is readable and holds whole pages.
     pub fn inspect(path: &Path) -> Result<Self> {
         let (mut page_count, mut version) = (None, None);
-        if path == Path::new("-") {
+        if is_standard_input(path) {
             // It is read in order from its current offset, even if it is a regular file.
-            let metadata = open_file(path)?
-                .metadata()
-                .with_context(|| describe_read(path))?;
-            version = metadata.is_file().then(|| metadata.into());
+            let mut file = open_file(path)?;
+            let metadata = file.metadata().with_context(|| describe_read(path))?;
+            if metadata.is_file() {
+                let offset = file
+                    .stream_position()
+                    .with_context(|| describe_read(path))?;
+                page_count = Some(count_pages(path, metadata.len().saturating_sub(offset))?);
+                version = Some(metadata.into());
+            }
         } else {
             let metadata = fs::metadata(path).with_context(|| describe_read(path))?;
             ensure!(
@@ -107,11 +112,7 @@ impl InputFile {
         // A pipe can block forever, so it is read by a thread that a cancellation can abandon.
         let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
         let input = self.clone();
-        let reader = std::thread::spawn(move || {
-            let file = open_file(&input.path)?;
-            send_chunks(&input.path, &file, &sender)?;
-            input.check_version(&file)
-        });
+        let reader = std::thread::spawn(move || send_chunks(&input, &sender));
         loop {
             let message = receiver.recv_timeout(CANCELLATION_CHECK_INTERVAL);
             // Ctrl-C also ends the producer of a pipe, whose partial output must not be committed.
@@ -127,16 +128,17 @@ impl InputFile {
     }
 }
 
-fn send_chunks(path: &Path, mut reader: impl Read, sender: &SyncSender<Vec<u8>>) -> Result<()> {
+fn send_chunks(input: &InputFile, sender: &SyncSender<Vec<u8>>) -> Result<()> {
+    let (path, file) = (&input.path, open_file(&input.path)?);
     let chunk_size = CHUNK_PAGE_COUNT as usize * PAGE_SIZE;
     let mut byte_count = 0;
     loop {
         let mut chunk = Vec::with_capacity(chunk_size);
-        byte_count += reader
-            .by_ref()
+        byte_count += (&file)
             .take(chunk_size as u64)
             .read_to_end(&mut chunk)
             .with_context(|| describe_read(path))? as u64;
+        input.check_version(&file)?;
         count_pages(path, byte_count)?;
         if chunk.is_empty() || sender.send(chunk).is_err() {
             return Ok(());
@@ -164,8 +166,36 @@ impl Stripe<'_> {
     }
 }
 
+/// Returns the page count that `inputs` must have. The end of a pipe says nothing about the success
+/// of its producer, so an input of unknown length needs `declared_count`.
+pub fn resolve_page_count(inputs: &[InputFile], declared_count: Option<u32>) -> Result<u32> {
+    let known_count = count_known_pages(inputs)?;
+    let page_count = match inputs.iter().find(|input| input.page_count.is_none()) {
+        Some(input) => declared_count.with_context(|| {
+            format!(
+                "the length of {} is unknown; pass --page-count, so that a truncated input is not committed",
+                input.path.display()
+            )
+        })?,
+        None => {
+            check_page_count(known_count, declared_count.unwrap_or(known_count))?;
+            known_count
+        }
+    };
+    ensure!(page_count > 0, "the input is empty");
+    Ok(page_count)
+}
+
+pub fn check_page_count(actual_count: u32, declared_count: u32) -> Result<()> {
+    ensure!(
+        actual_count == declared_count,
+        "the input has {actual_count} pages, but --page-count is {declared_count}"
+    );
+    Ok(())
+}
+
 /// Returns the total page count of the regular files among `inputs`.
-pub fn count_known_pages(inputs: &[InputFile]) -> Result<u32> {
+fn count_known_pages(inputs: &[InputFile]) -> Result<u32> {
     let page_count: u64 = inputs
         .iter()
         .filter_map(|input| input.page_count)
@@ -190,7 +220,7 @@ pub fn split_into_stripes(
     let mut stripes = Vec::new();
     let mut first_block = 0;
     for input in inputs {
-        let file_page_count = input.page_count?;
+        let file_page_count = (input.page_count).filter(|_| !is_standard_input(&input.path))?;
         for first_page_index in (0..file_page_count).step_by(STRIPE_PAGE_COUNT as usize) {
             let page_count = STRIPE_PAGE_COUNT.min(file_page_count - first_page_index);
             stripes.push(Stripe {
@@ -221,8 +251,12 @@ fn count_pages(path: &Path, byte_count: u64) -> Result<u32> {
     })
 }
 
+fn is_standard_input(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
 fn open_file(path: &Path) -> Result<File> {
-    let file = if path == Path::new("-") {
+    let file = if is_standard_input(path) {
         io::stdin().as_fd().try_clone_to_owned().map(File::from)
     } else {
         File::open(path)

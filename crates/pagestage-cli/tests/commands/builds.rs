@@ -17,7 +17,7 @@ fn controls_take_effect_and_the_live_view_shows_them() {
         .run_command("relation verify --database 0 --relation 7")
         .assert_exit_code(3);
     cluster
-        .run_command("build import --database 0 --relation 7 --replace -")
+        .run_command("build import --database 0 --relation 7 --replace --page-count 1 -")
         .assert_error(1, &build_id);
 
     assert_eq!(

@@ -134,8 +134,12 @@ impl BackgroundCommand {
         }
     }
 
+    /// A command that has exited takes no more input; its exit code tells why.
     pub fn write_stdin(&mut self, bytes: &[u8]) {
-        self.child.stdin.as_mut().unwrap().write_all(bytes).unwrap();
+        let result = self.child.stdin.as_mut().unwrap().write_all(bytes);
+        if let Err(error) = result {
+            assert_eq!(error.kind(), std::io::ErrorKind::BrokenPipe);
+        }
     }
 
     pub fn close_stdin(&mut self) {
@@ -249,7 +253,8 @@ impl TestCluster {
     /// Returns it and its build id once the store reports its progress.
     pub fn start_import(&self, relation: u64, pages: &[u8]) -> (BackgroundCommand, String) {
         let mut import = self.spawn_command(&format!(
-            "build import --database 0 --relation {relation} --replace --json -"
+            "build import --database 0 --relation {relation} --replace --json --page-count {} -",
+            pages.len() / PAGE_SIZE
         ));
         let build_id = import
             .wait_for_stderr("Started build")

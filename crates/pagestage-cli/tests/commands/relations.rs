@@ -130,7 +130,10 @@ fn invalid_imports_name_the_cause_and_keep_the_live_relation() {
         ),
         ("--database 0 --replace logs", "logs is a directory"),
         ("--database 0 --replace empty", "the input is empty"),
-        ("--database 0 --replace -", "the input is empty"),
+        (
+            "--database 0 --replace --page-count 0 -",
+            "the input is empty",
+        ),
         ("--database 0 --replace large", "staging.quota"),
         ("--database 9 input", "compute node of database 9"),
     ] {
