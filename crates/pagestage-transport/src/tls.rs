@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
@@ -82,20 +83,23 @@ impl TlsFiles {
         let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(self.create_roots()?);
-        Ok(Arc::new(builder.with_client_auth_cert(
-            self.certificates.clone(),
-            self.private_key.clone_key(),
-        )?))
+        let mut config = builder
+            .with_client_auth_cert(self.certificates.clone(), self.private_key.clone_key())?;
+        // rustls verifies no certificate in a resumed session, so an expired one would stay in use.
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config))
     }
 
     pub(crate) fn create_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
         let builder = ServerConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(self.create_verifier()?);
-        Ok(Arc::new(builder.with_single_cert(
-            self.certificates.clone(),
-            self.private_key.clone_key(),
-        )?))
+        let mut config =
+            builder.with_single_cert(self.certificates.clone(), self.private_key.clone_key())?;
+        // The server must not rely on its clients to refrain from resumption.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
     }
 
     /// Fails unless the certificate is valid at `time`, is signed by the authority, and names the

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use pagestage_proto::{ClusterId, DatabaseId, StoreNodeId, decode, encode};
 use pagestage_transport::*;
@@ -34,8 +34,13 @@ impl Authority {
     }
 
     fn issue_certificate(&self, role: Role) -> TlsConfig {
+        self.issue_certificate_until(role, SystemTime::now() + Duration::from_hours(24))
+    }
+
+    fn issue_certificate_until(&self, role: Role, expiry_time: SystemTime) -> TlsConfig {
         let key = KeyPair::generate().unwrap();
-        let parameters = CertificateParams::new([role.to_certificate_name()]).unwrap();
+        let mut parameters = CertificateParams::new([role.to_certificate_name()]).unwrap();
+        parameters.not_after = expiry_time.into();
         let config = TlsConfig {
             ca_certificate: self.directory.path().join("ca"),
             certificate: self.directory.path().join(format!("{role}.crt")),
@@ -182,6 +187,38 @@ fn missing_and_foreign_certificates_are_refused() {
         ..foreign_authority.issue_certificate(Role::Admin)
     };
     connect_to(&server, Some(&foreign_tls), Channel::Foreground).unwrap_err();
+}
+
+#[test]
+fn earlier_connection_does_not_admit_an_expired_certificate() {
+    let expiry_time = SystemTime::now() + Duration::from_secs(5);
+    let later_time = expiry_time + Duration::from_hours(1);
+    let pairs = [(expiry_time, later_time), (later_time, expiry_time)].map(
+        |(client_expiry_time, server_expiry_time)| {
+            let authority = Authority::new();
+            let client_tls = authority.issue_certificate_until(Role::Admin, client_expiry_time);
+            let server_tls =
+                authority.issue_certificate_until(Role::Store(NODE), server_expiry_time);
+            let server = start_echo_server(create_config(Some(server_tls)));
+            (
+                Connector::new(CLUSTER, Some(&client_tls)).unwrap(),
+                server,
+                authority,
+            )
+        },
+    );
+    let connect_pairs = || {
+        pairs.each_ref().map(|(connector, server, _)| {
+            let address = server.local_address().to_string();
+            (connector.connect(NODE, &address, Channel::Foreground, get_deadline())).is_ok()
+        })
+    };
+    assert_eq!(connect_pairs(), [true, true]);
+    // A certificate is valid through the whole second of its expiry time.
+    while SystemTime::now() < expiry_time + Duration::from_secs(1) {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(connect_pairs(), [false, false]);
 }
 
 #[test]
