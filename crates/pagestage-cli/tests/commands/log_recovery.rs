@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pagestage_cluster::{ClusterOptions, Node};
-use pagestage_fault::{Action, ArmedFault, FaultController, Rule};
+use pagestage_fault::{
+    Action, ArmedFault, FaultController, PowerLoss, Rule, discard_unsynced_writes,
+};
+use pagestage_proto::PAGE_SIZE;
 use rustix::io::Errno;
 
 use crate::harness::{BackgroundCommand, TestCluster, create_command, generate_pages, list_paths};
@@ -110,6 +113,33 @@ fn damage_before_an_intact_batch_is_refused_with_the_log_unchanged() {
         (spawn_store(&cluster).wait_for_exit()).assert_error(1, "has an intact batch at offset");
         assert!(fs::read(&path).unwrap() == damaged);
     }
+    fs::write(&path, original).unwrap();
+    assert_recovers_all_relations(&cluster);
+}
+
+#[test]
+fn damage_to_the_last_batch_is_refused_after_a_power_loss() {
+    let cluster = create_killed_cluster("32MiB");
+    let path = list_log_files(&cluster).pop().unwrap();
+    let directory = cluster.get_node_directory(STORE).join("data");
+    discard_unsynced_writes(
+        &cluster.get_fault_directory(STORE),
+        &directory,
+        PowerLoss::DiscardAll,
+    )
+    .unwrap();
+    let original = fs::read(&path).unwrap();
+    // The kill can have interrupted a later batch, which was never acknowledged.
+    let last_page =
+        generate_pages(RELATION_COUNT - 1, PAGE_COUNT).split_off((PAGE_COUNT - 1) * PAGE_SIZE);
+    let offset = (original.windows(64))
+        .rposition(|window| window == &last_page[..64])
+        .unwrap();
+    let mut damaged = original.clone();
+    damaged[offset..].fill(0);
+    fs::write(&path, &damaged).unwrap();
+    (spawn_store(&cluster).wait_for_exit()).assert_error(1, "was synced up to offset");
+    assert!(fs::read(&path).unwrap() == damaged);
     fs::write(&path, original).unwrap();
     assert_recovers_all_relations(&cluster);
 }

@@ -132,7 +132,10 @@ fn open_engine(
         ..Default::default()
     };
     let open_records = || {
-        let records = (load_batch_marker(&path)?, QueueBounds::open_all(&path)?);
+        let records = (
+            load_batch_marker(&path)?,
+            QueueBounds::open_all(&path, config.has_peers())?,
+        );
         sync_directory(&path).map(|()| records)
     };
     let (batch_marker, queues) = (directory.log_volume)

@@ -39,13 +39,18 @@ pub(super) struct QueueBounds {
     directory_path: PathBuf,
     directory: File,
     record: RecordFile,
+    /// The record is synced after each batch, and not only for a new file.
+    syncs_each_batch: bool,
     /// Held during a write of `record`, but not during a sync.
     bounds: Mutex<Option<Bounds>>,
 }
 
 impl QueueBounds {
     /// Opens or creates the records of both queues of the log in `directory_path`.
-    pub(super) fn open_all(directory_path: &Path) -> io::Result<Vec<Self>> {
+    ///
+    /// With `has_peers`, the quarantine restores a damaged last batch that recovery has taken for a
+    /// torn one, so a commit needs only one fsync. Without peers, that batch is the only copy.
+    pub(super) fn open_all(directory_path: &Path, has_peers: bool) -> io::Result<Vec<Self>> {
         let open_queue = |(extension, name)| {
             let record = RecordFile::open(&directory_path.join(name), RECORD_CAPACITY_BYTES)?;
             Ok(Self {
@@ -54,6 +59,7 @@ impl QueueBounds {
                 directory: File::open(directory_path)?,
                 bounds: Mutex::new(record.read_record()?),
                 record,
+                syncs_each_batch: !has_peers || extension == REWRITE_EXTENSION,
             })
         };
         QUEUES.into_iter().map(open_queue).collect()
@@ -146,8 +152,7 @@ impl QueueBounds {
         self.record_synced_length(last_sequence, last_file.as_file().metadata()?.len())
     }
 
-    /// Records that the first `length` bytes of the file with `sequence` are synced. The record of
-    /// the append queue is synced only for a new file, so that a commit needs one fsync.
+    /// Records that the first `length` bytes of the file with `sequence` are synced.
     pub(super) fn record_synced_length(&self, sequence: u64, length: u64) -> io::Result<()> {
         let is_new_file =
             (*self.bounds.lock()).is_some_and(|bounds| sequence > bounds.last_sequence);
@@ -157,7 +162,7 @@ impl QueueBounds {
         self.update_record(|bounds| {
             (bounds.last_sequence, bounds.last_length) = (sequence, length)
         })?;
-        if is_new_file || self.extension == REWRITE_EXTENSION {
+        if is_new_file || self.syncs_each_batch {
             self.record.sync_data()?;
         }
         Ok(())
