@@ -24,7 +24,9 @@ pub use attach::AttachRequest;
 pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
-pub use pagestage_transport::{NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker};
+pub use pagestage_transport::{
+    NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker, get_boot_time,
+};
 pub use pool::MAX_PREFETCH_COUNT;
 pub use reader_lease::LeaseKeeper;
 pub use routing::Route;

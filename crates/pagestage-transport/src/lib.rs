@@ -3,6 +3,7 @@
 //! Clients and servers share one [`Connection`] type over a non-blocking socket. It needs no
 //! runtime and starts no thread, so a database's query processes can use it.
 
+mod clock;
 mod connection;
 mod credentials;
 mod error;
@@ -17,6 +18,7 @@ mod socket_owner;
 mod stream;
 mod tls;
 
+pub use clock::get_boot_time;
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use credentials::TlsCredentials;
 pub use error::{Refusal, TransportError};

@@ -14,9 +14,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagestage_proto::StoreNodeId;
+use pagestage_transport::get_boot_time;
 use raft::eraftpb::{EntryType, MessageType};
 use raft::{GetEntriesContext, INVALID_ID};
 use serde::{Deserialize, Serialize};
@@ -63,13 +64,18 @@ pub(super) enum WitnessMessage {
 #[derive(Debug)]
 pub(super) struct WitnessRecord {
     nonce: u64,
-    offer_time: Instant,
+    /// On `CLOCK_BOOTTIME`: an override does not wait longer for a witness that is suspended.
+    offer_time: Duration,
     voters: Vec<StoreNodeId>,
     /// The incarnation that is shutting down.
     predecessor: u64,
     /// The first other incarnation that was seen after it.
     successor: Option<u64>,
     final_state: Option<LogSummary>,
+}
+
+fn is_within_lifetime(offer_time: Duration, lifetime: Duration) -> bool {
+    get_boot_time().saturating_sub(offer_time) < lifetime
 }
 
 /// The progress of this replica's own shutdown.
@@ -220,7 +226,7 @@ impl Replica {
             .take_if(|record| record.predecessor != predecessor || record.voters != voters);
         let record = peer.witness_record.get_or_insert(WitnessRecord {
             nonce,
-            offer_time: Instant::now(),
+            offer_time: get_boot_time(),
             voters,
             predecessor,
             successor: None,
@@ -271,7 +277,7 @@ impl Replica {
         if let Some(record) = &peer.witness_record
             && let Some(final_state) = &record.final_state
             && record.successor == Some(peer.incarnation)
-            && record.offer_time.elapsed() < self.get_record_lifetime()
+            && is_within_lifetime(record.offer_time, self.get_record_lifetime())
             && record.voters == self.get_configuration().voters
         {
             self.send_body(
@@ -297,5 +303,34 @@ impl Replica {
             && (log.entries(first_index, None, GetEntriesContext::empty(false))).is_ok_and(
                 |entries| (entries.iter()).all(|entry| entry.entry_type == EntryType::EntryNormal),
             )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// The test runs again in a time namespace. As after a suspension, only `CLOCK_BOOTTIME` is ahead there.
+    #[test]
+    fn record_expires_during_a_suspension() {
+        const VARIABLE: &str = "PAGESTAGE_TEST_OFFER_TIME_S";
+        let lifetime = Duration::from_mins(10);
+        if let Ok(text) = std::env::var(VARIABLE) {
+            let offer_time = Duration::from_secs(text.parse().unwrap());
+            return println!("is_valid={}", is_within_lifetime(offer_time, lifetime));
+        }
+        for (suspension_s, expected) in [("60", "is_valid=true"), ("601", "is_valid=false")] {
+            let output = Command::new("unshare")
+                .args(["--map-root-user", "--time", "--boottime", suspension_s])
+                .arg(std::env::current_exe().unwrap())
+                .args(["record_expires_during_a_suspension", "--nocapture"])
+                .env(VARIABLE, get_boot_time().as_secs().to_string())
+                .output()
+                .unwrap();
+            let text = String::from_utf8_lossy(&output.stdout);
+            assert!(text.contains(expected), "{output:?}");
+        }
     }
 }

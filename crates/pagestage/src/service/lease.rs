@@ -7,19 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+pub(crate) use pagestage_client::get_boot_time;
 use pagestage_proto::READ_LEASE_DURATION;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::Service;
 use crate::node::Node;
 use crate::{Error, Result};
-
-/// Returns a time that all processes share, and that includes a suspension of the machine.
-#[inline]
-pub(crate) fn get_boot_time() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
 
 impl Node {
     /// Records that the store has confirmed a heartbeat that was sent at `send_time`.
