@@ -13,7 +13,7 @@ scrape_configs:
     file_sd_configs:
       - files: [monitor/targets.json]
 
-  # Standbys that have the reader's certificate, which names no host.
+  # Standbys that have a certificate from `site/standby-N`, which names no host.
   - job_name: pagestage-standbys
     scrape_interval: 15s
     scheme: https
@@ -21,6 +21,6 @@ scrape_configs:
       ca_file: monitor/tls/ca.pem
       cert_file: monitor/tls/monitor.pem
       key_file: monitor/tls/monitor.key
-      server_name: reader.pagestage.internal
+      server_name: standby.pagestage.internal
     static_configs:
       - targets: []  # such as ['standby-0:7402']

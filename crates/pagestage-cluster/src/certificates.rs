@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use pagestage_proto::ClusterId;
-use pagestage_transport::{Role, TlsConfig, read_pem_file};
+use pagestage_transport::{Identity, Role, TlsConfig, read_pem_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData,
@@ -17,6 +17,8 @@ use crate::files::write_private_file;
 const DAY: Duration = Duration::from_hours(24);
 const AUTHORITY_VALIDITY_DAYS: u32 = 20 * 365;
 const CERTIFICATE_VALIDITY_DAYS: u32 = 5 * 365;
+/// Lets Prometheus verify all standbys, whose certificates need not name a host. It grants no role.
+const STANDBY_SERVER_NAME: &str = "standby.pagestage.internal";
 
 /// Issues the certificates of one cluster.
 pub struct CertificateAuthority {
@@ -65,16 +67,19 @@ impl CertificateAuthority {
         })
     }
 
-    /// Writes a new key, a certificate for `role` and the authority's certificate to `tls/` in
+    /// Writes a new key, a certificate for `identity` and the authority's certificate to `tls/` in
     /// `output_directory`, and returns their paths. HTTPS clients such as Prometheus need `host`.
     pub fn issue_certificate(
         &self,
-        role: Role,
+        identity: impl Into<Identity>,
         host: Option<&str>,
         output_directory: &Path,
     ) -> Result<TlsConfig> {
-        let names = [role.to_certificate_name()]
-            .into_iter()
+        let identity: Identity = identity.into();
+        let role = identity.get_primary_role();
+        let names = (identity.get_roles().iter())
+            .map(|role| role.to_certificate_name())
+            .chain(matches!(role, Role::Standby(_)).then(|| STANDBY_SERVER_NAME.to_owned()))
             .chain(host.map(str::to_owned))
             .collect();
         let mut parameters =
@@ -82,8 +87,8 @@ impl CertificateAuthority {
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        // A standby serves its monitoring endpoints with a reader's certificate.
-        if matches!(role, Role::Store(_) | Role::Writer(_) | Role::Reader) {
+        // These serve monitoring endpoints.
+        if matches!(role, Role::Store(_) | Role::Writer(_) | Role::Standby(_)) {
             parameters
                 .extended_key_usages
                 .push(ExtendedKeyUsagePurpose::ServerAuth);
@@ -107,6 +112,16 @@ pub(crate) fn get_tls_paths(role: Role, directory: &Path) -> TlsConfig {
         certificate: directory.join(format!("tls/{role}.pem")),
         private_key: directory.join(format!("tls/{role}.key")),
     }
+}
+
+/// Returns the roles of the certificate at `path`, or none if it is missing or damaged.
+pub(crate) fn read_roles(path: &Path) -> Vec<Role> {
+    let read_identity = || {
+        let text = read_pem_file(path).ok()?;
+        let pem = Pem::iter_from_buffer(text.as_bytes()).next()?.ok()?;
+        Identity::from_certificate(&pem.contents)
+    };
+    read_identity().map_or_else(Vec::new, |identity| identity.get_roles().to_vec())
 }
 
 fn create_parameters(

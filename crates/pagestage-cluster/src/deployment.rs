@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use pagestage_proto::DatabaseId;
 use pagestage_transport::Role;
 
 use crate::config_file::{CLIENT_FILE_NAME, load_client_config};
@@ -68,6 +69,10 @@ impl FromStr for Host {
 }
 
 impl Host {
+    pub(crate) fn get_name(&self) -> &str {
+        &self.name
+    }
+
     fn format_address(&self, port: u16) -> String {
         match self.name.parse::<IpAddr>() {
             Ok(address) => SocketAddr::new(address, port).to_string(),
@@ -124,7 +129,8 @@ pub struct DeployedNode {
 }
 
 impl Deployment {
-    /// Writes one directory per node to `output_directory`, and `admin`, `reader`, `monitor` and `ca`.
+    /// Writes one directory per node to `output_directory`, one for the standbys of each database,
+    /// and `admin`, `reader`, `monitor` and `ca`.
     ///
     /// A second call with hosts appended to the lists adds their directories and keeps the others.
     pub fn write_files(&self, output_directory: &Path) -> Result<Vec<DeployedNode>> {
@@ -141,6 +147,10 @@ impl Deployment {
         writer.write_client_files(&admin_directory, Role::Admin, None)?;
         writer.write_client_files(&output_directory.join("reader"), Role::Reader, None)?;
         writer.write_client_files(&output_directory.join("monitor"), Role::Monitor, None)?;
+        for database in 0..self.compute_hosts.len() as u32 {
+            let role = Role::Standby(DatabaseId(database));
+            writer.write_client_files(&output_directory.join(role.to_string()), role, None)?;
+        }
         self.write_scrape_targets(&output_directory.join("monitor/targets.json"))?;
         self.iter_nodes()
             .map(|(node, host)| self.write_node_files(&writer, output_directory, node, host))

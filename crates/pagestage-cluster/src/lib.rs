@@ -39,5 +39,7 @@ pub use local::{EXIT_WRITER_ACTIVE, LocalCluster, remove_temporary_cluster};
 pub use monitoring::{METRIC_PREFIX, Monitor};
 pub use node::Node;
 pub use options::ClusterOptions;
+pub use pagestage_transport::{Identity, Role};
+pub use templates::issue_client_files;
 /// The crate whose `toml!` macro writes the overrides of [`ClusterOptions`].
 pub use toml;

@@ -313,7 +313,7 @@ mod tests {
                 .unwrap()
         };
         // A standby has a reader's certificate.
-        for role in [Role::Writer(DatabaseId(0)), Role::Reader] {
+        for role in [Role::Writer(DatabaseId(0)), Role::Standby(DatabaseId(0))] {
             let node_tls = issue_certificate("cluster", role);
             let monitor = Monitor {
                 startup_reason: "starting",

@@ -5,17 +5,17 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use pagestage_client::ClientConfig;
+use pagestage_client::{ClientConfig, TlsConfig};
 use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId, validate_zone};
-use pagestage_transport::Role;
+use pagestage_transport::{Identity, Role};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::Node;
-use crate::certificates::{CertificateAuthority, get_tls_paths};
-use crate::config_file::{CLIENT_FILE_NAME, ConfigFile};
+use crate::certificates::{CertificateAuthority, get_tls_paths, read_roles};
+use crate::config_file::{CLIENT_FILE_NAME, ConfigFile, load_client_config};
 use crate::error::{ClusterError, Result};
 use crate::files::write_private_file;
+use crate::{ClusterLayout, Host, Node};
 
 /// Where a node keeps its data and listens.
 pub(crate) struct NodeSettings {
@@ -179,13 +179,51 @@ impl ConfigWriter {
     }
 
     fn write_certificate(&self, directory: &Path, role: Role, host: Option<&str>) -> Result<()> {
+        let path = get_tls_paths(role, directory).certificate;
         if let Some(authority) = &self.authority
-            && (self.renew_certificates || !get_tls_paths(role, directory).certificate.exists())
+            && (self.renew_certificates || !path.exists())
         {
-            authority.issue_certificate(role, host, directory)?;
+            // A renewal keeps the roles that the operator has added.
+            let identity = Identity::new(role, read_roles(&path));
+            authority.issue_certificate(identity, host, directory)?;
         }
         Ok(())
     }
+}
+
+/// Writes a key, a certificate for `identity` and a `client.toml` to `output_directory`.
+/// `cluster_directory` is that of `cluster init` or `cluster up`.
+pub fn issue_client_files(
+    cluster_directory: &Path,
+    identity: Identity,
+    host: Option<&Host>,
+    output_directory: &Path,
+) -> Result<TlsConfig> {
+    let authority_directory = cluster_directory.join("ca");
+    let admin_directory = match ClusterLayout::exists(cluster_directory) {
+        true => cluster_directory.to_owned(),
+        false => cluster_directory.join("admin"),
+    };
+    let config = load_client_config(admin_directory)?;
+    if !authority_directory.join("ca.key").exists() {
+        return Err(ClusterError::Refused(format!(
+            "{} has no certificate authority",
+            cluster_directory.display()
+        )));
+    }
+    let authority = CertificateAuthority::open_or_create(&authority_directory, config.cluster_id)?;
+    let role = identity.get_primary_role();
+    let paths =
+        authority.issue_certificate(identity, host.map(Host::get_name), output_directory)?;
+    let writer = ConfigWriter {
+        cluster_id: config.cluster_id,
+        initial_member_count: config.store_nodes.len(),
+        store_nodes: config.store_nodes,
+        authority: Some(authority),
+        renew_certificates: false,
+    };
+    writer.write_client_files(output_directory, role, None)?;
+    Ok(paths)
 }
 
 pub(crate) fn validate_zones(zones: &[String]) -> Result<()> {

@@ -30,7 +30,7 @@ use crate::{
 const VERSION_FILE: &str = "PG_VERSION";
 
 pub struct RestoreOptions {
-    /// Needs the database's writer certificate, or for a standby a reader's.
+    /// Needs the database's writer certificate, or for a standby its `standby-N` one.
     pub store: ClientConfig,
     /// Creates a standby, which leaves the database's server running.
     pub is_standby: bool,

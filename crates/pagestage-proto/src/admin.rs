@@ -43,7 +43,8 @@ pub enum AdminRequest {
     /// peers (R7). Acknowledged writes can be lost if this node's disk is older than it was when
     /// the node stopped. Answers [`AdminResponse::Overridden`].
     OverrideQuarantine,
-    /// Linearizable, unlike [`crate::Request::GetClusterMap`]; answers [`AdminResponse::ClusterMap`].
+    /// Linearizable, unlike [`crate::Request::GetClusterMap`]; answers [`AdminResponse::ClusterMap`]
+    /// with the databases that the requester may read.
     GetCurrentClusterMap,
     /// Lets the receiving process found a new cluster, unless it knows of an existing one (R7). A
     /// majority of the founders must receive it. It fails retryably until the cluster has members.

@@ -38,6 +38,10 @@ pub const MAX_LISTED_RELATIONS: usize = 16_384;
 /// Most extents in one [`Response::Extents`].
 pub const MAX_LISTED_EXTENTS: usize = 1024;
 
+/// Of all clients, only a database's writer may read a provisional relation with one of these numbers (R9).
+pub const PRIVATE_RELATION_NUMBERS: Range<RelationNumber> =
+    RelationNumber(0x7fff_ff00)..RelationNumber(0x8000_0000);
+
 /// The state of a database that a read observes (R4).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadPoint {

@@ -14,6 +14,7 @@
 //! | `rewriter` | Uploads cold logged pages as extents (R10) |
 //! | `node`, `groups`, `maintenance` | Startup, shutdown, the set of local replicas and periodic work |
 
+mod authorization;
 pub mod bulk;
 mod config;
 mod consensus;

@@ -26,6 +26,6 @@ pub use handshake::{Channel, Connector};
 pub use names::{NameResolver, SystemResolver};
 pub use partition::{Direction, get_partition_point};
 pub use poll::{Waker, wait_readable};
-pub use role::Role;
+pub use role::{Identity, Permission, Role};
 pub use server::{Peer, Server, ServerConfig};
 pub use tls::{TlsConfig, TlsError, read_pem_file};

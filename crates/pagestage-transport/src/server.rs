@@ -19,7 +19,8 @@ use crate::partition::PartitionFilter;
 use crate::socket_owner;
 use crate::stream::Stream;
 use crate::{
-    Channel, Connection, MAX_FRAME_BYTES, Refusal, Role, TlsConfig, TlsCredentials, TransportError,
+    Channel, Connection, Identity, MAX_FRAME_BYTES, Permission, Refusal, Role, TlsConfig,
+    TlsCredentials, TransportError,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,10 +47,10 @@ pub struct ServerConfig {
 }
 
 /// The authenticated other end of an accepted connection.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct Peer {
     pub address: SocketAddr,
-    pub role: Role,
+    pub identity: Identity,
     pub channel: Channel,
     /// The connection is above `max_connections`, so the handler should close it unless it is urgent.
     pub is_reserved: bool,
@@ -118,7 +119,7 @@ impl Server {
     }
 
     /// Starts accepting. `handler` runs on a new thread for each authenticated connection whose
-    /// role may open its channel; it must still check that role against each request's database.
+    /// identity may open its channel; it must still authorize each request.
     pub fn start(
         &mut self,
         handler: impl Fn(Connection, Peer) + Send + Sync + 'static,
@@ -214,9 +215,9 @@ fn open_connection(
         _ => MAX_FRAME_BYTES,
     };
     connection.stream.partition = PartitionFilter::new(hello.origin);
-    let role = connection
+    let identity = connection
         .stream
-        .get_peer_role()
+        .get_peer_identity()
         .ok_or(TransportError::Tls(
             CertificateError::NotValidForName.into(),
         ))?;
@@ -224,21 +225,21 @@ fn open_connection(
         Some(_) => Ok(()),
         None => socket_owner::check_client(&connection.stream.socket)?,
     };
-    let reply = user_result.and_then(|()| check_hello(&shared.config, &hello, role));
+    let reply = user_result.and_then(|()| check_hello(&shared.config, &hello, &identity));
     connection.send(&reply, deadline)?;
     reply.map_err(TransportError::Refused)?;
     Ok((
         connection,
         Peer {
             address,
-            role,
+            identity,
             channel: hello.channel,
             is_reserved,
         },
     ))
 }
 
-fn check_hello(config: &ServerConfig, hello: &Hello, role: Role) -> HelloReply {
+fn check_hello(config: &ServerConfig, hello: &Hello, identity: &Identity) -> HelloReply {
     if hello.version != PROTOCOL_VERSION {
         return Err(Refusal::UnsupportedVersion {
             offered: hello.version,
@@ -251,13 +252,15 @@ fn check_hello(config: &ServerConfig, hello: &Hello, role: Role) -> HelloReply {
             node: config.node,
         });
     }
+    let can_replicate = identity.has_permission(Permission::Replicate);
+    let is_writer = (identity.get_roles().iter()).any(|role| matches!(role, Role::Writer(_)));
     let is_allowed = match hello.channel {
-        Channel::Foreground => role != Role::Monitor,
-        Channel::Log | Channel::Bulk => matches!(role, Role::Writer(_)) || role.can_replicate(),
-        Channel::Peer => role.can_replicate(),
+        Channel::Foreground => identity.has_permission(Permission::ReadStatus),
+        Channel::Log | Channel::Bulk => is_writer || can_replicate,
+        Channel::Peer => can_replicate,
     };
     is_allowed.then_some(()).ok_or(Refusal::ChannelDenied {
-        role,
+        role: identity.get_primary_role(),
         channel: hello.channel,
     })
 }

@@ -9,7 +9,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 use crate::credentials::TlsSession;
 use crate::partition::{Direction, PartitionFilter};
-use crate::{Role, TransportError};
+use crate::{Identity, Role, TransportError};
 
 /// Ends connections whose peer vanished without a reset, so that they do not accumulate.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -83,12 +83,12 @@ impl Stream {
             .is_some_and(|tls| tls.connection.is_handshaking())
     }
 
-    /// Returns the role that the peer's verified certificate names.
-    pub(crate) fn get_peer_role(&self) -> Option<Role> {
+    /// Returns the roles that the peer's verified certificate names.
+    pub(crate) fn get_peer_identity(&self) -> Option<Identity> {
         let Some(tls) = &self.tls else {
-            return Some(Role::Local);
+            return Some(Role::Local.into());
         };
-        crate::tls::get_role(tls.connection.peer_certificates()?)
+        Identity::from_certificate(tls.connection.peer_certificates()?.first()?)
     }
 
     /// Reads into the non-empty `buffer`; returns 0 if no data is available.

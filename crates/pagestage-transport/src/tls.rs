@@ -12,7 +12,7 @@ use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientV
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
+use crate::{Identity, Role};
 
 /// PEM files for mutual TLS.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,10 +103,10 @@ impl TlsFiles {
     }
 
     /// Fails unless the certificate is valid at `time`, is signed by the authority, and names the
-    /// role of `previous`. Peers would refuse any other, which a client does not retry.
+    /// primary role of `previous`. Peers would refuse any other, which a client does not retry.
     pub(crate) fn verify_renewal(&self, previous: &Self, time: UnixTime) -> Result<(), TlsError> {
         self.verify_chain(&self.certificates, time)?;
-        if get_role(&self.certificates) != get_role(&previous.certificates) {
+        if get_primary_role(&self.certificates) != get_primary_role(&previous.certificates) {
             return Err(TlsError::RoleChanged);
         }
         Ok(())
@@ -139,12 +139,8 @@ impl TlsFiles {
     }
 }
 
-/// Returns the role that the first certificate of `chain` names.
-pub(crate) fn get_role(chain: &[CertificateDer<'_>]) -> Option<Role> {
-    webpki::EndEntityCert::try_from(chain.first()?)
-        .ok()?
-        .valid_dns_names()
-        .find_map(Role::from_certificate_name)
+fn get_primary_role(chain: &[CertificateDer<'_>]) -> Option<Role> {
+    Some(Identity::from_certificate(chain.first()?)?.get_primary_role())
 }
 
 /// Returns the text of a PEM file without the byte order mark that some editors write.

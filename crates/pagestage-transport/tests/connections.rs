@@ -72,7 +72,9 @@ fn start_echo_server(config: ServerConfig) -> Server {
     let mut server = Server::bind(config).unwrap();
     let echo = |mut connection: Connection, peer: Peer| {
         while let Ok(text) = connection.receive::<String>(get_deadline()) {
-            connection.enqueue(&(peer.role, &text)).unwrap();
+            connection
+                .enqueue(&(peer.identity.get_primary_role(), &text))
+                .unwrap();
             connection
                 .send_raw(&mut text.as_bytes(), get_deadline())
                 .unwrap();
@@ -153,6 +155,8 @@ fn certificate_names_the_role() {
     )));
     for role in [
         Role::Reader,
+        Role::DatabaseReader(DatabaseId(3)),
+        Role::Standby(DatabaseId(4)),
         Role::Writer(DatabaseId(12)),
         Role::Admin,
         Role::Store(StoreNodeId(2)),

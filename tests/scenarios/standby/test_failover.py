@@ -194,7 +194,7 @@ def test_standby_misses_added_nodes(testbed, is_control, host, retires_nodes):
         "VACUUM items",
         "CHECKPOINT",
     )
-    standby = testbed.create_server("standby", site.get_client("reader"), DEFAULT_PROFILE).restore_standby(primary)
+    standby = testbed.create_server("standby", site.get_client("standby-0"), DEFAULT_PROFILE).restore_standby(primary)
     if not is_control:
         standby.start_server()
 

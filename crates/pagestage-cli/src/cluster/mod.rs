@@ -1,5 +1,6 @@
 //! `pagestage cluster`.
 
+mod certificates;
 mod init;
 mod local;
 mod membership;
@@ -32,6 +33,8 @@ pub enum ClusterCommand {
     Status(ClusterDirectory),
     /// Write configuration files and certificates for a cluster on separate machines
     Init(init::InitArguments),
+    /// Issue a certificate with one or more roles, such as a writer that also reads another database
+    IssueCertificate(certificates::IssueArguments),
     /// Found a new cluster on its running store nodes; run it once, and never after a loss of disks
     Bootstrap(ClusterDirectory),
     /// Add a store node, change its address, or cancel its drain
@@ -75,6 +78,7 @@ pub fn run_command(command: ClusterCommand) -> Result<Report> {
         ClusterCommand::Down { directory, nodes } => local::stop_cluster(&directory, nodes),
         ClusterCommand::Status(cluster) => status::get_cluster_status(&cluster),
         ClusterCommand::Init(arguments) => init::write_deployment(arguments),
+        ClusterCommand::IssueCertificate(arguments) => certificates::issue_certificate(arguments),
         ClusterCommand::Bootstrap(cluster) => membership::bootstrap_cluster(&cluster),
         ClusterCommand::AddNode { selector, address } => membership::add_node(&selector, address),
         ClusterCommand::DrainNode { selector, no_wait } => {

@@ -5,33 +5,44 @@ use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
-use pagestage_cluster::{CertificateAuthority, LocalCluster};
+use pagestage_cluster::{CertificateAuthority, LocalCluster, load_client_config};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::bulk::{BulkRequest, BulkResult, CreditRequest, RelayedPut};
 use pagestage_proto::*;
-use pagestage_transport::{Channel, Connection, Refusal, Role, TransportError};
+use pagestage_transport::{Channel, Connection, Identity, Refusal, Role, TransportError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, generate_pages, run_command};
 
 const DATABASE: DatabaseId = DatabaseId(0);
 const NODE: StoreNodeId = StoreNodeId(0);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+const OTHER_DATABASE: DatabaseId = DatabaseId(1);
 const WRITER: Role = Role::Writer(DATABASE);
-const OTHER_WRITER: Role = Role::Writer(DatabaseId(1));
+const OTHER_WRITER: Role = Role::Writer(OTHER_DATABASE);
+const STANDBY: Role = Role::Standby(DATABASE);
+const DATABASE_READER: Role = Role::DatabaseReader(DATABASE);
 const STORE: Role = Role::Store(StoreNodeId(1));
-const ALL_ROLES: [Role; 6] = [
-    Role::Monitor,
-    Role::Reader,
-    OTHER_WRITER,
+/// Each of the lists below is a prefix of this one.
+const ALL_ROLES: [Role; 10] = [
+    STORE,
     WRITER,
     Role::Admin,
-    STORE,
+    STANDBY,
+    DATABASE_READER,
+    Role::Reader,
+    OTHER_WRITER,
+    Role::Standby(OTHER_DATABASE),
+    Role::DatabaseReader(OTHER_DATABASE),
+    Role::Monitor,
 ];
-const CLIENTS: &[Role] = &[Role::Reader, OTHER_WRITER, WRITER, Role::Admin, STORE];
-const PROVISIONAL_READERS: &[Role] = &[Role::Reader, WRITER, Role::Admin, STORE];
+const CLIENTS: &[Role] = ALL_ROLES.split_at(9).0;
+const READERS: &[Role] = ALL_ROLES.split_at(6).0;
+const PROVISIONAL_READERS: &[Role] = ALL_ROLES.split_at(4).0;
+const PRIVATE_READERS: &[Role] = ALL_ROLES.split_at(2).0;
+
 const OPERATORS: &[Role] = &[Role::Admin, STORE];
 
 fn start_cluster(store_node_count: usize) -> TestCluster {
@@ -147,26 +158,28 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::AdmitBacklog(backlog), &[WRITER]),
         (Request::RecordBuildHistories { database, histories: Vec::new() }, &[WRITER]),
         (Request::ControlBuild { build, control: BuildControl::Abort }, &[WRITER, Role::Admin, STORE]),
-        (Request::TakeOverLeadership { database, unreachable_leader: absent_node }, CLIENTS),
-        (Request::ReadExtent { extent, digest, first_block, block_count }, CLIENTS),
-        (Request::ListExtents { database, relation, fork, block: first_block }, CLIENTS),
-        (Request::FindGeneration { database, relation }, CLIENTS),
-        (Request::GetBuildStatus { build }, CLIENTS),
-        (Request::ListBuilds { database }, CLIENTS),
+        (Request::TakeOverLeadership { database, unreachable_leader: absent_node }, READERS),
+        (Request::ReadExtent { extent, digest, first_block, block_count }, READERS),
+        (Request::ListExtents { database, relation, fork, block: first_block }, READERS),
+        (Request::FindGeneration { database, relation }, READERS),
+        (Request::GetBuildStatus { build }, READERS),
+        (Request::ListBuilds { database }, READERS),
         (Request::SetReadPacing(true), CLIENTS),
-        (Request::WaitForLsn { database, after: lsn, timeout_ms: 0 }, CLIENTS),
-        (Request::AcquireReaderLease { database, terms }, CLIENTS),
-        (Request::RenewReaderLease(lease), CLIENTS),
-        (Request::ReleaseReaderLease(lease), CLIENTS),
+        (Request::WaitForLsn { database, after: lsn, timeout_ms: 0 }, READERS),
+        (Request::AcquireReaderLease { database, terms }, READERS),
+        (Request::RenewReaderLease(lease), READERS),
+        (Request::ReleaseReaderLease(lease), READERS),
     ];
     cases.extend(admin_cases.map(|(request, roles)| (Request::Admin(request), roles)));
-    for (at, roles) in [
-        (ReadPoint::Latest, CLIENTS),
-        (ReadPoint::At(lsn), CLIENTS),
-        (ReadPoint::ProvisionalAt(lsn), PROVISIONAL_READERS),
-        (ReadPoint::Writer { epoch: Epoch(1), min_lsn: lsn }, PROVISIONAL_READERS),
+    let private_relation = RelationId { number: PRIVATE_RELATION_NUMBERS.start, ..relation };
+    for (at, roles, private_roles) in [
+        (ReadPoint::Latest, READERS, READERS),
+        (ReadPoint::At(lsn), READERS, READERS),
+        (ReadPoint::ProvisionalAt(lsn), PROVISIONAL_READERS, PRIVATE_READERS),
+        (ReadPoint::Writer { epoch: Epoch(1), min_lsn: lsn }, PROVISIONAL_READERS, PRIVATE_READERS),
     ] {
         cases.extend([
+            (Request::ReadPages { range: PageRange { database, relation: private_relation, fork, first_block, block_count }, at }, private_roles),
             (Request::ReadPages { range: PageRange { database, relation, fork, first_block, block_count }, at }, roles),
             (Request::LookupRelation { database, number: relation.number, at }, roles),
             (Request::ListRelations { database, after: None, at }, roles),
@@ -223,7 +236,7 @@ fn list_extents(client: &mut StoreClient, relation: RelationId) -> Vec<ExtentDes
 }
 
 #[test]
-fn writer_of_another_database_reads_only_the_extents_of_public_relations() {
+fn extents_are_readable_only_with_the_permission_of_their_relation() {
     const PAGE_COUNT: u32 = 240;
     // With five nodes, a replica refers the reader to other holders for some extents.
     let cluster = start_cluster(5);
@@ -231,40 +244,42 @@ fn writer_of_another_database_reads_only_the_extents_of_public_relations() {
     let (writer_epoch, last_lsn) = writer.attach_writer(DATABASE, WriterId(1), false).unwrap();
     let mut appender = LogAppender::new(&writer, writer_epoch, last_lsn);
     let page = Vec::from_iter((0..PAGE_SIZE).map(|_| rand::random::<u8>()));
-    let [public, provisional] =
-        [(1, Visibility::Public), (2, Visibility::Provisional)].map(|(counter, visibility)| {
-            let relation = RelationId {
-                number: RelationNumber(counter.into()),
-                generation: Generation::new(writer_epoch.epoch, counter),
-            };
-            let fork = Fork::MAIN;
-            let records = vec![
-                Record::CreateRelation {
-                    relation,
-                    visibility,
-                },
-                Record::ExtendFork {
-                    relation,
-                    fork,
-                    block_count: PAGE_COUNT,
-                },
-                Record::WritePages {
-                    relation,
-                    fork,
-                    first_block: BlockNumber(0),
-                    images: vec![PageImage::new(page.clone().into()); PAGE_COUNT as usize],
-                },
-            ];
-            appender.append_records(records, TIMEOUT).unwrap();
-            pagestage_store::testing::wait_until(|| {
-                match list_extents(&mut writer, relation).len() {
-                    count if count == PAGE_COUNT as usize / 8 => Ok(relation),
-                    count => Err(count),
-                }
-            })
-        });
+    let [public, provisional, private] = [
+        (1, RelationNumber(1), Visibility::Public),
+        (2, RelationNumber(2), Visibility::Provisional),
+        (3, PRIVATE_RELATION_NUMBERS.start, Visibility::Provisional),
+    ]
+    .map(|(counter, number, visibility)| {
+        let relation = RelationId {
+            number,
+            generation: Generation::new(writer_epoch.epoch, counter),
+        };
+        let fork = Fork::MAIN;
+        let records = vec![
+            Record::CreateRelation {
+                relation,
+                visibility,
+            },
+            Record::ExtendFork {
+                relation,
+                fork,
+                block_count: PAGE_COUNT,
+            },
+            Record::WritePages {
+                relation,
+                fork,
+                first_block: BlockNumber(0),
+                images: vec![PageImage::new(page.clone().into()); PAGE_COUNT as usize],
+            },
+        ];
+        appender.append_records(records, TIMEOUT).unwrap();
+        pagestage_store::testing::wait_until(|| match list_extents(&mut writer, relation).len() {
+            count if count == PAGE_COUNT as usize / 8 => Ok(relation),
+            count => Err(count),
+        })
+    });
 
-    let mut other_writer = create_client(&cluster, OTHER_WRITER);
+    let mut reader = create_client(&cluster, Role::Reader);
     let mut output = vec![0; PAGE_COUNT as usize * PAGE_SIZE];
     let mut read_relation = |relation| {
         let range = PageRange {
@@ -274,13 +289,22 @@ fn writer_of_another_database_reads_only_the_extents_of_public_relations() {
             first_block: BlockNumber(0),
             block_count: PAGE_COUNT,
         };
-        other_writer.read_pages(range, ReadPoint::Latest, &mut output)
+        reader.read_pages(range, ReadPoint::Latest, &mut output)
     };
     read_relation(provisional).unwrap_err();
     read_relation(public).unwrap();
     assert!(output == page.repeat(PAGE_COUNT as usize));
-    assert_ne!(list_extents(&mut other_writer, public), []);
-    assert_eq!(list_extents(&mut other_writer, provisional), []);
+    assert_ne!(list_extents(&mut reader, public), []);
+    assert_eq!(list_extents(&mut reader, provisional), []);
+    let mut standby = create_client(&cluster, STANDBY);
+    assert_ne!(list_extents(&mut standby, provisional), []);
+    assert_eq!(list_extents(&mut standby, private), []);
+    // The store identifies a relation by its number too, so another number is no way around the rule.
+    let renumbered = RelationId {
+        number: provisional.number,
+        ..private
+    };
+    assert_eq!(list_extents(&mut standby, renumbered), []);
 
     // An extent's id is a pair of counters, so it is no secret.
     let extent = list_extents(&mut writer, provisional).remove(0);
@@ -294,7 +318,7 @@ fn writer_of_another_database_reads_only_the_extents_of_public_relations() {
         client.send_request(Route::Nodes(&extent.holders), &request)
     };
     read_extent(&mut writer, extent.digest).unwrap();
-    let error = read_extent(&mut other_writer, Digest(0)).unwrap_err();
+    let error = read_extent(&mut reader, Digest(0)).unwrap_err();
     assert!(
         matches!(error, ClientError::Store(StoreError::ExtentNotFound(_))),
         "{error}"
@@ -310,7 +334,7 @@ fn only_an_operator_can_end_a_reader_lease_that_it_finds_in_the_status() {
     let mut holder = create_client(&cluster, Role::Reader);
     let lease =
         (holder.acquire_reader_lease(DATABASE, None, "test", Duration::from_hours(1))).unwrap();
-    for role in [Role::Reader, OTHER_WRITER, WRITER, Role::Admin] {
+    for role in [Role::Reader, STANDBY, WRITER, Role::Admin] {
         let mut client = create_client(&cluster, role);
         let leader = client.find_leader(DATABASE).unwrap();
         let response =
@@ -323,5 +347,64 @@ fn only_an_operator_can_end_a_reader_lease_that_it_finds_in_the_status() {
             .unwrap();
         let result = holder.renew_reader_lease(lease);
         assert_eq!(result.is_err(), role == Role::Admin, "{role}: {result:?}");
+    }
+}
+
+#[test]
+fn writer_reads_another_database_only_with_an_added_role() {
+    let cluster =
+        TestCluster::start_with(|options| (options.tls, options.compute_node_count) = (true, 2));
+    let pages = generate_pages(1, 5);
+    cluster.import_pages(7, &pages);
+    let issue_certificate = |roles| {
+        cluster.run_command(&format!(
+            "cluster issue-certificate --dir . --roles {roles} --output client"
+        ))
+    };
+    let export = "relation export --cluster client --database 0 --relation 7 --output output";
+    let count_relations = || {
+        cluster.run_json("relation list --cluster client")["relations"]
+            .as_array()
+            .unwrap()
+            .len()
+    };
+
+    issue_certificate("writer-1").assert_success();
+    (cluster.run_command(export)).assert_error(1, "role writer-1 may not read database 0");
+    assert_eq!(count_relations(), 0);
+    issue_certificate("writer-1,local").assert_error(2, "none of the roles");
+    issue_certificate("writer-1,reader-0").assert_success();
+    cluster.run_json(export);
+    assert!(cluster.read_file("output") == pages);
+    assert_eq!(count_relations(), 1);
+    (cluster.run_command("postgres restore --cluster client --database 0 --standby --pgdata data"))
+        .assert_error(1, "may not read the provisional relations of database 0");
+}
+
+#[test]
+fn renewal_keeps_an_added_role() {
+    let directory = tempfile::tempdir().unwrap();
+    let read_certificate = |name| {
+        let path = directory.path().join("site").join(name);
+        pagestage_transport::TlsCredentials::load(&load_client_config(path).unwrap().tls.unwrap())
+            .unwrap()
+            .get_certificates()
+            .remove(0)
+    };
+    let init = "cluster init --dir site --store-hosts 127.0.0.1,127.0.0.2,127.0.0.3 --compute-hosts 127.0.0.4";
+    let issue =
+        "cluster issue-certificate --dir site --roles writer-0,reader-5 --output site/compute-0";
+    for arguments in [init, issue] {
+        run_command(directory.path(), arguments).assert_success();
+    }
+    let old_certificate = read_certificate("compute-0");
+    run_command(directory.path(), &format!("{init} --renew-certificates")).assert_success();
+    assert_ne!(read_certificate("compute-0"), old_certificate);
+    for (name, expected) in [
+        ("compute-0", "writer-0+reader-5"),
+        ("standby-0", "standby-0"),
+    ] {
+        let identity = Identity::from_certificate(&read_certificate(name)).unwrap();
+        assert_eq!(identity.to_string(), expected);
     }
 }

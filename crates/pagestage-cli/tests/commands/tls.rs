@@ -62,7 +62,8 @@ fn only_the_certificate_of_a_database_can_write_it() {
     }
     for role in [Role::Reader, Role::Writer(DatabaseId(1)), Role::Admin] {
         let mut client = create_client("ca", role);
-        client.get_latest_lsn(DATABASE).unwrap();
+        let result = client.get_latest_lsn(DATABASE);
+        assert_eq!(is_denied(result), matches!(role, Role::Writer(_)), "{role}");
         assert!(is_denied(attach_writer(&mut client)), "{role}");
         let result =
             client.send_admin_request(Route::AnyNode, AdminRequest::DrainNode(StoreNodeId(9)));
@@ -89,7 +90,11 @@ fn only_the_certificate_of_a_database_can_write_it() {
             number: RelationNumber(7),
             generation: build.generation,
         };
-        let last_lsn = client.get_latest_lsn(DATABASE).unwrap();
+        let last_lsn = cluster
+            .create_client()
+            .unwrap()
+            .get_latest_lsn(DATABASE)
+            .unwrap();
         let result = LogAppender::new(&client, writer_epoch, last_lsn)
             .append_records(vec![Record::DropRelation { relation }], config.timeout);
         // The handshake refuses the log channel to a role that writes no database.

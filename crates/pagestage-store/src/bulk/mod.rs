@@ -33,7 +33,7 @@ use pagestage_proto::{
     PageImage, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::{Scheduler, TICK_INTERVAL, Work};
-use pagestage_transport::{Connection, Connector, Role};
+use pagestage_transport::{Connection, Connector, Identity};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -214,8 +214,8 @@ impl BulkStore {
 
     /// Serves a connection of the bulk channel until it closes. Lowers the priority of the calling
     /// thread for good.
-    pub fn serve_connection(&self, connection: Connection, role: Role) {
-        server::serve_connection(&self.node, connection, role);
+    pub fn serve_connection(&self, connection: Connection, identity: &Identity) {
+        server::serve_connection(&self.node, connection, identity);
     }
 
     /// Reads and verifies pages of a local extent. A copy that fails is scheduled for repair (R4).

@@ -11,12 +11,13 @@ use pagestage_proto::bulk::{
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES};
 use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
 use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due};
-use pagestage_transport::{Connection, Role, TransportError};
+use pagestage_transport::{Connection, Identity, TransportError};
 
 use super::BulkNode;
 use super::reclaim::get_local_disposition;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
+use crate::authorization::{AnyRequest, authorize_request};
 use crate::database::BuildExtents;
 use crate::disk::{check_write_duration, is_disk_full};
 use crate::error::build_unavailable_error;
@@ -76,25 +77,25 @@ impl From<io::Error> for RequestError {
 /// The response, or `None` if the handler has sent it.
 type RequestResult = Result<Option<BulkResponse>, RequestError>;
 
-pub(super) fn serve_connection(node: &BulkNode, connection: Connection, role: Role) {
+pub(super) fn serve_connection(node: &BulkNode, connection: Connection, identity: &Identity) {
     lower_thread_priority();
     let mut session = Session {
         node,
         connection,
-        role,
+        identity,
     };
     let error = loop {
         if let Err(error) = session.serve_request() {
             break error;
         }
     };
-    tracing::debug!(%role, %error, "a bulk connection ended");
+    tracing::debug!(%identity, %error, "a bulk connection ended");
 }
 
 struct Session<'a> {
     node: &'a BulkNode,
     connection: Connection,
-    role: Role,
+    identity: &'a Identity,
 }
 
 impl Session<'_> {
@@ -115,7 +116,7 @@ impl Session<'_> {
     }
 
     fn handle_request(&mut self, request: BulkRequest) -> RequestResult {
-        check_permission(self.role, &request)?;
+        authorize_request(self.identity, AnyRequest::Bulk(&request))?;
         let node = self.node;
         Ok(Some(match request {
             BulkRequest::AcquireLogCredit(request) => {
@@ -285,31 +286,6 @@ impl Session<'_> {
         node.storage.read_copy(&extent, &mut copy)?;
         self.send_copy(&copy)
     }
-}
-
-fn check_permission(role: Role, request: &BulkRequest) -> Result<(), StoreError> {
-    let is_allowed = match request {
-        BulkRequest::AcquireExtentCredit(credit) if credit.build.generation.is_rewrite() => {
-            role.can_replicate()
-        }
-        BulkRequest::AcquireLogCredit(credit) | BulkRequest::AcquireExtentCredit(credit) => {
-            role.can_write(credit.build.database)
-        }
-        // It is accepted only after a granted credit.
-        BulkRequest::PutExtent { .. } | BulkRequest::PutRelayedExtent(_) => true,
-        BulkRequest::ListExtents(build) => role.can_write(build.database) || role.can_replicate(),
-        BulkRequest::DiscardExtents(build, _) => {
-            role.can_write(build.database) && !build.generation.is_rewrite()
-        }
-        _ => role.can_replicate(),
-    };
-    is_allowed
-        .then_some(())
-        .ok_or_else(|| StoreError::PermissionDenied {
-            detail: format!(
-                "role {role} may upload, list and discard only the extents of a database that it writes"
-            ),
-        })
 }
 
 fn check_undecided(node: &BulkNode, build: BuildId) -> Result<(), StoreError> {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
 use pagestage_proto::{ReaderLeaseId, StoreError, StoreMember, StoreNodeId};
-use pagestage_transport::Role;
+use pagestage_transport::{Identity, Permission};
 
 use super::{REQUEST_TIMEOUT, Service};
 use crate::bulk::ClusterView;
@@ -20,14 +20,14 @@ impl Service {
     pub(super) fn handle_admin_request(
         &self,
         request: AdminRequest,
-        role: Role,
+        identity: &Identity,
         mut deadline: Instant,
     ) -> Result<AdminResponse, StoreError> {
         let command = match request {
             AdminRequest::GetNodeStatus => {
                 let mut status = self.get_status();
                 // The id of a lease is the credential that moves or ends it (R9).
-                if !role.can_administer() {
+                if !identity.has_permission(Permission::Administer) {
                     for lease_status in &mut status.reader_leases {
                         lease_status.lease.id = ReaderLeaseId(0);
                     }
@@ -36,12 +36,11 @@ impl Service {
             }
             AdminRequest::GetCurrentClusterMap => {
                 self.groups.wait_for_current_metadata(deadline)?;
-                return Ok(AdminResponse::ClusterMap(self.groups.get_cluster_map()));
-            }
-            _ if !role.can_administer() => {
-                return Err(StoreError::PermissionDenied {
-                    detail: format!("role {role} may not administer the store"),
-                });
+                let mut map = self.groups.get_cluster_map();
+                // Commands take the list of all databases from this map.
+                (map.placements)
+                    .retain(|id, _| identity.has_permission(Permission::ReadPublic(*id)));
+                return Ok(AdminResponse::ClusterMap(map));
             }
             AdminRequest::BootstrapCluster => {
                 self.groups.metadata_group.request_bootstrap();

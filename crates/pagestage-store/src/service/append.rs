@@ -10,12 +10,11 @@ use pagestage_proto::{
     encode_into,
 };
 use pagestage_scheduler::RequestKind;
-use pagestage_transport::{Connection, Role, Waker, wait_readable};
+use pagestage_transport::{Connection, Identity, Waker, wait_readable};
 
-use super::{
-    IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
-};
+use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malformed};
 use crate::NodeError;
+use crate::authorization::{AnyRequest, authorize_request};
 use crate::database::{Command, Reply};
 
 /// Upper bound on the encoded size of an append command without its records.
@@ -40,7 +39,7 @@ impl Service {
     pub(super) fn serve_appends(
         &self,
         mut connection: Connection,
-        role: Role,
+        identity: &Identity,
     ) -> Result<(), NodeError> {
         // The queue is bounded by `max_unapplied_log`, because it is emptied before each proposal.
         let (sender, completions) = crossbeam_channel::unbounded();
@@ -73,7 +72,9 @@ impl Service {
             if let Some(request) = refuse_malformed(connection.try_receive())?.transpose()
                 && !is_store_full
             {
-                match request.and_then(|request| self.submit_append(request, role, queue.clone())) {
+                match request
+                    .and_then(|request| self.submit_append(request, identity, queue.clone()))
+                {
                     Ok(()) => pending_count += 1,
                     Err(StoreError::StoreFull) => is_store_full = true,
                     Err(error) => return refuse_append(connection, error),
@@ -91,11 +92,11 @@ impl Service {
     fn submit_append(
         &self,
         request: AppendRequest,
-        role: Role,
+        identity: &Identity,
         queue: CompletionQueue,
     ) -> Result<(), StoreError> {
         let arrival_time = Instant::now();
-        check_write_permission(role, request.writer.database)?;
+        authorize_request(identity, AnyRequest::Append(request.writer.database))?;
         let size_bytes: usize = request.records.iter().map(Record::estimate_size).sum();
         if size_bytes > MAX_APPEND_BYTES {
             let detail =

@@ -3,16 +3,15 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, DatabaseId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request,
-    Response, ResponseResult, StoreError,
+    BuildId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request, Response,
+    ResponseResult, StoreError,
 };
 use pagestage_scheduler::{RequestKind, Scheduler, Work};
-use pagestage_transport::{Connection, Peer, Role, TransportError};
+use pagestage_transport::{Connection, Identity, Peer, Permission, TransportError};
 
-use super::{
-    IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, check_write_permission, refuse_malformed,
-};
+use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malformed};
 use crate::NodeError;
+use crate::authorization::{AnyRequest, authorize_request, get_provisional_permission};
 use crate::bulk::ClusterView;
 use crate::database::Command;
 use crate::error::build_unavailable_error;
@@ -40,21 +39,6 @@ fn is_urgent(request: &Request) -> bool {
     )
 }
 
-fn check_read_permission(
-    role: Role,
-    database: DatabaseId,
-    at: ReadPoint,
-) -> Result<(), StoreError> {
-    if matches!(at, ReadPoint::Latest | ReadPoint::At(_)) || role.can_read_provisional(database) {
-        return Ok(());
-    }
-    Err(StoreError::PermissionDenied {
-        detail: format!(
-            "role {role} may not read the provisional relations of database {database}"
-        ),
-    })
-}
-
 /// Paced reads take credit in steps of this size. A single page would otherwise wait for a whole extent.
 const SCAN_STEP_BYTES: u64 = 1 << 20;
 
@@ -80,7 +64,7 @@ impl Service {
     pub(super) fn serve_requests(
         &self,
         mut connection: Connection,
-        peer: Peer,
+        peer: &Peer,
     ) -> Result<(), NodeError> {
         let idle_timeout = if peer.is_reserved {
             REQUEST_TIMEOUT
@@ -103,8 +87,8 @@ impl Service {
                 )));
             }
             let is_refused = request.is_err();
-            let response =
-                request.and_then(|request| self.handle_request(request, peer.role, &mut pacing));
+            let response = request
+                .and_then(|request| self.handle_request(request, &peer.identity, &mut pacing));
             if pagestage_fault::is_triggered("store.request.reply") {
                 return Ok(());
             }
@@ -119,9 +103,10 @@ impl Service {
     fn handle_request(
         &self,
         request: Request,
-        role: Role,
+        identity: &Identity,
         pacing: &mut ReadPacing,
     ) -> ResponseResult {
+        authorize_request(identity, AnyRequest::Foreground(&request))?;
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let find_replica = |database| self.groups.route_request(database, deadline);
         match request {
@@ -133,7 +118,6 @@ impl Service {
                 force,
                 expected_epoch,
             } => {
-                check_write_permission(role, database)?;
                 self.groups.place_database(database, deadline)?;
                 let replica = find_replica(database)?;
                 if replica.database.get_writer().is_none() {
@@ -141,39 +125,27 @@ impl Service {
                 }
                 replica.attach_writer(writer, token, force, expected_epoch, deadline)
             }
-            Request::GetEpoch { database } => {
-                check_write_permission(role, database)?;
-                find_replica(database)?
-                    .get_epoch(deadline)
-                    .map(Response::Epoch)
-            }
+            Request::GetEpoch { database } => find_replica(database)?
+                .get_epoch(deadline)
+                .map(Response::Epoch),
             Request::Heartbeat { writer, builds } => {
-                check_write_permission(role, writer.database)?;
                 find_replica(writer.database)?.renew_lease(writer, builds, deadline)
             }
-            Request::ReleaseReadLease(writer) => {
-                check_write_permission(role, writer.database)?;
-                find_replica(writer.database)?
-                    .release_read_lease(writer, deadline)
-                    .map(|()| Response::Done)
-            }
+            Request::ReleaseReadLease(writer) => find_replica(writer.database)?
+                .release_read_lease(writer, deadline)
+                .map(|()| Response::Done),
             Request::RecordBuildHistories {
                 database,
                 histories,
             } => {
-                check_write_permission(role, database)?;
                 let command = Command::RecordBuildHistories(histories);
                 (find_replica(database)?.group).execute_command(&command, deadline)?;
                 Ok(Response::Done)
             }
             Request::PrepareBuild { build, manifest } => {
-                check_write_permission(role, build.database)?;
                 self.prepare_build(build, manifest, deadline)
             }
-            Request::ReadPages { range, at } => {
-                check_read_permission(role, range.database, at)?;
-                self.read_pages(&range, at, deadline, pacing)
-            }
+            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline, pacing),
             Request::ReadExtent { extent, digest, .. }
                 if self.bulk.get_extent_digest(extent) != Some(digest) =>
             {
@@ -196,9 +168,9 @@ impl Service {
                 fork,
                 block,
             } => {
-                let can_read_provisional = role.can_read_provisional(database);
+                let permission = get_provisional_permission(database, relation.number);
                 let database = &find_replica(database)?.database;
-                if !can_read_provisional && !database.is_public(relation) {
+                if !identity.has_permission(permission) && !database.is_public(relation) {
                     return Ok(Response::Extents(Vec::new()));
                 }
                 Ok(Response::Extents(
@@ -210,7 +182,6 @@ impl Service {
                 number,
                 at,
             } => {
-                check_read_permission(role, database, at)?;
                 let replica = find_replica(database)?;
                 let view = replica.open_view(at, deadline)?;
                 Ok(Response::Relation {
@@ -223,7 +194,6 @@ impl Service {
                 after,
                 at,
             } => {
-                check_read_permission(role, database, at)?;
                 let replica = find_replica(database)?;
                 let view = replica.open_view(at, deadline)?;
                 let (relations, has_more) = view.list_relations(after)?;
@@ -236,7 +206,8 @@ impl Service {
             Request::FindGeneration { database, relation } => {
                 let replica = find_replica(database)?;
                 let view = replica.open_view(ReadPoint::Latest, deadline)?;
-                let info = view.find_generation(relation, role.can_read_provisional(database));
+                let permission = Permission::ReadProvisional(database);
+                let info = view.find_generation(relation, identity.has_permission(permission));
                 Ok(Response::Generation(info))
             }
             Request::GetBuildStatus { build } => find_replica(build.database)?
@@ -246,17 +217,12 @@ impl Service {
                 .list_builds(deadline)
                 .map(Response::Builds),
             Request::ControlBuild { build, control } => {
-                if !role.can_administer() {
-                    check_write_permission(role, build.database)?;
-                }
                 find_replica(build.database)?.control_build(build, control, deadline)?;
                 Ok(Response::Done)
             }
-            Request::AdmitBacklog(backlog) => {
-                check_write_permission(role, backlog.database)?;
-                self.admit_backlog(&backlog, deadline)
-                    .map(|()| Response::Done)
-            }
+            Request::AdmitBacklog(backlog) => self
+                .admit_backlog(&backlog, deadline)
+                .map(|()| Response::Done),
             Request::SetReadPacing(is_paced) => {
                 pacing.is_paced = is_paced;
                 Ok(Response::Done)
@@ -288,7 +254,7 @@ impl Service {
                 Ok(Response::Done)
             }
             Request::Admin(request) => self
-                .handle_admin_request(request, role, deadline)
+                .handle_admin_request(request, identity, deadline)
                 .map(Response::Admin),
         }
     }

@@ -10,8 +10,8 @@ mod peer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagestage_proto::{DatabaseId, StoreError};
-use pagestage_transport::{Channel, Connection, Peer, Role, TransportError};
+use pagestage_proto::StoreError;
+use pagestage_transport::{Channel, Connection, Peer, TransportError};
 
 pub(crate) use self::backlog::Admission;
 use crate::NodeError;
@@ -41,11 +41,11 @@ impl Service {
     pub(crate) fn serve_connection(&self, connection: Connection, peer: Peer) {
         let result = match peer.channel {
             _ if self.is_stopping() => return,
-            Channel::Foreground => self.serve_requests(connection, peer),
-            Channel::Log => self.serve_appends(connection, peer.role),
-            Channel::Peer => self.serve_peer(connection, peer.role),
+            Channel::Foreground => self.serve_requests(connection, &peer),
+            Channel::Log => self.serve_appends(connection, &peer.identity),
+            Channel::Peer => self.serve_peer(connection, &peer.identity),
             Channel::Bulk if peer.is_reserved => return,
-            Channel::Bulk => return self.bulk.serve_connection(connection, peer.role),
+            Channel::Bulk => return self.bulk.serve_connection(connection, &peer.identity),
         };
         match result {
             Ok(()) | Err(NodeError::Transport(TransportError::Closed)) => {}
@@ -58,15 +58,6 @@ impl Service {
     fn is_stopping(&self) -> bool {
         self.groups.context.lifecycle.is_stopping()
     }
-}
-
-fn check_write_permission(role: Role, database: DatabaseId) -> Result<(), StoreError> {
-    if role.can_write(database) {
-        return Ok(());
-    }
-    Err(StoreError::PermissionDenied {
-        detail: format!("role {role} may not write database {database}"),
-    })
 }
 
 /// Turns a frame that does not decode into the refusal of a request.

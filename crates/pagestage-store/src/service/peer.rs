@@ -5,38 +5,28 @@ use std::time::Instant;
 
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
-use pagestage_transport::{Connection, Role};
+use pagestage_transport::{Connection, Identity};
 
 use super::{IDLE_TIMEOUT, MAX_REPAIR_IMAGES, SEND_TIMEOUT, Service};
 use crate::NodeError;
+use crate::authorization::{AnyRequest, authorize_request};
 use crate::consensus::{GroupMessage, PeerMessage, PeerRequest, StoredReplica, receive_snapshot};
-
-fn check_sender(role: Role, sender: StoreNodeId) -> io::Result<()> {
-    if role == Role::Store(sender) || role == Role::Local {
-        return Ok(());
-    }
-    Err(io::Error::other(format!(
-        "role {role} may not send as store node {sender}"
-    )))
-}
 
 impl Service {
     pub(super) fn serve_peer(
         &self,
         mut connection: Connection,
-        role: Role,
+        identity: &Identity,
     ) -> Result<(), NodeError> {
-        match connection.receive(Instant::now() + IDLE_TIMEOUT)? {
-            PeerRequest::SendMessages { sender } => {
-                check_sender(role, sender)?;
-                self.receive_messages(connection, sender)
-            }
+        let request = connection.receive(Instant::now() + IDLE_TIMEOUT)?;
+        authorize_request(identity, AnyRequest::Peer(&request)).map_err(io::Error::other)?;
+        match request {
+            PeerRequest::SendMessages { sender } => self.receive_messages(connection, sender),
             PeerRequest::InstallSnapshot {
                 sender,
                 index,
                 message,
             } => {
-                check_sender(role, sender)?;
                 let Some(group) = self.groups.get_group(message.group) else {
                     return Ok(());
                 };

@@ -244,13 +244,13 @@ fn standby_keeps_its_tablespace_locations_with_the_base_copy_of_a_promoted_serve
 }
 
 #[test]
-fn standby_needs_only_a_reader_certificate_until_its_promotion() -> Result<()> {
+fn standby_needs_only_a_standby_certificate_until_its_promotion() -> Result<()> {
     let mut testbed = Testbed::create_with_tls("shared_buffers = 2MB", true)?;
     let directory = testbed.cluster.get_directory().to_owned();
     let cluster_id = testbed.cluster.load_client_config()?.cluster_id;
     let authority = CertificateAuthority::open_or_create(&directory.join("ca"), cluster_id)?;
     let writer = authority.issue_certificate(Role::Writer(DATABASE), None, &directory)?;
-    let reader = authority.issue_certificate(Role::Reader, None, &directory)?;
+    let reader = authority.issue_certificate(Role::Standby(DATABASE), None, &directory)?;
     const WRITER_KEY: &str = "writer.key";
     fs::copy(
         &writer.private_key,

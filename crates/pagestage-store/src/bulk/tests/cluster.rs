@@ -238,7 +238,7 @@ impl TestCluster {
         let serve_connection = move |connection, peer: pagestage_transport::Peer| {
             let (store, role) = (served_store.lock().clone(), *role.lock());
             match (store, peer.channel) {
-                (Some(store), Channel::Bulk) => store.serve_connection(connection, role),
+                (Some(store), Channel::Bulk) => store.serve_connection(connection, &role.into()),
                 (Some(_), _) => serve_cluster_map(connection, &log),
                 (None, _) => {}
             }
