@@ -72,6 +72,10 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
             "The server was lost before it had stored its changes by pg_resetwal, pg_checksums or a \
                  session without the store. The restored server lacks them.\n"
         }
+        false if report.lacks_key_files => {
+            "The certificate may not read the primary's key files. If the settings name one, such as \
+                 ssl_key_file, give the standby its own before the start.\n"
+        }
         false => "",
     };
     let text = format!(

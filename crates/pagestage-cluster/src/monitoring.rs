@@ -312,7 +312,6 @@ mod tests {
                 .issue_certificate(role, Some("localhost"), &directory)
                 .unwrap()
         };
-        // A standby has a reader's certificate.
         for role in [Role::Writer(DatabaseId(0)), Role::Standby(DatabaseId(0))] {
             let node_tls = issue_certificate("cluster", role);
             let monitor = Monitor {

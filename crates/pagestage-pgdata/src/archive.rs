@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use tar::{Builder, EntryType, Header};
 
+use crate::key_files::is_key_file;
 use crate::{Error, PathContext, Result, state_file};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
@@ -57,9 +58,6 @@ const PERMANENT_PATHS: [&str; 5] = [
     "pagestage/writer-id",
 ];
 
-/// No PEM file of a private key is larger.
-const MAX_KEY_BYTES: u64 = 64 << 10;
-
 /// They describe this process, machine or run.
 const OMITTED_PATHS: [&str; 18] = [
     CONTROL_FILE,
@@ -89,7 +87,7 @@ pub struct ServerPaths {
     pub ident_file: PathBuf,
     /// Directories whose files no restore needs, such as logs and staged builds.
     pub emptied_directories: Vec<PathBuf>,
-    /// The key with which the server writes to the store. Every reader can fetch the base copy.
+    /// The key with which the server writes to the store. No archive has it.
     pub private_key: Option<PathBuf>,
     /// The subdirectory of each tablespace that belongs to this server version.
     pub tablespace_version_name: String,
@@ -98,7 +96,7 @@ pub struct ServerPaths {
 impl ServerPaths {
     /// Returns whether `path` is the writer's key, or may be an earlier or later version of it: a
     /// private key in the same directory, or with the same name.
-    fn is_private_key(&self, path: &Path) -> Result<bool> {
+    pub(crate) fn is_private_key(&self, path: &Path) -> Result<bool> {
         let Some(key) = &self.private_key else {
             return Ok(false);
         };
@@ -110,14 +108,7 @@ impl ServerPaths {
                 key.file_name() == path.file_name() || resolve_parent(key) == resolve_parent(path)
             })
         });
-        if !is_related {
-            return Ok(false);
-        }
-        let mut bytes = Vec::new();
-        let result =
-            File::open(path).and_then(|file| file.take(MAX_KEY_BYTES).read_to_end(&mut bytes));
-        ignore_inaccessible(result).with_path("read", path)?;
-        Ok(String::from_utf8_lossy(&bytes).contains("PRIVATE KEY-----"))
+        Ok(is_related && is_key_file(path)?)
     }
 
     /// Returns whether a base copy omits the contents of the directory `path`.
@@ -316,7 +307,7 @@ impl<W: Write> Packer<W> {
             Ok(())
         } else if path.starts_with("pg_twophase") {
             self.add_prepared_transaction(path)
-        } else if (!is_server_path(path) && is_configuration_file(path))
+        } else if (!is_server_path(path) && (is_configuration_file(path) || is_key_file(path)?))
             || (!is_relation_path(path) && paths.is_private_key(path)?)
         {
             Ok(())

@@ -14,6 +14,7 @@ use crate::archive::{
     is_server_path, list_accessible,
 };
 use crate::configuration_syntax::{self, ReferenceKind, Syntax};
+use crate::key_files::{is_key, is_key_file};
 use crate::{PathContext, Result, state_file};
 
 /// Holds the included files that are outside the directory of `config_file`, under their old paths.
@@ -29,13 +30,16 @@ const DEFAULT_DATA_FILES: [&str; 2] = ["server.crt", "server.key"];
 pub struct Configuration {
     /// The contents by their path in a restored data directory; `None` for a directory.
     entries: BTreeMap<PathBuf, Option<Vec<u8>>>,
+    /// The key files, which have their own archive (R9).
+    keys: BTreeMap<PathBuf, Option<Vec<u8>>>,
     /// A missing or unreadable file without which a server does not start.
     pub missing_path: Option<PathBuf>,
 }
 
 impl Configuration {
     /// Reads the server's configuration files, the files that they refer to, the timeline
-    /// histories, and all other `*.conf` files below the data directory and that of `config_file`.
+    /// histories, all other `*.conf` files below the data directory and that of `config_file`, and
+    /// the key files below the data directory.
     pub fn read(paths: &ServerPaths) -> Result<Self> {
         let data_directory = std::path::absolute(".").with_path("resolve", ".")?;
         Self::read_in(paths, &data_directory)
@@ -85,23 +89,40 @@ impl Configuration {
             collector.add_unreferenced_files(collector.root, Path::new(""))?;
         }
         collector.add_unreferenced_files(data_directory, Path::new(""))?;
+        let (keys, entries) = collector.entries.into_iter().partition(|(name, contents)| {
+            !is_configuration_file(name) && contents.as_deref().is_some_and(is_key)
+        });
         Ok(Self {
-            entries: collector.entries,
+            entries,
+            keys,
             missing_path,
         })
     }
 
-    /// Writes the archive to `output`, and returns the sum of the file sizes.
+    /// Writes the archive without the key files to `output`, and returns the sum of the file sizes.
     pub fn pack(&self, output: impl Write) -> Result<u64> {
-        let mut packer = Packer::new(output)?;
-        for (path, contents) in &self.entries {
-            match contents {
-                Some(contents) => packer.add_bytes(path, contents)?,
-                None => packer.add_directory(path)?,
-            }
-        }
-        packer.finish()
+        pack_entries(&self.entries, output)
     }
+
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    /// Like [`Self::pack`], for the key files.
+    pub fn pack_keys(&self, output: impl Write) -> Result<u64> {
+        pack_entries(&self.keys, output)
+    }
+}
+
+fn pack_entries(entries: &BTreeMap<PathBuf, Option<Vec<u8>>>, output: impl Write) -> Result<u64> {
+    let mut packer = Packer::new(output)?;
+    for (path, contents) in entries {
+        match contents {
+            Some(contents) => packer.add_bytes(path, contents)?,
+            None => packer.add_directory(path)?,
+        }
+    }
+    packer.finish()
 }
 
 /// Removes `.` and `..` without following links, as the server does in the name of an included file
@@ -243,7 +264,8 @@ impl Collector<'_> {
         }
     }
 
-    /// Below the data directory, it adds exactly the `*.conf` files that a base copy omits.
+    /// Below the data directory, it adds exactly the `*.conf` and key files that a base copy omits,
+    /// except the versions of the writer's key.
     fn add_unreferenced_files(&mut self, root: &Path, directory: &Path) -> Result<()> {
         // The server would read a file that is added to an included directory.
         let is_included = self.entries.get(directory) == Some(&None);
@@ -255,6 +277,15 @@ impl Collector<'_> {
                     self.add_plain_file(&name, &source)?;
                 }
                 continue;
+            }
+            if root == self.data_directory
+                && source
+                    .symlink_metadata()
+                    .is_ok_and(|metadata| metadata.is_file())
+                && is_key_file(&source)?
+                && !self.paths.is_private_key(&source)?
+            {
+                self.add_plain_file(&name, &source)?;
             }
             // These hold no configuration, and can hold millions of files.
             let is_skipped = is_server_path(&name)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pagestage_proto::{BlockNumber, PAGE_SIZE, RelationNumber};
+use pagestage_proto::{BlockNumber, PAGE_SIZE, PRIVATE_RELATION_NUMBERS, RelationNumber};
 
 /// The hidden relations have the numbers below this.
 pub const HIDDEN_RELATION_COUNT: u64 = 1 << 32;
@@ -15,6 +15,12 @@ pub const BASE_COPY_RELATIONS: [RelationNumber; 2] =
     [RelationNumber(1 << 30), RelationNumber((1 << 30) + 1)];
 pub const CONFIGURATION_RELATIONS: [RelationNumber; 2] =
     [RelationNumber((1 << 30) + 2), RelationNumber((1 << 30) + 3)];
+
+/// Returns the relation with the key files that belong to the archive in `configuration`, one of
+/// [`CONFIGURATION_RELATIONS`]. Only the writer can read it (R9). It exists only if there are such files.
+pub fn get_key_relation(configuration: RelationNumber) -> RelationNumber {
+    RelationNumber(PRIVATE_RELATION_NUMBERS.start.0 + configuration.0 % 2)
+}
 
 /// Each WAL page is one block. WAL is reclaimed by dropping relations of this size.
 pub const WAL_RELATION_BYTES: u64 = 64 << 20;

@@ -9,6 +9,7 @@ mod configuration_syntax;
 mod control;
 mod error;
 mod followed_run;
+mod key_files;
 pub mod layout;
 mod mount_points;
 mod refresh;

@@ -11,7 +11,7 @@ use std::path::{Component, Path, PathBuf};
 use pagestage::ClientConfig;
 use pagestage_client::{ClientError, LeaseKeeper, Route, StoreClient};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
-use pagestage_proto::{DatabaseId, RelationId, WriterId};
+use pagestage_proto::{DatabaseId, RelationId, StoreError, WriterId};
 use serde::Serialize;
 
 use crate::archive::{LOST_AND_FOUND, TABLESPACE_DIRECTORY, list_accessible};
@@ -50,6 +50,8 @@ pub struct RestoreReport {
     /// Whether the server had changes without WAL, as by `pg_resetwal`, `pg_checksums` or a
     /// single-user session, and was lost before it had stored them.
     pub lacks_offline_changes: bool,
+    /// Whether the server has key files that this standby's certificate may not read.
+    pub lacks_key_files: bool,
 }
 
 /// Except for a standby, it fences the database's server, which can then neither commit nor start
@@ -140,7 +142,8 @@ fn restore_files(
     let writer =
         (!options.is_standby).then(|| (pagestage::generate_writer_id(), RunId::generate()));
     // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
-    let (mut archives, mut locations) = write_files(options, client, snapshot, writer)?;
+    let (mut archives, mut locations, lacks_key_files) =
+        write_files(options, client, snapshot, writer)?;
 
     let mut attachment;
     let mut snapshot = snapshot;
@@ -162,7 +165,7 @@ fn restore_files(
                 // It has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
                 empty_directory(directory)?;
                 pagestage_fault::hit("postgres.restore.directory_emptied");
-                (archives, locations) = write_files(options, client, latest, writer)?;
+                (archives, locations, _) = write_files(options, client, latest, writer)?;
                 history = TablespaceHistory::new(base_copy.redo_position);
             }
             latest.read_tablespace_changes(client, &mut history)?;
@@ -178,6 +181,7 @@ fn restore_files(
         file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
         wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
         lacks_offline_changes: snapshot.wal_limit != u64::MAX,
+        lacks_key_files,
     };
     complete_directory(directory, &[VERSION_FILE]).map(|()| report)
 }
@@ -249,14 +253,14 @@ impl OwnLocations {
     }
 }
 
-/// Writes all files from `snapshot`, and returns its base copy and configuration, and the directories
-/// of the tablespaces. `writer` is `None` for a standby.
+/// Writes all files from `snapshot`, and returns its base copy and configuration, the directories of
+/// the tablespaces, and whether key files were withheld. `writer` is `None` for a standby.
 fn write_files(
     options: &RestoreOptions,
     client: &mut StoreClient,
     snapshot: &Snapshot,
     writer: Option<(WriterId, RunId)>,
-) -> Result<((BaseCopy, Archive), OwnLocations)> {
+) -> Result<((BaseCopy, Archive), OwnLocations, bool)> {
     let directory = &options.data_directory;
     let (control, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
     let mapping = &options.tablespace_mapping;
@@ -280,9 +284,23 @@ fn write_files(
         }
         Ok(Some(name.to_owned()))
     };
-    snapshot.read_archive(client, configuration, |input| {
-        unpack_archive(directory, mapping, input, select_configuration_name)
-    })?;
+    let mut unpack_configuration = |archive| {
+        snapshot.read_archive(client, archive, |input| {
+            unpack_archive(directory, mapping, input, select_configuration_name)
+        })
+    };
+    unpack_configuration(configuration)?;
+    let lacks_key_files = match snapshot
+        .find_key_archive(configuration)
+        .map(unpack_configuration)
+    {
+        Some(Err(Error::Client(ClientError::Store(StoreError::PermissionDenied { .. }))))
+            if options.is_standby =>
+        {
+            true
+        }
+        result => result.transpose().map(|_| false)?,
+    };
     edit_settings(&directory.join("postgresql.conf"), &LOCATION_SETTINGS, &[])?;
     edit_settings(
         &directory.join("postgresql.auto.conf"),
@@ -312,7 +330,7 @@ fn write_files(
         run.write(directory)?;
     }
     state.write(directory)?;
-    Ok(((base_copy, configuration), locations))
+    Ok(((base_copy, configuration), locations, lacks_key_files))
 }
 
 /// `select_name` returns the name under which an entry is created, if at all.

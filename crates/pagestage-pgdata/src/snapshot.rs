@@ -149,6 +149,17 @@ impl Snapshot {
         let result = consume(&mut input.take(archive.compressed_bytes));
         reader.store_error.map_or(result, Err)
     }
+
+    /// Returns the archive with the key files of `configuration`, if there are any. Its size includes
+    /// the padding of the last page, which follows the end of the tar archive and is never read.
+    pub(crate) fn find_key_archive(&self, configuration: Archive) -> Option<Archive> {
+        let number = layout::get_key_relation(configuration.number);
+        self.relations.contains_key(&number).then(|| Archive {
+            number,
+            compressed_bytes: u64::from(self.count_blocks(number)) * PAGE_SIZE as u64,
+            file_bytes: 0,
+        })
+    }
 }
 
 /// Reads a relation sequentially, into buffers of at least one page.

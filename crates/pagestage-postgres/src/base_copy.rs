@@ -196,6 +196,14 @@ impl BaseCopier {
         let archive = self.store_archive(CONFIGURATION_RELATIONS, previous, |output| {
             configuration.pack(output)
         })?;
+        let key_relation = layout::get_key_relation(archive.number);
+        if configuration.has_keys() {
+            self.store_archive([key_relation; 2], None, |output| {
+                configuration.pack_keys(output)
+            })?;
+        } else if let Some(leftover) = self.manager.lookup_relation(key_relation)? {
+            self.manager.drop_relation(leftover.relation)?;
+        }
         archive::check_data_directory()?;
         self.write_control(|control| control.configuration = Some(archive))?;
         self.drop_unused_relations(true)?;
@@ -339,7 +347,10 @@ impl BaseCopier {
             control.configuration,
         ];
         for descriptor in self.manager.list_relations()? {
-            let number = descriptor.relation.number;
+            // Key files have the lifetime of their configuration.
+            let number = (CONFIGURATION_RELATIONS.into_iter())
+                .find(|&number| layout::get_key_relation(number) == descriptor.relation.number)
+                .unwrap_or(descriptor.relation.number);
             let is_used = !layout::is_hidden(number)
                 || number == CONTROL_RELATION
                 || archives

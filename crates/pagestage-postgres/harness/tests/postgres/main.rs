@@ -27,6 +27,7 @@ mod refusals;
 mod regression;
 mod restores;
 mod rewrites;
+mod secrets;
 mod stale_answers;
 mod stale_records;
 mod standbys;

@@ -35,7 +35,7 @@ use crate::{Error, RelationDescriptor, Result};
 /// In [`crate::NodeConfig::data_directory`]. No start needs it.
 pub const OVERLAY_FILE_NAME: &str = "overlay";
 
-/// One process's attachment to a read-only node. A reader's certificate is sufficient.
+/// One process's attachment to a read-only node. It needs the role `standby-N`.
 ///
 /// The host runs one [`ReadOnlyService`] in place of the [`crate::Service`], and one [`Replayer`].
 /// It must not read or write one page in two processes at once, which a buffer pool ensures.
