@@ -21,6 +21,10 @@ unsafe extern "C-unwind" {
     pub fn RequestCheckpoint(flags: c_int);
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
     pub fn GetAttrDefaultColumnAddress(default: pg_sys::Oid) -> pg_sys::ObjectAddress;
+    pub fn RelidByRelfilenumber(
+        tablespace: pg_sys::Oid,
+        number: pg_sys::RelFileNumber,
+    ) -> pg_sys::Oid;
     pub fn RelationMapOidToFilenumberForDatabase(
         directory: *const std::ffi::c_char,
         relation: pg_sys::Oid,

@@ -24,11 +24,12 @@ const EMPTY_FILE: &str = "pagestage/empty";
 pub enum IntentKind {
     /// Expose the relation after a commit, and drop it after an abort.
     Create,
-    /// Like [`Self::Create`], in the new database of a CREATE DATABASE.
+    /// Like [`Self::Hidden`], in the new database of a CREATE DATABASE.
     Copy,
-    /// Drop the relation after an abort. After a commit it is an invalid index and stays hidden.
+    /// Drop the relation after an abort. After a commit it stays hidden, as a catalog or an invalid
+    /// index does, unless it also gets a [`Self::Build`].
     Hidden,
-    /// Expose the relation, a concurrently built index, after a commit.
+    /// Expose the hidden relation after a commit.
     Build,
     /// Drop the relation after a commit.
     Drop,
@@ -45,6 +46,10 @@ impl IntentKind {
 
     pub fn is_creation(self) -> bool {
         matches!(self, Self::Create | Self::Copy | Self::Hidden)
+    }
+
+    pub fn is_exposure(self) -> bool {
+        matches!(self, Self::Create | Self::Build)
     }
 
     fn get_name(self) -> &'static str {

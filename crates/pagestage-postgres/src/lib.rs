@@ -28,6 +28,7 @@ mod backup;
 mod base_copy;
 mod build;
 mod build_table;
+mod catalogs;
 mod commit_wait;
 mod drop_cascade;
 mod error;

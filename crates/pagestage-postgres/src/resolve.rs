@@ -53,18 +53,16 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
             continue;
         }
         match (intent.kind, outcome) {
-            (IntentKind::Create, Outcome::Aborted) if !is_mapped_catalog(number)? => {
-                dropped.insert(number);
-            }
-            (IntentKind::Copy | IntentKind::Hidden, Outcome::Aborted)
+            (IntentKind::Create | IntentKind::Hidden, Outcome::Aborted)
+                if is_mapped_catalog(number)? => {}
+            (IntentKind::Create | IntentKind::Copy | IntentKind::Hidden, Outcome::Aborted)
             | (IntentKind::Drop, Outcome::Committed) => {
                 dropped.insert(number);
             }
-            (IntentKind::Create | IntentKind::Copy, _)
-            | (IntentKind::Build, Outcome::Committed) => {
+            (IntentKind::Create, _) | (IntentKind::Build, Outcome::Committed) => {
                 provisional.extend(transaction::lookup_provisional(&manager, number)?);
             }
-            (IntentKind::Hidden | IntentKind::Build | IntentKind::Drop, _) => {}
+            (IntentKind::Copy | IntentKind::Hidden | IntentKind::Build | IntentKind::Drop, _) => {}
         }
         resolved.push(intent);
     }

@@ -6,6 +6,9 @@
 //!
 //! A concurrent index build commits several times. Its index is exposed by the transaction that
 //! marks it as valid.
+//!
+//! A relation that may be a catalog starts with an intent that never exposes it. If it turns out to
+//! be none, it gets a second intent before the commit (R9).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -17,13 +20,15 @@ use pgrx::pg_sys::{RelFileLocator, TransactionId, XactEvent};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
-use crate::intent::{Intent, IntentKind};
-use crate::{admission, commit_wait, interrupt, node, participant, relation, tablespace, wal};
+use crate::intent::{self, Intent, IntentKind};
+use crate::{
+    admission, catalogs, commit_wait, interrupt, node, participant, relation, tablespace, wal,
+};
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits, each with the
-    /// subtransaction that created it.
-    static PROVISIONAL: RefCell<Vec<(RelationNumber, TransactionId)>> =
+    /// subtransaction that created it and the kind of its intent.
+    static PROVISIONAL: RefCell<Vec<(RelationNumber, TransactionId, IntentKind)>> =
         const { RefCell::new(Vec::new()) };
     /// Relations that the current transaction has truncated to zero blocks.
     static TRUNCATED: RefCell<BTreeSet<RelationNumber>> = const { RefCell::new(BTreeSet::new()) };
@@ -46,10 +51,15 @@ pub unsafe extern "C-unwind" fn validate_concurrent_index(locator: RelFileLocato
     expose_at_commit(IntentKind::Build, relation::get_number(locator)).or_raise();
 }
 
-/// Records the intent of a new relation. It has `kind` unless a concurrent build creates it.
+/// Records the intent of a new relation. It has `kind` unless a concurrent build creates it, or it
+/// may be a catalog of this database.
 pub fn record_creation(kind: IntentKind, number: RelationNumber) -> Result<()> {
+    // SAFETY: reads a process-local variable.
+    let has_stored_catalogs = tablespace::is_owned(unsafe { pg_sys::MyDatabaseTableSpace });
     if CONCURRENT_INDEX.take() == Some(number) {
         record_intents(IntentKind::Hidden, &[number])
+    } else if kind == IntentKind::Create && has_stored_catalogs {
+        expose_at_commit(IntentKind::Hidden, number)
     } else {
         expose_at_commit(kind, number)
     }
@@ -63,7 +73,7 @@ fn expose_at_commit(kind: IntentKind, number: RelationNumber) -> Result<()> {
         pg_sys::ForceSyncCommit();
         pg_sys::GetCurrentTransactionId()
     };
-    PROVISIONAL.with_borrow_mut(|relations| relations.push((number, xid)));
+    PROVISIONAL.with_borrow_mut(|relations| relations.push((number, xid, kind)));
     Ok(())
 }
 
@@ -114,7 +124,7 @@ unsafe extern "C-unwind" fn handle_event(event: XactEvent::Type, _argument: *mut
         }
         XactEvent::XACT_EVENT_COMMIT => {
             TRUNCATED.take();
-            let numbers = PROVISIONAL.take().into_iter().map(|(number, _)| number);
+            let numbers = PROVISIONAL.take().into_iter().map(|(number, ..)| number);
             expose_committed(&numbers.collect::<Vec<_>>());
         }
         XactEvent::XACT_EVENT_ABORT | XactEvent::XACT_EVENT_PREPARE => {
@@ -144,9 +154,31 @@ pub unsafe extern "C-unwind" fn prepare_commit() {
     // During an outage, a relation can outlive the subtransaction that was rolled back.
     PROVISIONAL.with_borrow_mut(|relations| {
         // SAFETY: the transaction is still in progress.
-        relations.retain(|&(_, xid)| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) });
+        relations
+            .retain(|&(_, xid, _)| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) });
     });
+    record_exposures().or_raise();
     record_intents(IntentKind::Drop, &list_pending_drops()).or_raise();
+}
+
+/// Gives each relation without an exposing intent one, or removes it from [`PROVISIONAL`].
+fn record_exposures() -> Result<()> {
+    let numbers = PROVISIONAL.with_borrow_mut(|relations| {
+        let hidden = relations.extract_if(.., |(_, _, kind)| !kind.is_exposure());
+        Vec::from_iter(hidden.map(|(number, ..)| number))
+    });
+    let numbers = catalogs::select_exposable(numbers)?;
+    if numbers.is_empty() {
+        return Ok(());
+    }
+    record_intents(IntentKind::Build, &numbers)?;
+    // SAFETY: the transaction is still in progress.
+    let xid = unsafe { pg_sys::GetCurrentTransactionId() };
+    let entries = numbers
+        .into_iter()
+        .map(|number| (number, xid, IntentKind::Build));
+    PROVISIONAL.with_borrow_mut(|relations| relations.extend(entries));
+    Ok(())
 }
 
 /// Returns the relations that the current transaction drops if it commits.
@@ -165,7 +197,20 @@ pub unsafe extern "C-unwind" fn commit_prepared(
     locator_count: i32,
 ) {
     // SAFETY: the server passes an array of that length.
-    expose_committed(&unsafe { select_owned_relations(locators, locator_count) });
+    let mut numbers = unsafe { select_owned_relations(locators, locator_count) };
+    if numbers.is_empty() {
+        return;
+    }
+    // If a checkpoint has removed an intent meanwhile, it has also carried it out.
+    let intents = match intent::list_intents() {
+        Ok(intents) => intents
+            .into_iter()
+            .filter(|intent| intent.kind.is_exposure()),
+        Err(error) => return finish_exposure(Err(error)),
+    };
+    let exposable_numbers = BTreeSet::from_iter(intents.map(|intent| intent.number));
+    numbers.retain(|number| exposable_numbers.contains(number));
+    expose_committed(&numbers);
 }
 
 /// # Safety

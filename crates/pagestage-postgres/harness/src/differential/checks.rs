@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagestage_cluster::LocalCluster;
-use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
+use pagestage_proto::{DatabaseId, Lsn, PAGE_SIZE, ReadPoint};
 
 use super::index_method::{self, Scan};
 use super::instance::{Instance, STORE_TABLESPACE, TABLESPACES};
 use super::script::SessionName;
 use crate::Session;
+
+/// `FirstUnpinnedObjectId`. The catalogs, their TOAST tables and their indexes have lower OIDs.
+const FIRST_UNPINNED_OID: u32 = 12000;
 
 /// A relation of one database, as the catalog describes it.
 pub struct Relation {
@@ -34,6 +37,7 @@ pub struct Relation {
     /// relation of that table.
     block_count: Option<i64>,
     is_user_defined: bool,
+    is_catalog: bool,
 }
 
 /// The relations of each database.
@@ -114,7 +118,8 @@ fn list_relations(session: &mut Session, omits_unlogged: bool) -> Result<Vec<Rel
                     AND age(pg_index.xmin) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid),
                 CASE WHEN coalesce(indrelid, class.oid) NOT IN (TABLE locked)
                      THEN pg_relation_size(class.oid) / {PAGE_SIZE} END,
-                relnamespace = 'public'::regnamespace AND relname !~ '^spatial_ref_sys'
+                relnamespace = 'public'::regnamespace AND relname !~ '^spatial_ref_sys',
+                class.oid < {FIRST_UNPINNED_OID}
          FROM pg_class AS class LEFT JOIN pg_index ON indexrelid = class.oid
          JOIN pg_database ON datname = current_database()
          JOIN pg_tablespace ON pg_tablespace.oid = coalesce(nullif(reltablespace, 0), dattablespace)
@@ -135,6 +140,7 @@ fn list_relations(session: &mut Session, omits_unlogged: bool) -> Result<Vec<Rel
         has_xmin_limit: row.get(9),
         block_count: row.get(10),
         is_user_defined: row.get(11),
+        is_catalog: row.get(12),
     };
     Ok(rows.into_iter().map(parse_row).collect())
 }
@@ -290,7 +296,8 @@ fn query_and_count_entries(
     Ok((rows, entry_count))
 }
 
-/// Checks that the store holds the logged `relations` of its tablespace and no others (P2).
+/// Checks that the store holds the logged `relations` of its tablespace and no others (P2), and that
+/// no catalog is public (R9).
 /// `relations` are those of all databases.
 pub fn check_store(
     session: &mut Session,
@@ -298,17 +305,19 @@ pub fn check_store(
     store_database: DatabaseId,
     relations: &[Relation],
 ) -> Result<()> {
-    let (_, infos) =
-        (cluster.create_client()?).list_relations(store_database, ReadPoint::Latest)?;
-    let mut visible: BTreeMap<u64, i64> = infos
-        .iter()
-        .map(|info| {
+    let mut client = cluster.create_client()?;
+    let mut list_sizes = |at| -> Result<(Lsn, BTreeMap<u64, i64>)> {
+        let (lsn, infos) = client.list_relations(store_database, at)?;
+        let sizes = (infos.iter()).map(|info| {
             (
                 info.relation.number.0,
                 info.fork_sizes[0].unwrap_or(0).into(),
             )
-        })
-        .collect();
+        });
+        Ok((lsn, sizes.collect()))
+    };
+    let (lsn, mut visible) = list_sizes(ReadPoint::Latest)?;
+    let (_, mut stored) = list_sizes(ReadPoint::ProvisionalAt(lsn))?;
     let numbers: Vec<i64> =
         session.query_column("SELECT relation_number::bigint FROM pagestage_relations")?;
     let mut orphans: BTreeSet<u64> = numbers.into_iter().map(|number| number as u64).collect();
@@ -320,7 +329,12 @@ pub fn check_store(
         if relation.persistence != "p" {
             continue;
         }
-        let (actual, expected) = (visible.remove(&relation.number), relation.block_count);
+        let sizes = match relation.is_catalog {
+            true if visible.contains_key(&relation.number) => bail!("{} is public", relation.name),
+            true => &mut stored,
+            false => &mut visible,
+        };
+        let (actual, expected) = (sizes.remove(&relation.number), relation.block_count);
         // A concurrent build that failed after its upload stays hidden.
         ensure!(
             actual.map_or(!relation.is_valid, |_| expected.is_none()

@@ -75,3 +75,51 @@ fn only_the_writer_restores_key_files() -> Result<()> {
     }
     Ok(())
 }
+
+/// Asserts that of the relations of `database` in the store, exactly the catalogs are not public.
+fn check_public_relations(testbed: &Testbed, database: &str) -> Result<()> {
+    let (_, infos) =
+        (testbed.cluster.create_client()?).list_relations(DATABASE, ReadPoint::Latest)?;
+    let public_numbers = BTreeSet::from_iter(infos.iter().map(|info| info.relation.number.0));
+    let rows = testbed.server.connect_to(database)?.query_rows(
+        "SELECT relname::text, class.oid < 12000,
+                pg_database.oid::bigint << 32 | pg_relation_filenode(class.oid)::bigint
+         FROM pg_class AS class JOIN pg_database ON datname = current_database()
+         WHERE relkind IN ('r', 'i', 't') AND NOT relisshared",
+    )?;
+    for row in rows {
+        let (name, is_catalog): (String, bool) = (row.get(0), row.get(1));
+        let is_public = public_numbers.contains(&(row.get::<_, i64>(2) as u64));
+        assert_eq!(is_public, !is_catalog, "{name} in {database}");
+    }
+    Ok(())
+}
+
+#[test]
+fn catalogs_are_never_public() -> Result<()> {
+    let mut testbed = Testbed::start("max_prepared_transactions = 1")?;
+    (testbed.connect()?).run_statement("CREATE DATABASE source TABLESPACE pagestage")?;
+    check_public_relations(&testbed, "source")?;
+    let mut session = testbed.server.connect_to("source")?;
+    for statement in [
+        "CREATE TABLE items (id int PRIMARY KEY, name text)",
+        "VACUUM FULL pg_user_mapping, pg_class, pg_proc, items",
+        "BEGIN; REINDEX TABLE pg_user_mapping; CREATE TABLE mixed (name text); COMMIT",
+        "BEGIN; REINDEX TABLE pg_foreign_server; CREATE TABLE prepared (name text);
+         PREPARE TRANSACTION 'test'",
+        "CHECKPOINT",
+        "COMMIT PREPARED 'test'",
+    ] {
+        session.run_script(statement)?;
+    }
+    check_public_relations(&testbed, "source")?;
+    drop(session);
+    // The rewritten catalogs of this template have ordinary file numbers.
+    (testbed.connect()?).run_statement("CREATE DATABASE copy TEMPLATE source")?;
+    check_public_relations(&testbed, "copy")?;
+    // Recovery carries out the intents again.
+    testbed.server.kill_and_restart()?;
+    ["source", "copy"]
+        .iter()
+        .try_for_each(|database| check_public_relations(&testbed, database))
+}
