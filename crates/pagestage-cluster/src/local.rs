@@ -121,7 +121,7 @@ impl LocalCluster {
             .list_store_nodes()
             .iter()
             .partition(|&&node| self.get_membership(node) == Membership::Joining);
-        // A cluster with zones is founded only once every node in `members` runs.
+        // A cluster is founded only once every node in `members` runs.
         for &node in &joining_nodes {
             self.spawn_node(node, &[])?;
         }

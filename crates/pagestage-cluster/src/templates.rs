@@ -1,6 +1,7 @@
 //! The configuration files of a cluster's nodes and clients.
 //!
-//! Files hold only the keys that have no default, and an existing file changes only for zones.
+//! Files hold only the keys that have no default, and an existing file changes only for zones and
+//! added store nodes.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -111,14 +112,11 @@ impl ConfigWriter {
         let mut table = Table::new();
         match settings.node {
             Node::Store(index) => {
-                let member_count = index
-                    .max(self.initial_member_count)
-                    .min(self.store_nodes.len());
                 insert_value(&mut table, "cluster_id", self.cluster_id);
                 insert_value(&mut table, "node_id", index);
                 insert_value(&mut table, "data_directory", &settings.data_directory);
                 insert_value(&mut table, "listen_address", settings.listen_address);
-                insert_value(&mut table, "members", &self.store_nodes[..member_count]);
+                insert_value(&mut table, "members", &self.store_nodes);
                 self.insert_tls_table(&mut table, role);
             }
             Node::Compute(index) => {
@@ -136,15 +134,14 @@ impl ConfigWriter {
         insert_value(&mut table, "monitoring", monitoring);
         let path = directory.join(settings.node.get_config_file_name());
         write_new_file(&path, &table)?;
-        if let Some(zone) = settings.zone.as_deref() {
-            self.set_zone(&path, zone)?;
+        if matches!(settings.node, Node::Store(_)) {
+            self.update_store_file(&path, settings.zone.as_deref())?;
         }
         Ok(())
     }
 
-    /// Also appends the added nodes to `members`. The founders of a lost zone would otherwise hear
-    /// only from each other, and found a second cluster (R11).
-    fn set_zone(&self, path: &Path, zone: &str) -> Result<()> {
+    /// Sets `zone`, and appends the added nodes to `members`, without which `add-node` is refused (R7).
+    fn update_store_file(&self, path: &Path, zone: Option<&str>) -> Result<()> {
         #[derive(Deserialize)]
         struct Keys {
             members: Vec<StoreAddress>,
@@ -159,7 +156,7 @@ impl ConfigWriter {
                 .filter(|node| Some(node.id) > last_id))
             .cloned(),
         );
-        let mut overrides = toml::toml! { zone = zone };
+        let mut overrides = Table::from_iter(zone.map(|zone| ("zone".to_owned(), zone.into())));
         insert_value(&mut overrides, "members", members);
         file.apply_overrides(&overrides, |_| Ok(()))
     }

@@ -32,7 +32,8 @@ impl fmt::Display for GroupId {
 pub enum AdminRequest {
     /// Answers [`AdminResponse::NodeStatus`] for the receiving node, also in quarantine (R7).
     GetNodeStatus,
-    /// Adds a member, or changes a member's address and cancels its drain.
+    /// Adds a member, or changes a member's address and cancels its drain. A new member must be in
+    /// the `members` of a majority of the metadata group's voters (R7).
     AddNode(StoreAddress),
     /// Starts moving the node's replicas and extents to other members. The drain is complete when
     /// [`NodeStatus::is_drained`] is set.
@@ -89,6 +90,8 @@ pub struct NodeStatus {
     /// The leases on those databases (R12).
     pub reader_leases: Vec<ReaderLeaseStatus>,
     pub members: Vec<MemberStatus>,
+    /// The `members` of the node's configuration.
+    pub listed_nodes: Vec<StoreNodeId>,
     /// Every database in this node's copy of the metadata, with or without a local replica.
     pub databases: Vec<DatabaseId>,
     pub replicas: Vec<ReplicaStatus>,

@@ -143,6 +143,7 @@ fn get_peer_permission(request: &PeerRequest) -> Permission {
             SendAs(*sender)
         }
         PeerRequest::ReadImages { .. }
+        | PeerRequest::ReadMembers
         | PeerRequest::Echo
         | PeerRequest::ListRetainedRelations { .. } => Replicate,
     }

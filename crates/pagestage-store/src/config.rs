@@ -12,6 +12,7 @@ use pagestage_transport::TlsConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::bulk::BulkConfig;
+use crate::consensus::MemberSource;
 use crate::database::DatabaseConfig;
 
 const DEFAULT_PORT: u16 = 7400;
@@ -38,9 +39,12 @@ pub struct StoreConfig {
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
     /// The members that found the cluster; all of them must have the same list at the first start.
-    /// A node that is added later lists the existing members. An address here overrides the one in
+    /// Later nodes are appended before they are added, so that old disks wait for them (R7). An address here overrides the one in
     /// the metadata group.
     pub members: Vec<StoreAddress>,
+    /// Lets the running node see appended `members`. Without it, that needs a restart.
+    #[serde(skip)]
+    pub member_source: Option<MemberSource>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
     #[serde(default)]
@@ -153,6 +157,7 @@ impl StoreConfig {
             listen_address: get_default_listen_address(),
             max_connections: get_default_max_connections(),
             members,
+            member_source: None,
             tls: None,
             replication: ReplicationConfig::default(),
             database: DatabaseConfig::default(),

@@ -328,11 +328,8 @@ impl Groups {
             .copied()
             .filter(|node| !metadata_target.voters.contains(node))
             .collect();
-        // No other group has this one's placement, but the configuration is not on the data disk.
-        metadata_target.informed_nodes = (self.config.members.iter().map(|member| member.id))
-            .filter(|node| !state.former_members.contains(node))
-            .chain(state.members.keys().copied())
-            .collect();
+        metadata_target.informed_nodes = state.members.keys().copied().collect();
+        metadata_target.removed_nodes = state.former_members.clone();
         metadata_target.is_current = true;
         self.metadata_group.set_target(metadata_target);
 
@@ -386,6 +383,7 @@ impl Groups {
             slow_node: self.liveness.find_slow_node(replicas),
             zones: zones.clone(),
             informed_nodes: replicas.to_vec(),
+            removed_nodes: Default::default(),
             is_current: self.has_current_metadata.load(Ordering::Relaxed),
         }
     }

@@ -42,7 +42,7 @@ mod versioned_file;
 mod writer_lease;
 
 pub use config::{ReplicationConfig, StoreConfig};
-pub use consensus::is_panic_handled;
+pub use consensus::{MemberSource, is_panic_handled};
 pub use error::NodeError;
 pub use node::StoreNode;
 pub use pagestage_scheduler::PacingConfig;

@@ -1,18 +1,20 @@
 //! A store cluster inside the calling process, for tests. Every method panics on failure.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
 use pagestage_transport::Server;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use crate::metadata::Metadata;
 use crate::node::bind_server;
-use crate::{StoreConfig, StoreNode};
+use crate::{MemberSource, StoreConfig, StoreNode};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -57,6 +59,8 @@ pub fn visit_internal_formats(visitor: &mut impl FormatVisitor) {
 pub struct TestCluster {
     nodes: Vec<Option<StoreNode>>,
     configs: Vec<StoreConfig>,
+    /// What each running node finds when it reads its `members` again.
+    member_lists: Vec<Arc<Mutex<Vec<StoreAddress>>>>,
     cluster_id: ClusterId,
     directory: TempDir,
 }
@@ -72,6 +76,7 @@ impl TestCluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             configs: Vec::new(),
+            member_lists: Vec::new(),
             cluster_id: ClusterId(rand::random::<u32>().into()),
             directory: TempDir::with_prefix("pagestage-store-")
                 .expect("create a temporary directory"),
@@ -100,12 +105,18 @@ impl TestCluster {
         let server = bind_server(&config).expect("bind a loopback port");
         config.listen_address = server.local_address();
         self.configs.push(config);
+        self.member_lists.push(Arc::default());
         self.nodes.push(None);
         server
     }
 
     fn start_with_server(&mut self, index: usize, server: Option<Server>) {
-        let config = self.configs[index].clone();
+        let (mut config, members) = (
+            self.configs[index].clone(),
+            self.member_lists[index].clone(),
+        );
+        members.lock().clone_from(&config.members);
+        config.member_source = Some(MemberSource::new(move || Ok(members.lock().clone())));
         config.validate().expect("the configuration is valid");
         self.nodes[index] =
             Some(StoreNode::start_with_server(config, server).expect("start a store node"));
@@ -159,8 +170,22 @@ impl TestCluster {
         self.start_with_server(index, None);
     }
 
-    /// Starts one more node and returns its address. It is not a member until it is added.
+    /// Starts one more node, appends it to the `members` of the others, and returns its address. It is
+    /// not a member until it is added.
     pub fn start_new_node(&mut self, configure: impl Fn(&mut StoreConfig)) -> StoreAddress {
+        let address = self.start_unlisted_node(configure);
+        (0..self.configs.len() - 1).for_each(|index| self.append_member(index, &address));
+        address
+    }
+
+    /// Appends `member` to the `members` of a node, which may be running.
+    pub fn append_member(&mut self, index: usize, member: &StoreAddress) {
+        self.configs[index].members.push(member.clone());
+        self.member_lists[index].lock().push(member.clone());
+    }
+
+    /// Like [`Self::start_new_node`], but changes no other node's `members`.
+    pub fn start_unlisted_node(&mut self, configure: impl Fn(&mut StoreConfig)) -> StoreAddress {
         let (index, members) = (self.configs.len(), self.list_addresses());
         let server = self.bind_node(configure);
         self.configs[index].members = members;

@@ -67,7 +67,11 @@ pub fn write_deployment(arguments: InitArguments) -> Result<Report> {
             command,
         ]
     });
-    let mut text = format_table(["COPY", "TO HOST", "AND RUN"], rows) + "\n\nThen run:\n";
+    let mut text = format_table(["COPY", "TO HOST", "AND RUN"], rows) + "\n\n";
+    if nodes.iter().any(|deployed| deployed.join_address.is_some()) {
+        text += "Also copy store-N.toml to each running store node, which needs no restart.\n";
+    }
+    text += "Then run:\n";
     if is_new_cluster {
         text += &format!("  pagestage cluster bootstrap --cluster {directory}/admin\n");
     }

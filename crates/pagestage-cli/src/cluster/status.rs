@@ -84,6 +84,7 @@ pub fn get_cluster_status(cluster: &ClusterDirectory) -> Result<Report> {
     status.add_groups(&probes);
     let members = Vec::from_iter(probes.iter().map(|probe| probe.member.id));
     status.check_voters(&members);
+    status.check_member_lists(&probes);
     status.add_zones(&probes);
     status.healthy = status.problems.is_empty();
     Ok(Report {
@@ -193,6 +194,23 @@ impl ClusterStatus {
             Err(error) => ("unreachable", Some(format!("is unreachable: {error}"))),
         };
         self.add_node(NodeRow { state, ..row }, problem);
+    }
+
+    /// `add-node` checks this too, but a file can be reverted, and earlier releases did not check it (R7).
+    fn check_member_lists(&mut self, probes: &[StoreProbe]) {
+        for node in probes.iter().map(|probe| probe.member.id) {
+            let omitting_nodes = Vec::from_iter(
+                (probes.iter().flat_map(|probe| &probe.result))
+                    .filter(|status| status.node != node && !status.listed_nodes.contains(&node))
+                    .map(|status| format!("store-{}", status.node)),
+            );
+            if !omitting_nodes.is_empty() && 2 * omitting_nodes.len() >= probes.len() {
+                self.problems.push(format!(
+                    "store-{node} is not in the members of {}; repeat `cluster init` and copy their files",
+                    omitting_nodes.join(", ")
+                ));
+            }
+        }
     }
 
     fn add_compute_nodes(&mut self, layout: &ClusterLayout) {

@@ -12,7 +12,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use pagestage_cluster::{ConfigFile, METRIC_PREFIX, Monitor};
 use pagestage_compute::ComputeNode;
-use pagestage_store::StoreNode;
+use pagestage_proto::StoreAddress;
+use pagestage_store::{MemberSource, StoreNode};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -110,7 +111,10 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
     let reload_signals = Signals::new([SIGHUP])?;
     let config_signals = Signals::new([SIGHUP])?;
     pagestage_shmem::limit_heap_arenas();
-    let (config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
+    let (mut config, monitoring) = parse_store_config(&ConfigFile::read(config_path)?)?;
+    let path = std::path::absolute(config_path)?;
+    let read = move || read_durable_members(&path).map_err(|error| format!("{error:#}"));
+    config.member_source = Some(MemberSource::new(read));
     initialize_process(&monitoring)?;
     tracing::info!(node_id = %config.node_id, listen_address = %config.listen_address, "store node is starting");
     let monitor = Monitor::start_for_store_node(
@@ -123,6 +127,16 @@ pub fn run_store_node(config_path: &Path) -> Result<Report> {
         config_path,
         config_signals,
     )
+}
+
+/// A node is added on the strength of this list, so a power loss must not undo a recent copy of the file (R7).
+fn read_durable_members(config_path: &Path) -> Result<Vec<StoreAddress>> {
+    let (config, _) = parse_store_config(&ConfigFile::read(config_path)?)?;
+    for path in config_path.canonicalize()?.ancestors().take(2) {
+        (std::fs::File::open(path).and_then(|file| file.sync_all()))
+            .with_context(|| format!("cannot sync {}", path.display()))?;
+    }
+    Ok(config.members)
 }
 
 pub fn run_compute_node(config_path: &Path) -> Result<Report> {

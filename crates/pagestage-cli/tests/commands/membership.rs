@@ -51,6 +51,27 @@ fn added_node_takes_over_from_a_drained_one() {
 }
 
 #[test]
+fn reverted_member_lists_refuse_a_new_node_and_fail_the_status() {
+    let cluster = TestCluster::start();
+    let names = ["store-0.toml", "store-1.toml", "store-2.toml"];
+    let original_files = names.map(|name| cluster.read_file(name));
+    cluster.run_json("cluster up --store-nodes 4");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    (cluster.run_command("cluster add-node store-4 --address localhost:1"))
+        .assert_error(1, "store node 0 omits it");
+
+    cluster.down().unwrap();
+    (names.iter().zip(original_files))
+        .for_each(|(name, contents)| cluster.write_file(name, contents));
+    cluster.up().unwrap();
+    let problem = "store-3 is not in the members of store-0, store-1, store-2";
+    cluster.wait_for_status(|status| status["problems"].to_string().contains(problem));
+    // The command rewrites the files, and the running nodes read them again.
+    cluster.run_json("cluster up");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+}
+
+#[test]
 fn running_compute_node_publishes_after_all_initial_store_nodes_are_retired() {
     let cluster = TestCluster::start();
     let pages = generate_pages(1, 1024);

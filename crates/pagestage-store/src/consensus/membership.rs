@@ -5,6 +5,7 @@
 //! gives one zone a majority of the voters if another order avoids that (R11).
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use pagestage_fault::is_triggered;
 use pagestage_proto::{StoreNodeId, ZoneMap};
@@ -103,6 +104,8 @@ pub(crate) struct Target {
     pub(crate) zones: ZoneMap,
     /// The nodes that know the current voters, even if this replica's are from an old disk.
     pub(crate) informed_nodes: Vec<StoreNodeId>,
+    /// The nodes that a `members` list may still have, but that have left the cluster.
+    pub(crate) removed_nodes: BTreeSet<StoreNodeId>,
     /// `informed_nodes` is no older than the start of this process.
     pub(crate) is_current: bool,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{DatabaseId, StoreNodeId};
+use pagestage_proto::{DatabaseId, StoreAddress, StoreNodeId};
 use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -24,7 +24,13 @@ pub(super) const NO_INCARNATION: u64 = 0;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     /// [`PeerMessage`]s follow, and nothing is answered on this connection.
-    SendMessages { sender: StoreNodeId },
+    SendMessages {
+        sender: StoreNodeId,
+        /// Those of the sender's configuration.
+        members: Vec<StoreAddress>,
+    },
+    /// Answered with the `members` that the node's configuration has now, or the text of an error.
+    ReadMembers,
     /// Answered with whether the state is needed. If so, both sides exchange chunks. The sender ends
     /// with an empty one, and `message` is delivered once the state is installed.
     InstallSnapshot {

@@ -14,6 +14,7 @@ mod group;
 mod log_store;
 #[cfg(test)]
 mod log_tests;
+mod member_lists;
 mod membership;
 mod message;
 mod network;
@@ -45,6 +46,7 @@ use pagestage_proto::StoreNodeId;
 pub use engine_panic::is_panic_handled;
 pub(crate) use group::Group;
 pub(crate) use log_store::StoredReplica;
+pub use member_lists::MemberSource;
 pub(crate) use membership::Target;
 pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, PeerRequest};
 pub(crate) use recovery::Origin;

@@ -10,6 +10,7 @@ use pagestage_proto::StoreNodeId;
 use pagestage_transport::{Channel, Connection, Connector, TransportError};
 use parking_lot::RwLock;
 
+use super::member_lists::MemberLists;
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
 use super::process_registry::{NodeReplaced, ProcessRegistry, StartTimes};
@@ -32,11 +33,13 @@ struct Dialer {
     connector: Connector,
     configured_addresses: HashMap<StoreNodeId, String>,
     learned_addresses: RwLock<HashMap<StoreNodeId, String>>,
+    member_lists: MemberLists,
 }
 
 impl Dialer {
     fn connect(&self, node: StoreNodeId) -> Result<Connection, TransportError> {
         let learned_address = self.learned_addresses.read().get(&node).cloned();
+        let learned_address = learned_address.or_else(|| self.member_lists.find_address(node));
         let address = self
             .configured_addresses
             .get(&node)
@@ -75,6 +78,7 @@ impl Network {
                 .map(|member| (member.id, member.address.clone()))
                 .collect(),
             learned_addresses: RwLock::default(),
+            member_lists: MemberLists::new(config),
         };
         Ok(Self {
             node_id: config.node_id,
@@ -99,6 +103,10 @@ impl Network {
 
     pub(crate) fn connector(&self) -> &Connector {
         &self.dialer.connector
+    }
+
+    pub(crate) fn get_member_lists(&self) -> &MemberLists {
+        &self.dialer.member_lists
     }
 
     /// Sets the address of a node that the configuration does not list.
@@ -165,7 +173,8 @@ impl Network {
             self.registry.clone(),
             move || {
                 let mut connection = dialer.connect(receiver)?;
-                connection.enqueue(&PeerRequest::SendMessages { sender })?;
+                let members = dialer.member_lists.get_own_list();
+                connection.enqueue(&PeerRequest::SendMessages { sender, members })?;
                 Ok(connection)
             },
         )

@@ -408,7 +408,7 @@ impl Replica {
         let is_empty_voter = self.is_empty_node(self.context.node_id)
             && (self.find_newest_configuration().voters).contains(&self.context.node_id);
         if has_empty_peer || is_empty_voter {
-            peers.extend(&self.target.informed_nodes);
+            peers.extend(self.list_informed_nodes());
             peers.sort();
             peers.dedup();
         }

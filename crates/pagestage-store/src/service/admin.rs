@@ -74,17 +74,12 @@ impl Service {
                 let ids = overridden_groups.iter().map(|group| group.id);
                 return Ok(AdminResponse::Overridden(ids.collect()));
             }
-            // With an empty or old disk, this node would later start a second cluster by itself (R7).
-            AdminRequest::AddNode(member) if !self.groups.config.has_peers() => {
-                let detail = format!(
-                    "members in the configuration of store node {} lists no other node; add store node {} there and restart it first",
-                    self.groups.config.node_id, member.id
-                );
-                return Err(StoreError::InvalidRequest { detail });
-            }
             AdminRequest::AddNode(member) => {
                 validate_address(&member.address)
                     .map_err(|detail| StoreError::InvalidRequest { detail })?;
+                self.check_new_member(member.id, deadline)?;
+                // The wait for a silent voter outlasts a request's timeout.
+                deadline = Instant::now() + REQUEST_TIMEOUT;
                 MetadataCommand::AddNode(member)
             }
             AdminRequest::DrainNode(node) => MetadataCommand::DrainNode(node),
@@ -186,6 +181,11 @@ impl Service {
         let reader_leases = (groups.list_databases().into_iter())
             .filter(|replica| replica.group.check_leadership().is_ok())
             .flat_map(|replica| replica.database.list_reader_leases());
+        let member_lists = groups.context.network.get_member_lists();
+        let mut listed_members = member_lists.get_own_list();
+        if !(state.members.keys()).all(|id| listed_members.iter().any(|member| member.id == *id)) {
+            listed_members = member_lists.reload_own_list().unwrap_or(listed_members);
+        }
         NodeStatus {
             node: groups.config.node_id,
             unready_reason: self.check_readiness().err(),
@@ -216,6 +216,7 @@ impl Service {
             single_zone_builds: self.bulk.list_single_zone_builds(),
             reader_leases: reader_leases.map(|(status, _)| status).collect(),
             members: members.collect(),
+            listed_nodes: listed_members.iter().map(|member| member.id).collect(),
             databases: state.iterate_databases().map(|(id, _)| id).collect(),
             replicas: groups
                 .list_groups()

@@ -5,6 +5,7 @@ mod append;
 mod backlog;
 mod cluster_view;
 mod foreground;
+mod new_members;
 mod peer;
 
 use std::sync::Arc;

@@ -20,8 +20,16 @@ impl Service {
     ) -> Result<(), NodeError> {
         let request = connection.receive(Instant::now() + IDLE_TIMEOUT)?;
         authorize_request(identity, AnyRequest::Peer(&request)).map_err(io::Error::other)?;
+        let member_lists = self.groups.context.network.get_member_lists();
         match request {
-            PeerRequest::SendMessages { sender } => self.receive_messages(connection, sender),
+            PeerRequest::ReadMembers => {
+                let members = member_lists.reload_own_list();
+                Ok(connection.send(&members, Instant::now() + SEND_TIMEOUT)?)
+            }
+            PeerRequest::SendMessages { sender, members } => {
+                member_lists.record_list(sender, members);
+                self.receive_messages(connection, sender)
+            }
             PeerRequest::InstallSnapshot {
                 sender,
                 index,

@@ -182,6 +182,9 @@ fn retired_founders_that_list_only_each_other_found_no_second_cluster() {
         send_admin_request(&cluster, 3, request).unwrap();
     }
     wait_for_full_replication(&cluster, &[3, 4, 5]);
+    for node in FOUNDERS {
+        cluster.get_config_mut(node).members.truncate(3);
+    }
     restart_with_empty_disks(&mut cluster, &FOUNDERS);
     request_bootstrap(&cluster, &FOUNDERS);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
@@ -318,9 +321,6 @@ fn an_old_disk_and_former_voters_do_not_revive_the_metadata_group() {
     }
     writer.append_pages(10);
     writer.client.get_cluster_map().unwrap();
-    for node in 0..5 {
-        cluster.get_config_mut(node).members = cluster.list_addresses();
-    }
     cluster.stop_node(3);
     cluster.stop_node(4);
     restart_with_empty_disks(&mut cluster, &[1]);
@@ -329,6 +329,65 @@ fn an_old_disk_and_former_voters_do_not_revive_the_metadata_group() {
     cluster.start_node(3);
     cluster.start_node(4);
     writer.verify_replicas([0, 3, 4]);
+}
+
+#[test]
+fn a_node_is_added_only_once_a_majority_lists_it() {
+    let mut cluster = TestCluster::start(3);
+    let address = cluster.start_unlisted_node(|_| {});
+    let request = AdminRequest::AddNode(address.clone());
+    for node in [0, 2] {
+        let error = send_admin_request(&cluster, 0, request.clone()).unwrap_err();
+        assert!(
+            error.to_string().contains("store node 2 omits it"),
+            "{error}"
+        );
+        cluster.append_member(node, &address);
+    }
+    send_admin_request(&cluster, 0, request).unwrap();
+}
+
+/// Node 3 has the only current disk, and of the others, only node 0 still has it in `members`.
+#[test]
+fn old_disks_wait_for_a_node_that_only_a_peer_lists() {
+    let mut cluster = TestCluster::start(3);
+    let mut writer = create_database(&cluster, 3, DATABASE);
+    // The backup of node 2 stands for a disk that was down since then.
+    let backups = [0, 2].map(|node| back_up_disk(&mut cluster, node));
+    let address = cluster.start_new_node(|_| {});
+    send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
+    drain_node(&cluster, 1);
+    writer.append_pages(10);
+    writer.client.get_cluster_map().unwrap();
+    cluster.stop_node(3);
+    for node in [1, 2] {
+        cluster.get_config_mut(node).members.truncate(3);
+    }
+    restart_with_empty_disks(&mut cluster, &[1]);
+    restart_with_disks(&mut cluster, &[0, 2], &backups);
+    assert_quarantined(&cluster, &[0, 1, 2], GroupId::Metadata);
+    cluster.start_node(3);
+    writer.verify_replicas([0, 2, 3]);
+}
+
+/// A known issue: see `journal/unlisted-member-lost-commits.md`.
+#[test]
+#[should_panic(expected = "node 0: ReplicaStatus")]
+fn known_issue_old_disks_do_not_wait_for_a_removed_node_that_was_added_again() {
+    let mut cluster = TestCluster::start(4);
+    drain_node(&cluster, 3);
+    send_admin_request(&cluster, 0, AdminRequest::RemoveNode(StoreNodeId(3))).unwrap();
+    cluster.stop_node(3);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    let backups = [0, 2].map(|node| back_up_disk(&mut cluster, node));
+    cluster.start_node(3);
+    let request = AdminRequest::AddNode(cluster.list_addresses().remove(3));
+    send_admin_request(&cluster, 0, request).unwrap();
+    drain_node(&cluster, 1);
+    cluster.stop_node(3);
+    restart_with_empty_disks(&mut cluster, &[1]);
+    restart_with_disks(&mut cluster, &[0, 2], &backups);
+    assert_quarantined(&cluster, &[0, 2], GroupId::Metadata);
 }
 
 /// Nodes 0 to 2 end up with the logs that they would have if node 3 had never voted, so the wait for a
@@ -390,6 +449,7 @@ fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk()
     });
 
     cluster.stop_node(1);
+    cluster.get_config_mut(1).members.truncate(3);
     cluster.start_node(1);
     wait_for_replica(&cluster, 1, GROUP, |replica| {
         replica.missing_peers == [StoreNodeId(3)]

@@ -26,9 +26,6 @@ fn add_node(cluster: &mut TestCluster) {
 /// Adds two nodes to a cluster of one.
 fn grow_single_node(cluster: &mut TestCluster) {
     let address = cluster.start_new_node(|_| {});
-    cluster.stop_node(0);
-    cluster.get_config_mut(0).members = cluster.list_addresses();
-    cluster.start_node(0);
     send_admin_request(cluster, 0, AdminRequest::AddNode(address)).unwrap();
     add_node(cluster);
     wait_for_full_replication(cluster, &[0, 1, 2]);
@@ -143,7 +140,7 @@ fn the_first_node_of_a_grown_cluster_does_not_lead_alone_from_an_old_disk() {
 #[test]
 fn a_node_whose_configuration_lists_no_peer_adds_none() {
     let mut cluster = TestCluster::start(1);
-    let request = AdminRequest::AddNode(cluster.start_new_node(|_| {}));
+    let request = AdminRequest::AddNode(cluster.start_unlisted_node(|_| {}));
     let refusal = get_refusal(send_admin_request(&cluster, 0, request));
     assert!(
         matches!(refusal, StoreError::InvalidRequest { .. }),
