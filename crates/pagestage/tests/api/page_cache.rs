@@ -86,17 +86,31 @@ fn build_larger_than_the_cache_is_adopted_in_part_and_an_aborted_one_never() {
 
 #[test]
 fn logged_write_is_read_back_without_the_store_but_a_remote_read_is_not() {
+    for host_checks_read_lease in [true, false] {
+        check_reads_without_the_store(host_checks_read_lease);
+    }
+}
+
+/// Unless `host_checks_read_lease`, a cached read waits if the store's stop outlasts the read lease.
+fn check_reads_without_the_store(host_checks_read_lease: bool) {
     let mut node = TestNode::start_cached(64, |config| {
         config.store.timeout = Duration::from_secs(2);
+        config.host_checks_read_lease = host_checks_read_lease;
     });
     let relation = commit_build(&node, 4);
     assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 4]));
+    node.manager.wait_for_read_lease().unwrap();
     (0..3).for_each(|index| node.cluster.stop_node(index));
     write_pages(&node.manager, relation, 1..3, 2).unwrap();
-    assert_eq!(
-        read_versions(&node.manager, relation, 0..4),
-        Ok(vec![1, 2, 2, 1])
-    );
+
+    // A read that waits for the store ends at its first poll.
+    node.manager.set_interrupt_callback(|| true);
+    let lease = ReadLease::attach(&node.region, &node.config).unwrap();
+    match read_versions(&node.manager, relation, 0..4) {
+        Err(Error::Interrupted) if !host_checks_read_lease && !lease.is_valid() => return,
+        result => assert_eq!(result, Ok(vec![1, 2, 2, 1])),
+    }
+    node.manager.set_interrupt_callback(|| false);
 
     let (database, pages) = (node.config.database, &mut [&mut [0; PAGE_SIZE]]);
     crate::assert_error!(
