@@ -141,6 +141,7 @@ fn attach_manager() -> Result<StorageManager> {
     crate::memory_reserve::restore_reserve()?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(crate::interrupt::is_interrupted);
+    crate::standby::attach_process(node, &manager)?;
     reserve_descriptors(node);
     raise_heap_trim_threshold();
     MANAGER.set(Some(manager.clone()));

@@ -409,7 +409,6 @@ unsafe extern "C-unwind" fn read_blocks(
     }
     let (manager, descriptor) = resolve_and_join(handle);
     if descriptor.persistence == Persistence::Permanent {
-        standby::flush_overlay(number, fork, first_block..first_block + block_count).or_raise();
         return readahead::read_blocks(&manager, &descriptor, fork, first_block, pages).or_raise();
     }
     manager
@@ -476,7 +475,6 @@ unsafe extern "C-unwind" fn write_blocks(
         // SAFETY: the pointer is to a whole page.
         let page = unsafe { copy_page(source) };
         if persistence == Persistence::Permanent {
-            standby::flush_overlay(number, Fork(fork as u8), block..block + 1).or_raise();
             admission::prepare_write(&manager).or_raise();
         }
         manager
@@ -557,12 +555,6 @@ unsafe extern "C-unwind" fn truncate_fork(
     // Redo can request a larger size, if the store already has a later truncation.
     if block_count < old_block_count {
         if descriptor.persistence == Persistence::Permanent {
-            standby::flush_overlay(
-                relation.number,
-                Fork(fork as u8),
-                block_count..old_block_count,
-            )
-            .or_raise();
             let progress = &node::get_node().header.wal;
             // SAFETY: reads process-local state. Outside redo, the truncation's record is this
             // process's last one. Later WAL of other sessions may not fit into the node's log.

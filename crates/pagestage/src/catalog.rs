@@ -45,6 +45,8 @@ shared_struct! {
         is_provisional: AtomicU8,
         /// 1 if the relation's build is, or was, in overlapped mode.
         pub is_overlapped: AtomicU8,
+        /// 1 if the relation was taken over by a promotion, so that the overlay can have its pages.
+        pub has_overlay_pages: AtomicU8,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
         /// LSN of the last record that affects any page.
@@ -196,6 +198,7 @@ impl Catalog {
         }
         entry.pending_extension.store(0, SeqCst);
         entry.is_overlapped.store(0, SeqCst);
+        entry.has_overlay_pages.store(0, SeqCst);
         entry.set_visibility(descriptor.visibility);
         entry.base_lsn.store(lsn.0, SeqCst);
         entry.last_written_lsn.store(lsn.0, SeqCst);

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use pagestage_client::ClientError;
-use pagestage_proto::{AbortReason, BlockNumber, BuildId, Fork, Lsn, RelationId, StoreError};
+use pagestage_proto::{AbortReason, BlockNumber, BuildId, Fork, RelationId, StoreError};
 use pagestage_shmem::RegisterError;
 use serde::{Deserialize, Serialize};
 
@@ -123,12 +123,6 @@ pub enum Error {
     },
     #[error("the read-only node's overlay has reached its limit of {overlay_size}")]
     OverlayFull { overlay_size: ByteSize },
-    /// The host logged `relation` with an LSN that is no result of `flush_log` after its creation.
-    #[error("stored_lsn {stored_lsn} precedes the creation of relation {relation}")]
-    CreationNotStored {
-        relation: RelationId,
-        stored_lsn: Lsn,
-    },
     /// Repeat the call on the storage manager.
     #[error("the read-only node has been promoted")]
     Promoted,

@@ -27,7 +27,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 11,
+    version: 12,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -111,6 +111,8 @@ shared_struct! {
         service_identity: AtomicU64,
         /// On `CLOCK_BOOTTIME`.
         pub read_lease_end_ms: AtomicU64,
+        /// 1 from a promotion until the overlay is in the store.
+        pub has_overlay: AtomicU32,
         /// Also notified by each renewal of the read lease.
         pub lifecycle_changed: CacheAligned<Event>,
         /// The newest generation that the service has allocated.

@@ -9,13 +9,12 @@ pub mod startup;
 pub mod statistics;
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use pagestage::{ReadOnlyNode, RelationDescriptor, StorageManager};
-use pagestage_proto::{Fork, RelationNumber};
+use pagestage_proto::RelationNumber;
 use pagestage_shmem::shared_struct;
 use pgrx::prelude::*;
 
@@ -57,14 +56,20 @@ pub fn stop_node(node: &Node, cause: &Error) -> Result<()> {
     attach_node(node, manager).map(|attachment| attachment.stop_node(&cause.to_string()))
 }
 
+/// Lets this process's `manager` reach the overlay, if the server started as a standby.
+pub fn attach_process(node: &Node, manager: &StorageManager) -> Result<()> {
+    if node.read_only.is_some() {
+        READ_ONLY_NODE.set(Some(attach_node(node, manager.clone())?));
+    }
+    Ok(())
+}
+
 /// Returns this process's attachment, also after a promotion.
 fn get_attachment() -> Result<ReadOnlyNode> {
-    if let Some(attachment) = READ_ONLY_NODE.with_borrow(Clone::clone) {
-        return Ok(attachment);
+    if READ_ONLY_NODE.with_borrow(Option::is_none) {
+        node::get_unchecked_manager()?;
     }
-    let attachment = attach_node(node::get_node(), node::get_unchecked_manager()?)?;
-    READ_ONLY_NODE.set(Some(attachment.clone()));
-    Ok(attachment)
+    (READ_ONLY_NODE.with_borrow(Clone::clone)).ok_or(Error::NotStandby)
 }
 
 pub fn detach_node() {
@@ -102,16 +107,6 @@ pub fn run_on_relation<T>(
             descriptor.ok_or(Error::RelationNotFound(number))?,
         )?)
     })
-}
-
-/// Precedes an access to `blocks` through the storage manager.
-#[inline]
-pub fn flush_overlay(number: RelationNumber, fork: Fork, blocks: Range<u32>) -> Result<()> {
-    let node = node::get_node();
-    if node.read_only.is_some() && !node.has_flag(Flag::OverlayDrained) {
-        get_attachment()?.flush_pages(number, fork, blocks)?;
-    }
-    Ok(())
 }
 
 /// Fails if a hot standby with this server's settings cannot replay the WAL of `control_file`.

@@ -26,19 +26,8 @@ pub(super) fn begin_replay(replayer: Replayer, live_position: u64) {
 pub(super) fn promote_replayer(stored_position: u64) -> Result<Vec<RelationNumber>> {
     IS_LIVE.set(false);
     cancel_old_snapshots();
-    let mut replayer = REPLAYER.take().ok_or(Error::NotStandby)?;
-    let (node, mut numbers) = (replayer.get_node().clone(), Vec::new());
-    // A creation reaches the store before its WAL, so the primary has dropped what the store lacks.
-    for descriptor in node.list_relations() {
-        let number = descriptor.relation.number;
-        if node.get_manager().lookup_relation(number)?.is_none() {
-            replayer.drop_relation(number);
-            numbers.push(number);
-        }
-    }
-    update_overlay_pages(&node)?;
-    numbers.extend(replayer.promote(stored_position)?);
-    Ok(numbers)
+    let replayer = REPLAYER.take().ok_or(Error::NotStandby)?;
+    replayer.promote(stored_position, update_overlay_pages)
 }
 
 /// Cancels the snapshots that may not see every replayed commit.
@@ -114,7 +103,8 @@ fn find_relation(replayer: &Replayer, number: RelationNumber) -> Result<Relation
 /// Creates the relation and the fork as needed.
 pub fn extend_fork(number: RelationNumber, fork: Fork, block_count: u32) -> Result<()> {
     with_replayer(|replayer| {
-        let relation = find_relation(replayer, number).or_else(|_| replayer.create(number))?;
+        // A creation reaches the store before its WAL (W1).
+        let relation = replayer.find_or_insert_by_number(number)?;
         Ok(replayer.zero_extend(relation, fork, block_count)?)
     })
 }

@@ -9,7 +9,7 @@ mod read_only;
 mod relations;
 mod remote;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
@@ -18,8 +18,10 @@ use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
 pub use self::build::{Build, BuildWorker};
+use self::read_only::ReadOnlyMemory;
 pub use self::read_only::{
     OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService, ReadOnlyStatistics, Replayer,
+    StoredRelation,
 };
 use self::remote::RemoteReader;
 use crate::backoff::Backoff;
@@ -71,6 +73,8 @@ struct Attachment {
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
     interrupt: InterruptCheck,
+    /// Set by [`ReadOnlyNode::attach`]. After a promotion, it has pages that the store lacks.
+    read_only_memory: OnceLock<Arc<ReadOnlyMemory>>,
 }
 
 /// The result of an operation under the shared fence.
@@ -113,6 +117,7 @@ impl StorageManager {
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
             interrupt,
+            read_only_memory: OnceLock::new(),
             node,
         };
         Ok(Self {

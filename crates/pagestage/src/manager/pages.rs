@@ -35,6 +35,18 @@ impl StorageManager {
         first_block: BlockNumber,
         pages: &[&Page],
     ) -> Result<()> {
+        self.flush_overlay(relation, fork, first_block, pages.len())?;
+        self.write_without_overlay(relation, fork, first_block, pages)
+    }
+
+    #[inline]
+    pub(super) fn write_without_overlay(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        first_block: BlockNumber,
+        pages: &[&Page],
+    ) -> Result<()> {
         let inner = &*self.inner;
         let (mut next_block, mut remaining) = (first_block, pages);
         let after_lookup = || hit("manager.write.state_read");
@@ -73,6 +85,7 @@ impl StorageManager {
     ) -> Result<()> {
         let inner = &*self.inner;
         let page_count = pages.len();
+        self.flush_overlay(relation, fork, first_block, page_count)?;
         let read_staged = |fence: &SharedFence<'_>, handles: &mut HandleCache, run: Run| {
             inner.add_statistic(Statistic::StagedPageReads, run.blocks.len());
             inner.read_staged(
@@ -125,7 +138,7 @@ impl StorageManager {
 
 impl Attachment {
     /// Returns whether the generation of `relation` can have existed.
-    fn was_allocated(&self, relation: RelationId) -> bool {
+    pub(super) fn was_allocated(&self, relation: RelationId) -> bool {
         (1..=self.node.header.last_generation.load(SeqCst)).contains(&relation.generation.0)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{Fork, RelationId, RelationNumber};
+use pagestage_proto::{BlockNumber, Fork, RelationId, RelationNumber};
 
 use super::{Attachment, StorageManager, check_fork};
 use crate::catalog::CatalogIndex;
@@ -26,6 +26,7 @@ impl StorageManager {
     /// truncate where it cannot handle an error. The relation's reads still fail.
     pub fn truncate(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
         check_fork(fork)?;
+        self.flush_overlay(relation, fork, BlockNumber(block_count), usize::MAX)?;
         // See `wait_for_other_threads`.
         let _handles = self.inner.handles.lock();
         match self.check_modifiable(relation) {

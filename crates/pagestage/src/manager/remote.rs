@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::{
-    BlockNumber, BuildId, BuildOutcome, BuildStatus, DatabaseId, Fork, Generation, GenerationInfo,
-    Lsn, MAX_READ_BLOCKS, PAGE_SIZE, Page, PageRange, ReadPoint, RelationId, RelationInfo,
+    BlockNumber, BuildId, BuildOutcome, BuildStatus, DatabaseId, Fork, Generation, Lsn,
+    MAX_READ_BLOCKS, PAGE_SIZE, Page, PageRange, ReadPoint, RelationId, RelationInfo,
     RelationNumber, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::RequestKind;
@@ -304,12 +304,6 @@ impl Attachment {
     ) -> Result<Option<RelationInfo>> {
         let (database, at) = (self.node.config.database, ReadPoint::ProvisionalAt(lsn));
         self.retry_on_timeout(|remote| Ok(remote.client.lookup_relation(database, number, at)?.1))
-    }
-
-    /// See [`StoreClient::find_generation`].
-    pub(super) fn find_generation(&self, first: RelationId) -> Result<Option<GenerationInfo>> {
-        let database = self.node.config.database;
-        self.retry_on_timeout(|remote| remote.client.find_generation(database, first))
     }
 
     /// Waits until the build of `generation` has ended. Returns `None` if the store has no such build.

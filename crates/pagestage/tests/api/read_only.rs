@@ -58,13 +58,15 @@ impl Standby {
     }
 
     fn find_relation_at(&mut self, relation: RelationId, stored_lsn: Lsn) -> Option<RelationId> {
-        (self.replayer.find_replayed_relation(relation, stored_lsn)).unwrap()
+        // As read from the host's log.
+        let stored = pagestage_proto::decode(&pagestage_proto::encode(&(relation, stored_lsn)));
+        (self.replayer.find_replayed_relation(stored.unwrap())).unwrap()
     }
 
     /// Returns the result of `promote`, once the store has the overlay's pages.
     fn promote_and_drain(mut self) -> Vec<RelationNumber> {
         let _service = self.start_service();
-        let removed_numbers = self.replayer.promote(0).unwrap();
+        let removed_numbers = self.replayer.promote(0, flush_no_buffers).unwrap();
         self.node.drain_overlay().unwrap();
         removed_numbers
     }
@@ -96,6 +98,10 @@ impl Standby {
     }
 }
 
+fn flush_no_buffers(_: &ReadOnlyNode) -> Result<()> {
+    Ok(())
+}
+
 fn create_read_only_config(overlay_page_count: u64) -> ReadOnlyConfig {
     ReadOnlyConfig {
         overlay_size: convert_to_size(overlay_page_count),
@@ -122,7 +128,8 @@ fn create_logged_relation(
     kind: RelationKind,
 ) -> (RelationId, Lsn) {
     let relation = manager.create(number, kind).unwrap();
-    (relation, manager.flush_log().unwrap())
+    let stored = manager.confirm_relations(&[relation]).unwrap()[0];
+    (stored.get_relation(), stored.get_stored_lsn())
 }
 
 #[test]
@@ -216,13 +223,12 @@ fn promotion_stores_only_the_pages_that_the_store_may_lack() {
 
     let _service = standby.start_service();
     let (node, local) = (standby.node.clone(), standby.get_relation());
-    assert_eq!(standby.replayer.promote(5), Ok(vec![]));
+    assert_eq!(standby.replayer.promote(5, flush_no_buffers), Ok(vec![]));
     assert_error!(
         node.write(local, MAIN, BlockNumber(0), &[]),
         Error::Promoted
     );
 
-    node.flush_pages(NUMBER, MAIN, 1..2).unwrap();
     write_pages(node.get_manager(), relation, 1..2, 5).unwrap();
     node.drain_overlay().unwrap();
     assert_eq!(
@@ -234,23 +240,23 @@ fn promotion_stores_only_the_pages_that_the_store_may_lack() {
 #[test]
 fn promotion_empties_a_created_relation_only_if_the_store_may_have_its_predecessor() {
     const NEW_NUMBER: RelationNumber = RelationNumber(1);
-    let (writer, _) = start_writer();
+    let (writer, predecessor) = start_writer();
     let mut standby = Standby::start(&writer, 16);
     let created = (writer.manager.create(NEW_NUMBER, RelationKind::Permanent)).unwrap();
     writer.manager.zero_extend(created, MAIN, 2).unwrap();
     write_pages(&writer.manager, created, 0..2, 2).unwrap();
-    writer.manager.flush_log().unwrap();
-    // The store has neither this drop nor the second creation.
+    writer.manager.drop_relation(predecessor).unwrap();
+    create_stored_relation(&writer.manager, 3);
     standby.replayer.set_position(10);
     standby.replayer.drop_relation(NUMBER);
     for (position, number) in [(11, NEW_NUMBER), (12, NUMBER)] {
         standby.replayer.set_position(position);
-        let relation = standby.replayer.create(number).unwrap();
+        let relation = standby.replayer.find_or_insert_by_number(number).unwrap();
         standby.replayer.zero_extend(relation, MAIN, 2).unwrap();
     }
 
     let _service = standby.start_service();
-    assert_eq!(standby.replayer.promote(5), Ok(vec![]));
+    assert_eq!(standby.replayer.promote(5, flush_no_buffers), Ok(vec![]));
     standby.node.drain_overlay().unwrap();
     // The host's buffers reach the store only with its next checkpoint.
     assert_eq!(writer.read_published(NEW_NUMBER, MAIN), Some(vec![2, 2]));
@@ -258,20 +264,23 @@ fn promotion_empties_a_created_relation_only_if_the_store_may_have_its_predecess
 }
 
 #[test]
-fn promotion_repeats_a_creation_and_a_drop_that_the_store_lacks() {
+fn promotion_repeats_a_drop_that_the_store_lacks_and_creates_nothing() {
     const DROPPED_NUMBER: RelationNumber = RelationNumber(1);
     let writer = TestNode::start(|_| {});
     (writer.stage_build(DROPPED_NUMBER, 1).finish(|_| Ok(()))).unwrap();
     let mut standby = Standby::start(&writer, 16);
     standby.replayer.set_position(10);
     standby.replayer.drop_relation(DROPPED_NUMBER);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(11, 1, 5).unwrap();
 
     let _service = standby.start_service();
-    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    assert_eq!(
+        standby.replayer.promote(0, flush_no_buffers),
+        Ok(vec![NUMBER])
+    );
     standby.node.drain_overlay().unwrap();
-    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![0, 5]));
+    assert_eq!(writer.read_published(NUMBER, MAIN), None);
     assert_eq!(writer.read_published(DROPPED_NUMBER, MAIN), None);
 }
 
@@ -284,7 +293,8 @@ fn build_whose_commit_was_not_replayed_gets_no_page_of_its_predecessor() {
             writer.manager.drop_relation(relation).unwrap();
             (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
             standby.replayer.set_position(9);
-            standby.replayer.create(NUMBER).unwrap();
+            standby.replayer.drop_relation(NUMBER);
+            standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
         }
         standby.replay_write(10, 0, 2).unwrap();
         let report = writer.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
@@ -297,7 +307,10 @@ fn build_whose_commit_was_not_replayed_gets_no_page_of_its_predecessor() {
         writer.manager.flush_log().unwrap();
         if is_promoted {
             let _service = standby.start_service();
-            assert_eq!(standby.replayer.promote(0), Ok(vec![NUMBER]));
+            assert_eq!(
+                standby.replayer.promote(0, flush_no_buffers),
+                Ok(vec![NUMBER])
+            );
             standby.node.drain_overlay().unwrap();
             assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1; 3]));
         } else {
@@ -320,7 +333,7 @@ fn relation_with_a_reused_number_survives_advances_that_precede_its_creation() {
     standby.replayer.set_position(20);
     standby.replayer.drop_relation(NUMBER);
     standby.replayer.set_position(30);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(40, 1, 5).unwrap();
     for (lsn, position) in [(write_lsn, 10), (drop_lsn, 20)] {
         assert_eq!(standby.replayer.advance_base(lsn, position), Ok(vec![]));
@@ -355,7 +368,7 @@ fn node_starts_before_the_first_change_of_its_database() {
     let writer = TestNode::start(|_| {});
     let mut standby = Standby::start(&writer, 16);
     assert_eq!(standby.node.get_statistics().base_lsn, Lsn(0));
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(1, 0, 2).unwrap();
     assert_eq!(standby.read_versions(), Ok(vec![2]));
 }
@@ -441,7 +454,7 @@ fn late_record_of_a_commit_restores_no_truncated_page() {
         assert_eq!(standby.read_versions(), Ok(expected.clone()));
 
         let _service = standby.start_service();
-        assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+        assert_eq!(standby.replayer.promote(0, flush_no_buffers), Ok(vec![]));
         standby.node.drain_overlay().unwrap();
         assert_eq!(writer.read_published(NUMBER, MAIN), Some(expected));
     }
@@ -492,7 +505,7 @@ fn change_of_a_build_whose_commit_was_not_logged_applies_to_that_build() {
         assert_eq!(adopted, Ok(local));
 
         let _service = standby.start_service();
-        assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+        assert_eq!(standby.replayer.promote(0, flush_no_buffers), Ok(vec![]));
         standby.node.drain_overlay().unwrap();
         assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1, 7, 1]));
     }
@@ -509,38 +522,57 @@ fn creation_that_a_build_in_the_base_has_replaced_is_recognized() {
     assert_eq!(late.find_relation_at(created, lsn), None);
 
     let _service = late.start_service();
-    assert_eq!(late.replayer.promote(0), Ok(vec![]));
+    assert_eq!(late.replayer.promote(0, flush_no_buffers), Ok(vec![]));
     assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![1; 3]));
 }
 
 #[test]
-fn promotion_gives_a_created_relation_its_own_generation_and_visibility() {
-    let [reused, hidden, exposed] = [1, 2, 3].map(RelationNumber);
-    let (writer, dropped) = start_writer();
-    (writer.manager.create(reused, RelationKind::Provisional)).unwrap();
-    writer.manager.flush_log().unwrap();
+fn promotion_exposes_only_the_relations_whose_expose_was_replayed() {
+    let numbers = [1, 2].map(RelationNumber);
+    let writer = TestNode::start(|_| {});
     let mut standby = Standby::start(&writer, 16);
     standby.replayer.set_position(10);
-    for number in [NUMBER, reused] {
-        standby.replayer.drop_relation(number);
-        standby.replayer.create(number).unwrap();
-    }
-    let [_, relation] = [hidden, exposed].map(|number| {
+    let [_, exposed] = numbers.map(|number| {
         let (relation, lsn) =
             create_logged_relation(&writer.manager, number, RelationKind::Provisional);
         standby.find_relation_at(relation, lsn).unwrap()
     });
-    standby.replayer.expose(relation).unwrap();
-
-    let _service = standby.start_service();
-    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
-    standby.node.drain_overlay().unwrap();
-    let created = standby.node.get_manager().lookup_relation(NUMBER).unwrap();
-    assert!(created.unwrap().relation.generation > dropped.generation);
+    standby.replayer.expose(exposed).unwrap();
+    assert_eq!(standby.promote_and_drain(), []);
     assert_eq!(
-        [reused, hidden, exposed].map(|number| writer.read_published(number, MAIN)),
-        [Some(vec![]), None, Some(vec![])]
+        numbers.map(|number| writer.read_published(number, MAIN)),
+        [None, Some(vec![])]
     );
+}
+
+#[test]
+fn storage_manager_of_a_promoted_node_never_bypasses_the_overlay() {
+    let (writer, relation) = start_writer();
+    let mut standby = Standby::start(&writer, 16);
+    (0..4).for_each(|block| standby.replay_write(10, block, 2).unwrap());
+    let _service = standby.start_service();
+    let (node, local) = (standby.node.clone(), standby.get_relation());
+    let flush_buffers =
+        |node: &ReadOnlyNode| node.write(local, MAIN, BlockNumber(2), &[&create_page(2, 3)]);
+    assert_eq!(standby.replayer.promote(0, flush_buffers), Ok(vec![]));
+
+    let manager = node.get_manager();
+    assert_eq!(read_versions(manager, relation, 0..1), Ok(vec![2]));
+    write_pages(manager, relation, 1..2, 4).unwrap();
+    manager.truncate(relation, MAIN, 3).unwrap();
+    manager.zero_extend(relation, MAIN, 4).unwrap();
+
+    // An attachment without the read-only region waits, except for a new relation.
+    let other = StorageManager::attach(&standby.region, &standby.config).unwrap();
+    let created = (other.create(RelationNumber(1), RelationKind::Permanent)).unwrap();
+    (other.extend(created, MAIN, BlockNumber(0), &[&create_page(0, 1)])).unwrap();
+    other.set_interrupt_callback(|| true);
+    assert_error!(write_pages(&other, relation, 2..3, 9), Error::Interrupted);
+    other.set_interrupt_callback(|| false);
+
+    node.drain_overlay().unwrap();
+    assert_eq!(read_versions(&other, relation, 0..4), Ok(vec![2, 4, 3, 0]));
+    assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2, 4, 3, 0]));
 }
 
 #[test]
@@ -567,7 +599,7 @@ fn reused_number_keeps_its_logged_generation_and_visibility() {
     replay_log(&mut standby, true);
 
     let _service = standby.start_service();
-    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    assert_eq!(standby.replayer.promote(0, flush_no_buffers), Ok(vec![]));
     let manager = standby.node.get_manager();
     manager.flush_log().unwrap();
     let stored = manager.lookup_relation(NUMBER).unwrap().unwrap();
@@ -596,7 +628,7 @@ fn unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_ba
         for number in numbers {
             let relation = create(number);
             let local = if number == anonymous {
-                standby.replayer.create(number).unwrap()
+                standby.replayer.find_or_insert_by_number(number).unwrap()
             } else {
                 let lsn = writer.manager.flush_log().unwrap();
                 standby.find_relation_at(relation, lsn).unwrap()
@@ -623,7 +655,7 @@ fn unlogged_drop_or_creation_applies_to_a_relation_that_was_created_after_the_ba
             removed_numbers = standby.replayer.advance_base(lsn, 10).unwrap();
         }
         let _service = standby.start_service();
-        removed_numbers.extend(standby.replayer.promote(0).unwrap());
+        removed_numbers.extend(standby.replayer.promote(0, flush_no_buffers).unwrap());
         removed_numbers.sort();
         assert_eq!(removed_numbers, [dropped, replaced, anonymous]);
         standby.node.drain_overlay().unwrap();
@@ -671,7 +703,7 @@ fn promote_after_unlogged_drop_in_checkpoint(
     standby.replayer.set_position(10);
     match is_generation_logged {
         true => standby.find_relation_at(relation, writer.manager.flush_log().unwrap()),
-        false => standby.replayer.create(NUMBER).ok(),
+        false => standby.replayer.find_or_insert_by_number(NUMBER).ok(),
     }
     .unwrap();
     standby.replay_write(11, 0, 1).unwrap();
@@ -680,7 +712,7 @@ fn promote_after_unlogged_drop_in_checkpoint(
     let mut removed_numbers = standby.replayer.advance_base(lsn, 5).unwrap();
     wait_until_reclaimed(&writer, relation);
     let _service = standby.start_service();
-    removed_numbers.extend(standby.replayer.promote(0).unwrap());
+    removed_numbers.extend(standby.replayer.promote(0, flush_no_buffers).unwrap());
     standby.node.drain_overlay().unwrap();
     (removed_numbers, writer.read_published(NUMBER, MAIN))
 }
@@ -728,14 +760,12 @@ fn creation_without_a_generation_survives_the_drop_of_a_predecessor() {
         let lsn = writer.manager.flush_log().unwrap();
         if is_predecessor_logged {
             standby.replayer.set_position(4);
-            standby.replayer.create(NUMBER).unwrap();
+            standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
             standby.replayer.drop_relation(NUMBER);
-        } else {
-            // Otherwise the store lacks the second creation.
-            create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
         }
+        create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
         standby.replayer.set_position(10);
-        standby.replayer.create(NUMBER).unwrap();
+        standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
         standby.replay_write(11, 0, 7).unwrap();
         assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![]));
         assert_eq!(standby.promote_and_drain(), []);
@@ -753,17 +783,18 @@ fn creation_without_a_generation_survives_the_retry_of_a_failed_advance() {
     writer.manager.drop_relation(predecessor).unwrap();
     writer.stage_build(REBUILT, 2).finish(|_| Ok(())).unwrap();
     let lsn = writer.manager.flush_log().unwrap();
+    create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
     standby.replayer.set_position(4);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replayer.drop_relation(NUMBER);
     standby.replayer.set_position(10);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(11, 0, 7).unwrap();
 
     // The replacement of `REBUILT`, the last step of the advance, needs a free catalog entry.
     let other_numbers = (101..107).map(RelationNumber);
     for number in other_numbers.clone() {
-        standby.replayer.create(number).unwrap();
+        standby.replayer.find_or_insert_by_number(number).unwrap();
     }
     assert_error!(
         standby.replayer.advance_base(lsn, 5),
@@ -781,7 +812,7 @@ fn promotion_keeps_the_successor_of_a_relation_that_an_advance_removed() {
     let mut standby = Standby::start(&writer, 16);
     let predecessor = create_stored_relation(&writer.manager, 1);
     standby.replayer.set_position(4);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     // The host's log has neither this drop nor the successor.
     writer.manager.drop_relation(predecessor).unwrap();
     let lsn = writer.manager.flush_log().unwrap();
@@ -790,25 +821,6 @@ fn promotion_keeps_the_successor_of_a_relation_that_an_advance_removed() {
     assert_eq!(standby.replayer.advance_base(lsn, 5), Ok(vec![NUMBER]));
     assert_eq!(standby.promote_and_drain(), []);
     assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2, 2]));
-}
-
-#[test]
-fn absent_generation_is_looked_up_again_at_a_later_lsn() {
-    let writer = TestNode::start(|_| {});
-    let mut standby = Standby::start(&writer, 16);
-    let (other, early_lsn) = create_logged_relation(
-        &writer.manager,
-        RelationNumber(100),
-        RelationKind::Permanent,
-    );
-    let expected = RelationId {
-        number: NUMBER,
-        generation: Generation(other.generation.0 + 1),
-    };
-    assert_eq!(standby.find_relation_at(expected, early_lsn), None);
-    let (relation, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
-    assert_eq!(relation, expected);
-    assert!(standby.find_relation_at(relation, lsn).is_some());
 }
 
 #[test]
@@ -857,10 +869,8 @@ fn late_node_skips_a_reclaimed_generation() {
     }
 }
 
-/// A known issue: see `journal/promotion-undid-unlogged-change.md`.
 #[test]
-#[should_panic(expected = "the dropped relation has the versions Some([1])")]
-fn known_issue_creation_without_a_generation_restores_a_reclaimed_relation() {
+fn promotion_does_not_restore_a_reclaimed_relation_that_was_replayed_by_number() {
     let writer = start_writer_without_retention();
     let relation = create_stored_relation(&writer.manager, 1);
     // The host's log lacks this drop.
@@ -869,14 +879,10 @@ fn known_issue_creation_without_a_generation_restores_a_reclaimed_relation() {
 
     let mut standby = Standby::start(&writer, 16);
     standby.replayer.set_position(10);
-    standby.replayer.create(NUMBER).unwrap();
+    standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(11, 0, 1).unwrap();
-    standby.promote_and_drain();
-    let versions = writer.read_published(NUMBER, MAIN);
-    assert!(
-        versions.is_none(),
-        "the dropped relation has the versions {versions:?}"
-    );
+    assert_eq!(standby.promote_and_drain(), [NUMBER]);
+    assert_eq!(writer.read_published(NUMBER, MAIN), None);
 }
 
 #[test]
@@ -900,7 +906,7 @@ fn change_of_an_unlogged_creation_applies_to_that_generation() {
         dropped.inspect(|&relation| writer.manager.drop_relation(relation).unwrap());
         let successor = create_stored_relation(&writer.manager, 2);
         let first_service = first.start_service();
-        first.replayer.promote(0).unwrap();
+        first.replayer.promote(0, flush_no_buffers).unwrap();
         let manager = first.node.get_manager();
         let lsn = manager.flush_log().unwrap();
         // The store is ahead of the second node's replay.
@@ -919,18 +925,35 @@ fn change_of_an_unlogged_creation_applies_to_that_generation() {
 }
 
 #[test]
-fn lsn_before_the_creation_is_refused() {
-    let (writer, predecessor) = start_writer();
+fn confirmation_waits_until_the_store_has_the_creation() {
+    let mut writer = TestNode::start(|_| {});
     let mut standby = Standby::start(&writer, 16);
-    writer.manager.drop_relation(predecessor).unwrap();
-    let early_lsn = writer.manager.flush_log().unwrap();
-    let (relation, lsn) = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
+    writer.manager.wait_for_read_lease().unwrap();
+    let interrupted = writer.attach();
+    (0..3).for_each(|index| writer.cluster.stop_node(index));
+    let relation = (writer.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+    interrupted.set_interrupt_callback(|| true);
     assert_error!(
-        standby.replayer.find_replayed_relation(relation, early_lsn),
-        Error::CreationNotStored { .. }
+        interrupted.confirm_relations(&[relation]),
+        Error::Interrupted
     );
-    assert_eq!(standby.read_versions(), Ok(vec![1; 4]));
-    standby.find_relation_at(relation, lsn).unwrap();
+    (0..3).for_each(|index| writer.cluster.start_node(index));
+
+    let generation = Generation(relation.generation.0 + 1);
+    let relations = [
+        relation,
+        RelationId {
+            generation,
+            ..relation
+        },
+    ];
+    assert_error!(
+        writer.manager.confirm_relations(&relations),
+        Error::RelationNotFound(_)
+    );
+    let stored = writer.manager.confirm_relations(&[relation]).unwrap()[0];
+    let local = standby.replayer.find_replayed_relation(stored);
+    assert_eq!(local, Ok(Some(standby.get_relation())));
     assert_eq!(standby.read_versions(), Ok(vec![]));
 }
 
@@ -939,19 +962,17 @@ fn second_promotion_keeps_the_generation_of_the_first_one() {
     for is_generation_logged in [false, true] {
         let writer = TestNode::start(|_| {});
         let [mut first, mut second] = [(); 2].map(|()| Standby::start(&writer, 16));
-        // Otherwise the store lacks the creation, and the first promotion repeats it.
-        let logged = is_generation_logged
-            .then(|| create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent));
+        let logged = create_logged_relation(&writer.manager, NUMBER, RelationKind::Permanent);
         for standby in [&mut first, &mut second] {
             standby.replayer.set_position(10);
-            match logged {
+            match is_generation_logged.then_some(logged) {
                 Some((relation, lsn)) => standby.find_relation_at(relation, lsn).unwrap(),
-                None => standby.replayer.create(NUMBER).unwrap(),
+                None => standby.replayer.find_or_insert_by_number(NUMBER).unwrap(),
             };
             standby.replay_write(11, 0, 7).unwrap();
         }
         let first_service = first.start_service();
-        assert_eq!(first.replayer.promote(0), Ok(vec![]));
+        assert_eq!(first.replayer.promote(0, flush_no_buffers), Ok(vec![]));
         first.node.get_manager().flush_log().unwrap();
         let relation = find_stored_relation(&writer);
         drop(first_service);
@@ -973,8 +994,10 @@ fn promotion_drops_no_relation_whose_creation_is_in_the_base() {
     let writer = TestNode::start(|_| {});
     let relation = create_stored_relation(&writer.manager, 1);
     let mut late = Standby::start(&writer, 16);
+    // The base follows both the drop of a predecessor and the creation.
     late.replayer.set_position(10);
-    late.replayer.create(NUMBER).unwrap();
+    late.replayer.drop_relation(NUMBER);
+    late.replayer.find_or_insert_by_number(NUMBER).unwrap();
     late.replay_write(11, 0, 1).unwrap();
     late.replay_write(12, 1, 1).unwrap();
     assert_eq!(late.promote_and_drain(), []);
@@ -997,7 +1020,7 @@ fn promotion_repeats_no_truncation_before_a_checkpoint_in_the_base() {
     assert_eq!(standby.replayer.advance_base(lsn, 11), Ok(vec![]));
 
     let _service = standby.start_service();
-    assert_eq!(standby.replayer.promote(0), Ok(vec![]));
+    assert_eq!(standby.replayer.promote(0, flush_no_buffers), Ok(vec![]));
     standby.node.get_manager().flush_log().unwrap();
     // If the node ended before its drain, no recovery would replay this page.
     assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2]));

@@ -111,14 +111,14 @@ impl SharedBase {
     }
 }
 
-pub(super) struct Memory {
-    pub header: Shared<CacheAligned<Header>>,
+pub(in crate::manager) struct Memory {
+    pub(super) header: Shared<CacheAligned<Header>>,
     /// Set when the [`super::ReadOnlyService`] has ended.
-    pub service_exit: Shared<ExitFlag>,
+    pub(super) service_exit: Shared<ExitFlag>,
     /// Its generations are local, and have epoch 0: the store may not have a relation yet.
-    pub catalog: Catalog,
-    pub bases: Shared<[SharedBase]>,
-    pub overlay: Overlay,
+    pub(super) catalog: Catalog,
+    pub(super) bases: Shared<[SharedBase]>,
+    pub(super) overlay: Overlay,
 }
 
 fn plan_layout(
@@ -166,7 +166,7 @@ fn plan_layout(
 }
 
 impl Memory {
-    pub fn attach(
+    pub(super) fn attach(
         region: &Region,
         config: &NodeConfig,
         read_only: &ReadOnlyConfig,

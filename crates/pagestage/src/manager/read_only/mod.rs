@@ -5,11 +5,13 @@
 //! host writes in a local *overlay*. When the writer has stored all changes before some position, the
 //! host advances the base, and the overlay forgets the older pages.
 
+mod drain;
 mod memory;
 mod overlay;
 mod promotion;
 mod replayer;
 mod service;
+mod stored_relation;
 mod warming;
 
 use std::sync::Arc;
@@ -21,11 +23,13 @@ use pagestage_proto::{
 use pagestage_shmem::{LockGuard, Region, RobustLock};
 use serde::Serialize;
 
+pub(super) use self::memory::Memory as ReadOnlyMemory;
 pub use self::memory::ReadOnlyConfig;
 use self::memory::{Base, Memory};
 use self::overlay::{LockedPage, PageKey};
 pub use self::replayer::Replayer;
 pub use self::service::ReadOnlyService;
+pub use self::stored_relation::StoredRelation;
 use super::{StorageManager, check_fork};
 use crate::catalog::CatalogIndex;
 use crate::node::WAIT_SLICE;
@@ -66,6 +70,7 @@ impl ReadOnlyNode {
         config: &ReadOnlyConfig,
     ) -> Result<Self> {
         let memory = Arc::new(Memory::attach(region, &manager.inner.node.config, config)?);
+        (manager.inner.read_only_memory).get_or_init(|| Arc::clone(&memory));
         Ok(Self { manager, memory })
     }
 
@@ -99,6 +104,23 @@ impl ReadOnlyNode {
             overlay_bytes: u64::from(overlay.count_pages()) * PAGE_SIZE as u64,
             overlay_capacity_bytes: (overlay.slots.len() * PAGE_SIZE) as u64,
         }
+    }
+
+    /// Returns whether the [`StorageManager`] has taken over.
+    #[inline]
+    pub fn is_promoted(&self) -> bool {
+        self.memory.header.is_promoted.load(SeqCst) != 0
+    }
+
+    /// Returns whether the overlay has a version of the page. A further write then needs no space.
+    pub fn has_overlay_page(
+        &self,
+        relation: RelationId,
+        fork: Fork,
+        block: BlockNumber,
+    ) -> Result<bool> {
+        let locked = self.lock_page(relation, fork, block)?;
+        Ok(locked.get_position().is_some())
     }
 
     /// Reads existing blocks as the host last wrote them, or else as of the base. Fails with

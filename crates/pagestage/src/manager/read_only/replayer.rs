@@ -8,8 +8,8 @@ use pagestage_proto::{
     RelationNumber, Visibility,
 };
 
-use super::ReadOnlyNode;
 use super::memory::Base;
+use super::{ReadOnlyNode, StoredRelation};
 use crate::catalog::CatalogIndex;
 use crate::manager::check_fork;
 use crate::node::WAIT_SLICE;
@@ -58,12 +58,6 @@ pub(super) struct ReplayedRelation {
     pub generation: StoredGeneration,
     /// Those after the base position. A creation counts as one of each fork.
     pub truncations: Vec<Truncation>,
-    /// Whether the store has dropped a generation that follows the known predecessors of a relation
-    /// from [`Replayer::create`]. The flag outlives the store's reclamation of that generation.
-    pub has_stored_drop: bool,
-    /// Whether [`Replayer::create`] replaced a relation without a replayed drop. The first base then
-    /// had this creation already.
-    is_creation_in_base: bool,
     /// Whether an expose has been replayed.
     pub is_exposed: bool,
     /// Whether [`Replayer::find_replayed_relation`] has returned it.
@@ -71,17 +65,10 @@ pub(super) struct ReplayedRelation {
 }
 
 impl ReplayedRelation {
-    /// Returns whether the store may lack the relation, or have its predecessor.
-    pub fn is_creation_pending(&self) -> bool {
+    /// Returns whether the base may lack the relation, or have its predecessor.
+    fn is_creation_pending(&self) -> bool {
         !matches!(self.generation, StoredGeneration::Exact(_))
             && (self.truncations.iter()).any(|truncation| truncation.is_creation)
-    }
-
-    /// Returns whether the store's relation with `generation` is one that the creation has replaced.
-    pub fn has_predecessor(&self, generation: Generation) -> bool {
-        self.is_creation_pending()
-            && !self.is_creation_in_base
-            && generation <= self.generation.get_newest_known()
     }
 }
 
@@ -91,8 +78,8 @@ pub struct Replayer {
     pub(super) relations: HashMap<RelationNumber, ReplayedRelation>,
     /// The drops after the base position. The store may still have these relations.
     pub(super) drops: HashMap<RelationNumber, ReplayedDrop>,
-    /// The generations that were looked up since the last advance, and an LSN that lacks each.
-    absent_generations: HashMap<Generation, Lsn>,
+    /// The generations that lookups since the last advance did not find in the store.
+    absent_generations: HashSet<Generation>,
     /// The largest `position` of [`Self::advance_base`], including the calls that did not move the base.
     pub(super) stored_position: u64,
     free_indexes: Vec<CatalogIndex>,
@@ -116,7 +103,7 @@ impl Replayer {
             node,
             relations: HashMap::new(),
             drops: HashMap::new(),
-            absent_generations: HashMap::new(),
+            absent_generations: HashSet::new(),
             stored_position: 0,
             free_indexes: Vec::new(),
             last_generation: 0,
@@ -141,20 +128,14 @@ impl Replayer {
         header.replay_position.store(position, SeqCst);
     }
 
-    /// Returns the node's relation for the writer's `relation`, or `None` if the store has dropped
+    /// Returns the node's relation for the writer's `stored`, or `None` if the store has dropped
     /// or replaced that generation. The host then skips the change, as the writer's recovery would.
     ///
-    /// `stored_lsn` is a result of the writer's [`crate::StorageManager::flush_log`] after the creation
-    /// of `relation`, at which the store has no change that the host has yet to replay. For a build,
-    /// it may precede the commit. A generation that is new to the node is adopted from the store at
-    /// that LSN, whether or not the host's log has its creation or commit.
-    ///
-    /// The host discards its buffers of the number whenever the result changes.
-    pub fn find_replayed_relation(
-        &mut self,
-        relation: RelationId,
-        stored_lsn: Lsn,
-    ) -> Result<Option<RelationId>> {
+    /// A generation that is new to the node is adopted from the store, whether or not the host's log
+    /// has its creation or commit. The host discards its buffers of the number whenever the result
+    /// changes.
+    pub fn find_replayed_relation(&mut self, stored: StoredRelation) -> Result<Option<RelationId>> {
+        let (relation, stored_lsn) = (stored.get_relation(), stored.get_stored_lsn());
         if relation.generation > self.get_newest_generation(relation.number) {
             self.adopt_generation(relation, stored_lsn)?;
         }
@@ -180,7 +161,7 @@ impl Replayer {
     /// Makes `relation` the node's relation with its number, unless the store has dropped or replaced it.
     fn adopt_generation(&mut self, relation: RelationId, stored_lsn: Lsn) -> Result<()> {
         let mut lsn = stored_lsn.max(self.node.get_statistics().base_lsn);
-        if self.absent_generations.get(&relation.generation) >= Some(&lsn) {
+        if self.absent_generations.contains(&relation.generation) {
             return Ok(());
         }
         let attachment = &self.node.manager.inner;
@@ -195,29 +176,25 @@ impl Replayer {
             (Some(info), Some(_)) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
             (Some(info), None) => _ = self.insert_stored(relation, info.fork_sizes, lsn)?,
             (None, _) => {
-                let is_created_later = attachment.find_generation(relation)?.is_some_and(|info| {
-                    info.generation == relation.generation
-                        && info.dropped_lsn.is_none_or(|dropped_lsn| dropped_lsn > lsn)
-                });
-                if is_created_later {
-                    return Err(Error::CreationNotStored {
-                        relation,
-                        stored_lsn,
-                    });
-                }
                 if commit_lsn.is_some() {
                     self.drop_relation(relation.number);
                 }
-                self.absent_generations.insert(relation.generation, lsn);
+                self.absent_generations.insert(relation.generation);
             }
         }
         Ok(())
     }
 
-    /// Creates a relation with an empty main fork. It replaces any that has `number`.
+    /// Returns the node's relation with `number`. If it has none, it adds one with an empty main fork.
     ///
-    /// A host that calls [`Self::find_replayed_relation`] replays a creation with that call instead.
-    pub fn create(&mut self, number: RelationNumber) -> Result<RelationId> {
+    /// It is only for a host whose log is itself stored in the database, after each creation that it
+    /// names (W1). The store has then had every replayed relation, so the promotion takes a missing
+    /// one for dropped. Any other host would lose a creation that did not reach the store.
+    #[cfg(feature = "replay-by-number")]
+    pub fn find_or_insert_by_number(&mut self, number: RelationNumber) -> Result<RelationId> {
+        if let Some(descriptor) = self.node.lookup_relation(number) {
+            return Ok(descriptor.relation);
+        }
         let mut fork_sizes = [None; FORK_COUNT];
         fork_sizes[0] = Some(0);
         let truncations = Fork::ALL.map(|fork| Truncation {
@@ -354,7 +331,6 @@ impl Replayer {
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
-        self.mark_stored_drops(find_stored)?;
         self.forget_stored_truncations(position);
         self.absent_generations.clear();
         let builds = self.list_possible_replacements(find_stored)?;
@@ -394,33 +370,6 @@ impl Replayer {
         header.base_position.fetch_max(position, SeqCst);
         header.base_lsn.store(lsn.0, SeqCst);
         Ok(removed_numbers)
-    }
-
-    /// Sets [`ReplayedRelation::has_stored_drop`] where `find_stored` returns no relation. It precedes
-    /// [`Self::forget_stored_drops`], because it needs all replayed drops after the base.
-    ///
-    /// The catalog alone does not distinguish a creation that the store lacks from a drop that the
-    /// host's log lacks. The base's lease retains every generation that was dropped after it.
-    pub(super) fn mark_stored_drops(
-        &mut self,
-        find_stored: impl Fn(RelationNumber) -> Result<Option<RelationId>>,
-    ) -> Result<()> {
-        let base_lsn = self.node.get_statistics().base_lsn;
-        for (&number, replayed) in &mut self.relations {
-            // After a replayed drop of `number`, a dropped generation can be a predecessor.
-            if let StoredGeneration::After(predecessor) = replayed.generation
-                && !replayed.has_stored_drop
-                && !self.drops.contains_key(&number)
-                && find_stored(number)?.is_none()
-            {
-                let generation = Generation(predecessor.0 + 1);
-                let first =
-                    (self.node.manager.inner).find_generation(RelationId { number, generation })?;
-                replayed.has_stored_drop =
-                    first.is_some_and(|info| info.dropped_lsn > Some(base_lsn));
-            }
-        }
-        Ok(())
     }
 
     /// Returns the `builds` of [`StoredGeneration::is_replaced_by`]. `find_stored` returns the store's
@@ -524,7 +473,6 @@ impl Replayer {
         catalog.initialize_entry(index, &descriptor, base.lsn);
         // Before the drop, so that a lookup finds one of the two.
         catalog.link_entry(index);
-        let is_creation_in_base = base == Base::EMPTY && self.relations.contains_key(&number);
         self.drop_relation(number);
         let predecessor = (self.drops.get(&number)).map_or(Generation(0), |replayed| {
             replayed.generation.get_newest_known()
@@ -536,8 +484,6 @@ impl Replayer {
                 _ => StoredGeneration::Exact(base.generation),
             },
             truncations,
-            has_stored_drop: false,
-            is_creation_in_base,
             is_exposed: false,
             has_replayed_change: false,
         };
