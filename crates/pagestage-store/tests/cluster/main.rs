@@ -14,3 +14,4 @@ mod requests;
 mod rewrites;
 mod slow_links;
 mod unfinished_moves;
+mod writer_identity;

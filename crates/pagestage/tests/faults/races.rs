@@ -1,7 +1,8 @@
 //! Pauses, kills and outages that must cost neither the epoch nor the build.
 
 use bytesize::ByteSize;
-use pagestage_proto::{StoreError, WaitReason};
+use pagestage_client::{LogAppender, StoreClient};
+use pagestage_proto::{Record, StoreError, WaitReason, WriterId};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use super::*;
@@ -350,4 +351,34 @@ fn worker_that_outlives_its_service_leaves_no_segment() {
     node.restart();
     assert_error!(extension.run_to_end(), Error::NodeStopped { .. });
     assert_eq!(node.list_staged_files(), Vec::<std::path::PathBuf>::new());
+}
+
+#[test]
+fn paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log() {
+    let faults = Faults::acquire();
+    let mut node = TestNode::start_with_cluster(TestCluster::start(1), |_| {});
+    let relation = (node.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
+    let durable_lsn = node.manager.flush_log().unwrap();
+    let pause = faults.arm_once("manager.heartbeat.before_send", Action::Pause);
+    pause.wait_for_hit(TIMEOUT).unwrap();
+
+    // The store loses the node's attach.
+    node.cluster.stop_node(0);
+    std::fs::remove_dir_all(&node.cluster.get_config_mut(0).data_directory).unwrap();
+    node.cluster.start_node(0);
+    node.cluster.get_node(0).request_bootstrap();
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    let (successor, last_lsn) =
+        wait_until(|| client.attach_writer(node.config.database, WriterId(2), false));
+    assert_eq!(successor.epoch, relation.generation.epoch());
+    let records = vec![Record::Skip { relation }; durable_lsn.0 as usize + 1];
+    let mut appender = LogAppender::new(&client, successor, last_lsn);
+    appender.append_records(records, TIMEOUT).unwrap();
+
+    drop(pause);
+    let error = wait_until(|| node.manager.lookup_relation(NUMBER).map_or_else(Ok, Err));
+    assert!(
+        matches!(&error, Error::NodeStopped { detail } if detail.contains("lost acknowledged writes")),
+        "{error}"
+    );
 }
