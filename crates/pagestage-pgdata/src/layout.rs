@@ -7,8 +7,11 @@ use pagestage_proto::{BlockNumber, PAGE_SIZE, PRIVATE_RELATION_NUMBERS, Relation
 /// The hidden relations have the numbers below this.
 pub const HIDDEN_RELATION_COUNT: u64 = 1 << 32;
 
-/// Its only page is the [`crate::Control`].
+/// Its first page is the [`crate::Control`].
 pub const CONTROL_RELATION: RelationNumber = RelationNumber(0);
+
+/// The block of [`CONTROL_RELATION`] with the [`crate::UnarchivedWal`], if any server has archived.
+pub const UNARCHIVED_WAL_BLOCK: BlockNumber = BlockNumber(1);
 
 /// Two of each, so that a new archive is complete before the old one is dropped.
 pub const BASE_COPY_RELATIONS: [RelationNumber; 2] =

@@ -17,6 +17,7 @@ mod restore;
 mod snapshot;
 pub mod state_file;
 mod tablespace_mapping;
+mod unarchived_wal;
 mod wal_reader;
 
 pub use configuration::{Configuration, normalize_path};
@@ -34,4 +35,5 @@ pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };
+pub use unarchived_wal::UnarchivedWal;
 pub use wal_reader::{read_control, receive_wal};

@@ -1,8 +1,7 @@
 //! Base backups for a server without the extension.
 //!
 //! The server archives the relations in the store as ordinary files. While a backup runs, the WAL
-//! must suffice for such a server: it has full-page images, the pages of each published build, and
-//! no record of the extension's resource manager.
+//! has full-page images and the pages of each published build (W6).
 //!
 //! A backup runs until its process exits, because `pg_basebackup` can receive WAL from beyond the
 //! backup's end until it disconnects.
@@ -13,18 +12,18 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use pagestage::{Persistence, RelationDescriptor, StorageManager};
+use pagestage::{Persistence, StorageManager};
 use pagestage_pgdata::state_file;
 use pagestage_proto::{Fork, PAGE_SIZE, Page, RelationNumber, StoreError};
 use pgrx::pg_sys::ForkNumber::{MAIN_FORKNUM, Type as ForkNumber};
 use pgrx::pg_sys::{LWLockMode, Oid, RelFileLocator, SMgrBackupFork, WaitEventIO};
 use pgrx::prelude::*;
 
-use crate::error::{OrRaise, Result};
+use crate::error::OrRaise;
 use crate::interrupt::{self, WaitEvent};
-use crate::{node, readahead, relation, shared_memory, tablespace, wal};
+use crate::{node, readahead, relation, shared_memory, tablespace, unpatched_redo};
 
-/// Orders the start of a backup against the insertion of the extension's WAL records.
+/// Orders the start of a backup against the WAL record of a publication.
 pub const LOCK_NAME: &CStr = c"pagestage backup";
 
 thread_local! {
@@ -60,11 +59,9 @@ pub extern "C-unwind" fn is_backup_running() -> bool {
     node::get_node().header.backup_count.load(SeqCst) > 0
 }
 
-/// Tells `operation` whether a backup runs. No other backup begins until it returns.
-pub fn run_with_backup_state<T>(operation: impl FnOnce(bool) -> T) -> T {
-    shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_SHARED, || {
-        operation(is_backup_running())
-    })
+/// No backup begins until `operation` returns.
+pub fn run_without_new_backup<T>(operation: impl FnOnce() -> T) -> T {
+    shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_SHARED, operation)
 }
 
 #[pg_guard]
@@ -81,7 +78,8 @@ pub unsafe extern "C-unwind" fn is_private_path(path: *const c_char) -> bool {
                 (Ok(left), Ok(right)) if left == right
             )
     };
-    is_same_directory(&config.data_directory)
+    path == Path::new(unpatched_redo::RECOVERY_GUARD_PATH)
+        || is_same_directory(&config.data_directory)
         || (config.staging.directories.iter()).any(|directory| is_same_directory(directory))
 }
 
@@ -152,7 +150,7 @@ pub unsafe extern "C-unwind" fn read_blocks(
 }
 
 /// Zeroes the pages that a concurrent drop or truncation has removed. Redo repeats that removal.
-fn read_existing_pages(
+pub fn read_existing_pages(
     manager: &StorageManager,
     number: RelationNumber,
     fork: Fork,
@@ -180,21 +178,6 @@ fn read_existing_pages(
             ) => pages.fill([0; PAGE_SIZE]),
             result => return result,
         }
-    }
-    Ok(())
-}
-
-/// Logs the main fork of an index that has just been published, and that nothing else uses yet.
-pub fn log_published_pages(descriptor: &RelationDescriptor) -> Result<()> {
-    let (manager, number) = (node::get_manager()?, descriptor.relation.number);
-    let fork_size = descriptor.fork_sizes[0].unwrap_or(0);
-    let mut buffer = vec![[0; PAGE_SIZE]; wal::MAX_PAGES_PER_RECORD as usize];
-    for first_block in (0..fork_size).step_by(buffer.len()) {
-        let page_count = wal::MAX_PAGES_PER_RECORD.min(fork_size - first_block);
-        let pages = &mut buffer[..page_count as usize];
-        read_existing_pages(&manager, number, Fork::MAIN, first_block, pages)?;
-        wal::log_published_pages(relation::get_locator(number), first_block, pages);
-        pagestage_fault::hit("postgres.backup.pages_logged");
     }
     Ok(())
 }

@@ -346,6 +346,7 @@ impl BaseCopier {
             control.base_copy.map(|copy| copy.archive),
             control.configuration,
         ];
+        let unarchived = crate::wal_archive::read_unarchived_wal(&self.manager)?;
         for descriptor in self.manager.list_relations()? {
             // Key files have the lifetime of their configuration.
             let number = (CONFIGURATION_RELATIONS.into_iter())
@@ -357,7 +358,9 @@ impl BaseCopier {
                     .iter()
                     .flatten()
                     .any(|archive| archive.number == number)
-                || layout::get_wal_range(number).is_some_and(|range| range.end > control.wal_start);
+                || layout::get_wal_range(number).is_some_and(|range| {
+                    range.end > control.wal_start || unarchived.overlaps(&range)
+                });
             if !is_used && CONFIGURATION_RELATIONS.contains(&number) == is_configuration {
                 self.manager.drop_relation(descriptor.relation)?;
             }

@@ -15,7 +15,9 @@ use crate::build_table::{BuildEntry, EntryGuard};
 use crate::error::{Error, OrRaise, Result};
 use crate::participant::{BuilderGuard, is_participant};
 use crate::wal::{self, Publication};
-use crate::{admission, backup, node, relation, service, settings, tablespace, transaction};
+use crate::{
+    admission, node, relation, service, settings, tablespace, transaction, unpatched_redo,
+};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
 struct StagedBuild {
@@ -246,13 +248,13 @@ unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relati
 /// Tells standbys where the pages are (W4). No record about them precedes this one.
 fn log_publication(report: &BuildReport) -> Result<()> {
     let descriptor = relation::resolve_number(&node::get_manager()?, report.relation.number)?;
-    let is_backup_running = wal::log_publication(Publication {
+    let needs_pages = wal::log_publication(Publication {
         relation: report.relation,
         commit_lsn: report.commit_lsn,
         fork_sizes: descriptor.fork_sizes,
     });
-    if is_backup_running {
-        backup::log_published_pages(&descriptor)?;
+    if needs_pages {
+        unpatched_redo::log_published_pages(&descriptor)?;
     }
     Ok(())
 }

@@ -19,6 +19,9 @@ unsafe extern "C-unwind" {
     ) -> TransactionId;
     pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
+    pub fn XLogArchiveCheckDone(name: *const std::ffi::c_char) -> bool;
+    pub fn XLogArchiveForceDone(name: *const std::ffi::c_char);
+    pub fn XLogArchiveIsInherited(name: *const std::ffi::c_char) -> bool;
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut u64) -> c_int;
     pub fn GetAttrDefaultColumnAddress(default: pg_sys::Oid) -> pg_sys::ObjectAddress;
     pub fn RelidByRelfilenumber(

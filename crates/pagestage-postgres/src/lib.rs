@@ -11,7 +11,7 @@
 //! | `wal_shipper`, `wal_files`, `commit_wait`, `drop_cascade`, `base_copy` | the copy of the WAL and the local files in the store |
 //! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
-//! | `backup` | base backups for a server without the extension |
+//! | `backup`, `wal_archive`, `unpatched_redo` | base backups and archived WAL for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `read_lease` | a replaced primary answers no query |
@@ -56,9 +56,11 @@ mod startup;
 mod tablespace;
 mod transaction;
 mod unlogged;
+mod unpatched_redo;
 mod upgrade;
 mod views;
 mod wal;
+mod wal_archive;
 mod wal_files;
 mod wal_scan;
 mod wal_shipper;
@@ -101,6 +103,9 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     wait_for_wal: Some(commit_wait::wait_for_wal),
     wait_for_wal_copy: Some(commit_wait::wait_for_wal_copy),
     wait_for_xid_copy: Some(commit_wait::wait_for_xid_copy),
+    skip_xids: Some(unpatched_redo::log_skipped_xids),
+    prepare_archiving: Some(wal_archive::prepare_archiving),
+    file_archived: Some(wal_archive::record_archived_file),
     outcome_logged: Some(required_wal::record_outcome),
     require_wal: Some(required_wal::require_wal),
     has_read_lease: Some(read_lease::has_read_lease),

@@ -9,7 +9,10 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
-use crate::{base_copy, intent, required_wal, standby, tablespace, unlogged, wal, wal_files};
+use crate::{
+    base_copy, intent, required_wal, standby, tablespace, unlogged, unpatched_redo, wal,
+    wal_archive, wal_files,
+};
 
 /// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
 pub const RUNNING_FILE: &str = "pagestage/running";
@@ -70,8 +73,9 @@ fn complete_startup() -> Result<()> {
     state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
     // A running standby needs this before a checkpoint or publication gives it pages of this run.
     wal::log_data_checksums();
+    wal_archive::begin_run()?;
+    unpatched_redo::log_cost_of_copies();
     node::get_node().set_flag(Flag::StartupComplete);
-    wal::log_marker();
     // No commit may be acknowledged before the store can restore it (P6).
     node::wait_for_flag(Flag::BaseCopyStored)
 }
@@ -98,6 +102,7 @@ fn sync_store(flags: u32) -> Result<()> {
         let pending_intents = resolve::resolve_intents(Phase::Running)?;
         if is_shutdown {
             unlogged::save_relations()?;
+            unpatched_redo::remove_recovery_guard()?;
             state_file::remove_file(Path::new(RUNNING_FILE))?;
             state_file::sync_directory(state_file::DIRECTORY)?;
         } else {

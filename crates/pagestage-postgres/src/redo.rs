@@ -23,7 +23,7 @@ use crate::intent::{self, Intent};
 use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
 use crate::wal_scan::{PendingTransactions, RelationHistory, WalSummary};
-use crate::{node, relation, resolve, tablespace, wal_files};
+use crate::{node, relation, resolve, tablespace, unpatched_redo, wal_files};
 
 thread_local! {
     static HISTORIES: RefCell<HashMap<RelationNumber, RelationHistory>> = RefCell::default();
@@ -37,6 +37,7 @@ thread_local! {
 
 /// Precedes redo, in the startup process.
 pub fn prepare_redo(wal: WalSummary) -> Result<()> {
+    unpatched_redo::create_recovery_guard()?;
     tablespace::prepare_drops(&wal);
     tablespace::locations::reconcile_files()?;
     HISTORIES.set(wal.relations);
@@ -140,7 +141,7 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
         }
         Record::DataChecksums(_)
         | Record::Publication(_)
-        | Record::PublishedPages
+        | Record::UnpatchedRedo
         | Record::StoreCheckpoint { .. }
         | Record::DatabaseDrop(_) => {}
         Record::CreateTablespace(tablespace, location) => {

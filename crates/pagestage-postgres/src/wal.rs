@@ -9,18 +9,20 @@ use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM};
 use pgrx::pg_sys::{Oid, RelFileLocator, RmgrIds, XLogReaderState};
 use pgrx::prelude::*;
 
-use crate::backup;
 use crate::error::Result;
 use crate::intent::Intent;
+use crate::{backup, unpatched_redo};
 
 const RESOURCE_MANAGER_ID: u8 = pg_sys::RM_EXPERIMENTAL_ID as u8;
 const XLOG_ID: u8 = RmgrIds::RM_XLOG_ID as u8;
 const XLOG_NOOP: u8 = pg_sys::XLOG_NOOP as u8;
 const XLOG_FPI: u8 = pg_sys::XLOG_FPI as u8;
+const TRANSACTION_ID: u8 = RmgrIds::RM_XACT_ID as u8;
+const XLOG_XACT_ASSIGNMENT: u8 = pg_sys::XLOG_XACT_ASSIGNMENT as u8;
 
-/// Starts the main data of the records that a server without the extension must be able to redo,
-/// because a backup runs. In an `XLOG_NOOP`, the type and text of one of the records below follow.
-const BACKUP_PREFIX: &[u8] = b"pagestage";
+/// Marks the extension's records that use one of the server's types, so that an unpatched server can
+/// redo them (W6). In an `XLOG_NOOP`, the type and text of one of the records below follow it.
+const MARKER: &[u8] = b"pagestage";
 
 /// The most that one record holds.
 pub const MAX_PAGES_PER_RECORD: u32 = pg_sys::XLR_MAX_BLOCK_ID;
@@ -72,8 +74,8 @@ pub struct Publication {
 
 pub enum Record {
     Publication(Publication),
-    /// Images of a publication's pages for a backup. The store has them already.
-    PublishedPages,
+    /// Only an unpatched server needs it: images of a publication's pages, or skipped transaction IDs.
+    UnpatchedRedo,
     /// At `lsn`, the store has every change before `redo_position`, and none after this record.
     StoreCheckpoint {
         lsn: Lsn,
@@ -171,7 +173,7 @@ impl Record {
         unsafe {
             let record = (*reader).record;
             let (header, data) = (&(*record).header, (*record).main_data);
-            let backup_data = get_main_data(reader).strip_prefix(BACKUP_PREFIX);
+            let marked_data = get_main_data(reader).strip_prefix(MARKER);
             Ok(
                 match (
                     header.xl_rmid,
@@ -180,13 +182,20 @@ impl Record {
                     (RESOURCE_MANAGER_ID, record_type) => {
                         Self::parse_text(record_type, &decode_text(get_main_data(reader)))?
                     }
-                    (XLOG_ID, XLOG_NOOP) => match backup_data {
+                    (XLOG_ID, XLOG_NOOP) => match marked_data {
                         Some([record_type, text @ ..]) => {
                             Self::parse_text(*record_type, &decode_text(text))?
                         }
                         _ => Self::Other,
                     },
-                    (XLOG_ID, XLOG_FPI) if backup_data.is_some() => Self::PublishedPages,
+                    (XLOG_ID, XLOG_FPI) if marked_data.is_some() => Self::UnpatchedRedo,
+                    // The server's own records consist of whole words, so they never match.
+                    (TRANSACTION_ID, XLOG_XACT_ASSIGNMENT)
+                        if (get_main_data(reader).strip_suffix(MARKER))
+                            .is_some_and(|words| words.len() % size_of::<u32>() == 0) =>
+                    {
+                        Self::UnpatchedRedo
+                    }
                     (XLOG_ID, ONLINE_CHECKPOINT | SHUTDOWN_CHECKPOINT) => Self::Checkpoint {
                         redo_position: (*data.cast::<pg_sys::CheckPoint>()).redo,
                     },
@@ -268,20 +277,15 @@ pub fn log_intents(intents: &[Intent]) -> Result<()> {
     intents.iter().try_for_each(Intent::create_file)
 }
 
-/// Logs an empty list. A server without the extension cannot redo it, and so cannot complete a
-/// crash recovery that would write the tablespace's changes to local files.
-pub fn log_marker() {
-    write_record(INTENTS_RECORD, "");
-}
-
-/// Logs a [`Record::StoreCheckpoint`]. It also serves as the marker of [`log_marker`].
+/// Logs a [`Record::StoreCheckpoint`].
 pub fn log_checkpoint(lsn: Lsn, redo_position: u64, pending_intents: &[Intent]) {
     let lines = pending_intents.iter().map(|intent| format!("\n{intent}"));
     let text = format!("v1 {} {redo_position}{}", lsn.0, String::from_iter(lines));
     write_record(CHECKPOINT_RECORD, &text);
 }
 
-/// Returns whether a backup runs, which then needs [`log_published_pages`].
+/// Returns whether an unpatched server will skip the record, and so needs [`log_published_pages`].
+/// Otherwise that server stops at it.
 pub fn log_publication(publication: Publication) -> bool {
     let Publication {
         relation,
@@ -295,16 +299,22 @@ pub fn log_publication(publication: Publication) -> bool {
         commit_lsn.0,
         sizes.join(" ")
     );
-    write_record(PUBLICATION_RECORD, &text)
+    // Nothing outside the WAL depends on this record, so it is not flushed.
+    backup::run_without_new_backup(|| {
+        let is_skippable = unpatched_redo::find_wal_consumer().is_some();
+        insert_record(PUBLICATION_RECORD, &text, is_skippable);
+        is_skippable
+    })
 }
 
 /// Logs at most [`MAX_PAGES_PER_RECORD`] pages of a main fork, which may have any layout.
-pub fn log_published_pages(mut locator: RelFileLocator, first_block: u32, pages: &[Page]) {
+/// Returns the end of the record.
+pub fn log_published_pages(mut locator: RelFileLocator, first_block: u32, pages: &[Page]) -> u64 {
     // SAFETY: the insertion only reads its arguments, which outlive it.
     unsafe {
         pg_sys::XLogEnsureRecordSpace(MAX_PAGES_PER_RECORD as i32 - 1, 0);
         pg_sys::XLogBeginInsert();
-        register_data(BACKUP_PREFIX);
+        register_data(MARKER);
         for (index, page) in (0..).zip(pages) {
             pg_sys::XLogRegisterBlock(
                 index,
@@ -315,7 +325,20 @@ pub fn log_published_pages(mut locator: RelFileLocator, first_block: u32, pages:
                 pg_sys::REGBUF_FORCE_IMAGE as u8,
             );
         }
-        pg_sys::XLogInsert(XLOG_ID, XLOG_FPI);
+        pg_sys::XLogInsert(XLOG_ID, XLOG_FPI)
+    }
+}
+
+/// Logs an `xl_xact_assignment` for an unpatched server.
+pub fn log_subtransactions(top_xid: u32, xids: &[u32]) {
+    let words = [&[top_xid, xids.len() as u32], xids].concat();
+    let bytes = Vec::from_iter(words.into_iter().flat_map(u32::to_ne_bytes));
+    // SAFETY: `bytes` outlives the insertion, which copies it.
+    unsafe {
+        pg_sys::XLogBeginInsert();
+        register_data(&bytes);
+        register_data(MARKER);
+        pg_sys::XLogInsert(TRANSACTION_ID, XLOG_XACT_ASSIGNMENT);
     }
 }
 
@@ -338,14 +361,21 @@ pub fn log_database_drop(database: Oid) {
     write_record(DATABASE_DROP_RECORD, &format!("v1 {}", database.to_u32()));
 }
 
-/// Returns whether a backup runs, so that a server without the extension will ignore the record.
-fn write_record(record_type: u8, lines: &str) -> bool {
+/// Logs and flushes a record that an unpatched server skips.
+fn write_record(record_type: u8, lines: &str) {
+    let end = insert_record(record_type, lines, true);
+    // SAFETY: the position is the end of a record.
+    unsafe { pg_sys::XLogFlush(end) };
+}
+
+/// Returns the end of the record. Unless it `is_skippable`, an unpatched server stops at it.
+fn insert_record(record_type: u8, lines: &str, is_skippable: bool) -> u64 {
     let text = format!("{lines}\n");
-    let prefix = [BACKUP_PREFIX, &[record_type]].concat();
+    let prefix = [MARKER, &[record_type]].concat();
     // SAFETY: `prefix` and `text` outlive the insertion, which copies them.
-    let (end, is_backup_running) = backup::run_with_backup_state(|is_backup_running| unsafe {
+    unsafe {
         pg_sys::XLogBeginInsert();
-        let (resource_manager, info) = if is_backup_running {
+        let (resource_manager, info) = if is_skippable {
             register_data(&prefix);
             (XLOG_ID, XLOG_NOOP)
         } else {
@@ -356,17 +386,8 @@ fn write_record(record_type: u8, lines: &str) -> bool {
             // Lets an idle server skip checkpoints.
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
-        (
-            pg_sys::XLogInsert(resource_manager, info),
-            is_backup_running,
-        )
-    });
-    // Nothing outside the WAL depends on a publication's record.
-    if record_type != PUBLICATION_RECORD {
-        // SAFETY: the position is the end of a record.
-        unsafe { pg_sys::XLogFlush(end) };
+        pg_sys::XLogInsert(resource_manager, info)
     }
-    is_backup_running
 }
 
 /// # Safety

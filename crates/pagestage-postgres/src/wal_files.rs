@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
@@ -60,13 +61,36 @@ impl WalFiles {
         (position + 1).next_multiple_of(self.segment_bytes)
     }
 
-    fn get_path(&self, position: u64) -> String {
+    /// Returns the positions of the segment that contains `position`.
+    pub fn get_segment(&self, position: u64) -> Range<u64> {
+        let end = self.get_segment_end(position);
+        end - self.segment_bytes..end
+    }
+
+    pub fn get_timeline(&self) -> u32 {
+        self.timeline
+    }
+
+    /// Returns the file name of the segment that contains `position`.
+    pub fn format_name(&self, position: u64) -> String {
         format!(
-            "{DIRECTORY}/{:08X}{:08X}{:08X}",
+            "{:08X}{:08X}{:08X}",
             self.timeline,
             position >> 32,
             u64::from(position as u32) / self.segment_bytes
         )
+    }
+
+    /// Returns the positions of the file `name`, or `None` unless it is a segment of this timeline.
+    pub fn parse_name(&self, name: &str) -> Option<Range<u64>> {
+        let number = u64::from_str_radix(name.get(8..)?, 16).ok()?;
+        let position =
+            (number >> 32 << 32).checked_add(u64::from(number as u32) * self.segment_bytes)?;
+        (self.format_name(position) == name).then(|| self.get_segment(position))
+    }
+
+    fn get_path(&self, position: u64) -> String {
+        format!("{DIRECTORY}/{}", self.format_name(position))
     }
 
     /// Fills `buffer`, which must not cross the end of a segment.

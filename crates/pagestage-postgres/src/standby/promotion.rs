@@ -284,6 +284,9 @@ pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infall
     // That recovery would not invalidate the slots that conflict with the remaining WAL.
     for name in state_file::list_directory(SLOT_DIRECTORY)? {
         let path = Path::new(SLOT_DIRECTORY).join(&name);
+        if path == Path::new(crate::unpatched_redo::RECOVERY_GUARD_PATH) {
+            continue;
+        }
         log!("pagestage: removing replication slot {name:?}");
         std::fs::remove_dir_all(&path).with_path("remove", &path)?;
     }

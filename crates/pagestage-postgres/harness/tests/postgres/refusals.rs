@@ -81,14 +81,11 @@ fn crash_recovery_with_wrong_settings_is_refused_and_loses_nothing() -> Result<(
         fs::write(&settings_path, setting)?;
         assert_fails_with(testbed.server.start(), expected);
     }
-    // The WAL also refuses, and the extension restores the link.
+    // A directory in `pg_replslot` also refuses, and the extension restores the link.
     let link_path = testbed.server.get_data_directory().join("smgr_tablespace");
     fs::remove_file(&link_path)?;
     fs::write(&settings_path, "shared_preload_libraries = ''")?;
-    assert_fails_with(
-        testbed.server.start(),
-        "resource manager with ID 128 not registered",
-    );
+    assert_fails_with(testbed.server.start(), "recovery-needs-pagestage");
     fs::write(&settings_path, "")?;
     testbed.server.start()?;
     assert!(link_path.exists());

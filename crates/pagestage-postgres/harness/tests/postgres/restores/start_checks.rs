@@ -140,19 +140,8 @@ fn clean_start_continues_after_repeated_deaths_of_the_service() -> Result<()> {
 #[test]
 fn crash_recovery_by_an_unpatched_server_is_refused_and_a_restore_has_all_commits() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
-    // While the backup runs, the WAL has no record that stops such a server.
-    let pause = testbed.arm_point("postgres.backup.read_started", Action::Pause)?;
-    let mut command = testbed.server.create_client_command("pg_basebackup");
-    command.args([
-        "--checkpoint=fast",
-        "--target=blackhole",
-        "--wal-method=none",
-    ]);
-    let backup = thread::spawn(move || run_command(&mut command));
-    pause.wait_for_hit(TIMEOUT)?;
     session.run_statement(&format_insert("items", -9, 0))?;
     testbed.server.kill()?;
-    assert!(backup.join().expect("the thread does not panic").is_err());
 
     let mut unpatched = Server::new(testbed.server.get_directory().to_owned())?;
     unpatched.use_unpatched_program();
@@ -161,6 +150,9 @@ fn crash_recovery_by_an_unpatched_server_is_refused_and_a_restore_has_all_commit
         &settings_path,
         "shared_preload_libraries = ''\nignore_invalid_pages = on",
     )?;
+    let guard_name = "pg_replslot/recovery-needs-pagestage";
+    assert_fails_with(unpatched.start(), guard_name);
+    fs::remove_dir(unpatched.get_data_directory().join(guard_name))?;
     unpatched.start()?;
     unpatched.stop()?;
     fs::write(&settings_path, "")?;

@@ -1,0 +1,220 @@
+//! A base backup and the WAL archive restore every commit on an unpatched server (W6, W7).
+
+mod barman;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use pagestage_fault::Action;
+use pagestage_postgres_harness::{DATABASE, TIMEOUT};
+use pagestage_proto::ReadPoint;
+
+use super::restores::renew_base_copy;
+use super::*;
+
+const COST_MESSAGE: &str = "each index build also copies its index to the WAL";
+
+/// A directory that an `archive_command` fills. It refuses every file that it already has.
+struct Archive {
+    directory: PathBuf,
+    outage_path: PathBuf,
+}
+
+impl Archive {
+    /// Makes the testbed's server archive to `directory` from its next start on.
+    fn create(testbed: &Testbed, directory: PathBuf) -> Result<Self> {
+        fs::create_dir_all(&directory)?;
+        let outage_path = testbed.directory.get_path().join("archive-outage");
+        testbed.server.append_settings(&format!(
+            "archive_mode = on
+             archive_command = 'test ! -f {} -a ! -f {1}/%f && cp %p {1}/%f.tmp && mv {1}/%f.tmp {1}/%f'",
+            outage_path.display(),
+            directory.display()
+        ))?;
+        Ok(Self {
+            directory,
+            outage_path,
+        })
+    }
+
+    fn begin_outage(&self) -> Result<()> {
+        Ok(fs::write(&self.outage_path, "")?)
+    }
+
+    fn end_outage(&self) -> Result<()> {
+        Ok(fs::remove_file(&self.outage_path)?)
+    }
+}
+
+fn start_with_archive(settings: &str) -> Result<(Testbed, Archive)> {
+    let (mut testbed, _) = start_with_items(settings)?;
+    let archive = Archive::create(&testbed, testbed.directory.get_path().join("archive"))?;
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    Ok((testbed, archive))
+}
+
+/// Completes the current WAL segment, and returns its name.
+fn switch_segment(session: &mut Session) -> Result<String> {
+    session.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+    session.query_value("SELECT pg_walfile_name(pg_switch_wal() - 1)")
+}
+
+/// Completes the current segment, and waits until it and all earlier ones are archived.
+fn wait_for_archiver(session: &mut Session) -> Result<()> {
+    let name = switch_segment(session)?;
+    wait_until(
+        session,
+        &format!("(last_archived_wal >= '{name}') IS TRUE FROM pg_stat_archiver"),
+    )
+}
+
+/// Returns the checksums of the segments in `directory` whose names are in `first..=last`.
+fn hash_segments(directory: &Path, first: &str, last: &str) -> Result<BTreeMap<String, String>> {
+    let mut command = std::process::Command::new("sh");
+    let output = run_command(command.args(["-c", "cksum 0*"]).current_dir(directory))?;
+    let entries = output.lines().filter_map(|line| line.rsplit_once(' '));
+    Ok((entries.filter(|(_, name)| (first..=last).contains(name)))
+        .map(|(checksum, name)| (name.to_owned(), checksum.to_owned()))
+        .collect())
+}
+
+fn count_wal_relations(testbed: &Testbed) -> Result<usize> {
+    let mut client = testbed.cluster.create_client()?;
+    let point = ReadPoint::ProvisionalAt(client.get_latest_lsn(DATABASE)?);
+    let (_, relations) = client.list_relations(DATABASE, point)?;
+    let numbers = relations.iter().map(|info| info.relation.number.0);
+    Ok(numbers
+        .filter(|number| (1 << 31..1 << 32).contains(number))
+        .count())
+}
+
+/// Leaves more segments unarchived than the successor fetches at once, and behind the base copy.
+/// Returns their checksums.
+fn write_unarchived_segments(
+    testbed: &Testbed,
+    archive: &Archive,
+) -> Result<BTreeMap<String, String>> {
+    let mut session = testbed.connect()?;
+    wait_for_archiver(&mut session)?;
+    archive.begin_outage()?;
+    let names = Result::<Vec<_>>::from_iter((0..14).map(|_| switch_segment(&mut session)))?;
+    renew_base_copy(&mut session)?;
+    let last = switch_segment(&mut session)?;
+    // This commit waits until the store has the last segment.
+    session.run_statement("DELETE FROM items WHERE id = 1")?;
+    let wal_directory = testbed.server.get_data_directory().join("pg_wal");
+    let segments = hash_segments(&wal_directory, &names[0], &last)?;
+    assert_eq!(segments.len(), 21);
+    Ok(segments)
+}
+
+/// Checks that the testbed's server archives `expected` before its own segments, and then lets the
+/// store reclaim them.
+fn check_successor(
+    testbed: &Testbed,
+    archive: &Archive,
+    expected: &BTreeMap<String, String>,
+) -> Result<()> {
+    let mut session = testbed.connect()?;
+    let own_path = archive.directory.join(switch_segment(&mut session)?);
+    retry_until_ok(|| Ok(fs::metadata(&own_path)?))
+        .with_context(|| testbed.server.read_log_tail())?;
+    let [first, last] = [expected.keys().next(), expected.keys().last()].map(Option::unwrap);
+    assert_eq!(&hash_segments(&archive.directory, first, last)?, expected);
+    let failure_count: i64 = session.query_value("SELECT failed_count FROM pg_stat_archiver")?;
+    assert_eq!(failure_count, 0, "{}", testbed.server.read_log_tail());
+    renew_base_copy(&mut session)?;
+    wait_for_archiver(&mut session)?;
+    renew_base_copy(&mut session)?;
+    retry_until_ok(|| {
+        let relation_count = count_wal_relations(testbed)?;
+        ensure!(relation_count <= 3, "relation_count={relation_count}");
+        Ok(())
+    })
+}
+
+#[test]
+fn restored_server_archives_the_segments_behind_its_base_copy() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive("")?;
+    let expected = write_unarchived_segments(&testbed, &archive)?;
+    // The first successor cannot archive either, and replaces the base copy.
+    testbed.destroy_and_restore()?;
+    renew_base_copy(&mut testbed.connect()?)?;
+    testbed.server.kill()?;
+    archive.end_outage()?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    check_successor(&testbed, &archive, &expected)
+}
+
+#[test]
+fn promoted_standby_archives_the_segments_that_it_has_removed() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    let expected = write_unarchived_segments(&testbed, &archive)?;
+    let mut reader = standby.wait_for_replay(&mut testbed.connect()?)?;
+    reader.run_statement("CHECKPOINT")?;
+    let first_name = expected.keys().next().context("no segment")?;
+    assert_eq!(
+        reader.count_rows(&format!("pg_ls_waldir() WHERE name = '{first_name}'"))?,
+        0
+    );
+    testbed.server.kill()?;
+    archive.end_outage()?;
+    standby.promote()?;
+    testbed.server = standby;
+    check_successor(&testbed, &archive, &expected)
+}
+
+#[test]
+fn store_keeps_no_wal_for_a_server_that_has_stopped_archiving() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive("")?;
+    write_unarchived_segments(&testbed, &archive)?;
+    assert!(count_wal_relations(&testbed)? > 4);
+    testbed.server.stop()?;
+    testbed.server.append_settings("archive_mode = off")?;
+    testbed.server.start()?;
+    assert!(count_wal_relations(&testbed)? <= 2);
+    assert_eq!(testbed.server.read_log().matches(COST_MESSAGE).count(), 1);
+    Ok(())
+}
+
+#[test]
+fn copy_of_an_index_keeps_pace_with_the_store_and_the_rate_cap() -> Result<()> {
+    let (testbed, _archive) = start_with_archive("")?;
+    let mut session = testbed.connect()?;
+    let statement = "CREATE INDEX wide ON items (name, repeat(name, 6))";
+    let wal_start = session.get_wal_position()?;
+    let pause = testbed.arm_point("postgres.backup.pages_logged", Action::Pause)?;
+    let build = BackgroundScript::start(&testbed, statement)?;
+    pause.wait_for_hit(TIMEOUT)?;
+    let shipper_pause = testbed.arm_point("postgres.wal.read", Action::Pause)?;
+    drop(pause);
+    let condition = format!("pid = {}", build.pid);
+    super::outages::wait_for_event(&mut session, &condition, "SyncRep")?;
+    let logged_bytes = session.get_wal_position()? - wal_start;
+    assert!(logged_bytes < 3 << 20, "logged_bytes={logged_bytes}");
+    drop(shipper_pause);
+    build.join()?;
+
+    let index_bytes: i64 = session.query_value("SELECT pg_relation_size('wide')")?;
+    assert!(index_bytes > 12 << 20, "index_bytes={index_bytes}");
+    session.run_script(
+        "ALTER SYSTEM SET pagestage.publish_rate_cap = '4MB'; SELECT pg_reload_conf()",
+    )?;
+    wait_until(
+        &mut session,
+        "current_setting('pagestage.publish_rate_cap') = '4MB'",
+    )?;
+    let pause = testbed.arm_point("postgres.backup.pages_logged", Action::Pause)?;
+    let build = BackgroundScript::start(&testbed, "REINDEX INDEX wide")?;
+    pause.wait_for_hit(TIMEOUT)?;
+    let start_time = Instant::now();
+    drop(pause);
+    build.join()?;
+    assert!(start_time.elapsed() > Duration::from_millis(2500));
+    Ok(())
+}
