@@ -59,9 +59,10 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 18] = [
+const OMITTED_PATHS: [&str; 19] = [
     CONTROL_FILE,
     "current_logfiles",
+    "pagestage/delay-lease",
     "pagestage/followed-run",
     "pagestage/foreign-base-copy",
     "pagestage/mount-points",

@@ -43,6 +43,11 @@ pub enum Error {
     NotPromoted,
     #[error("store database {0} does not continue the WAL that the standby has received")]
     HistoryDiverged(DatabaseId),
+    #[error(
+        "the standby cannot keep recovery_min_apply_delay, because {0}; to replay all existing WAL \
+         at once, start it once with recovery_min_apply_delay = 0"
+    )]
+    DelayLost(&'static str),
     #[error("a standby cannot write to the store")]
     ReadOnly,
     #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
@@ -200,6 +205,7 @@ impl Error {
             | Self::NotStandby
             | Self::NotPromoted
             | Self::HistoryDiverged(_)
+            | Self::DelayLost(_)
             | Self::IncompleteReplay
             | Self::SettingTooLow { .. }
             | Self::LockTableTooSmall { .. }

@@ -74,6 +74,8 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         pg_sys::BackgroundWorkerUnblockSignals();
     }
     while !starter.is_finished() {
+        // A standby's receiver follows `recovery_min_apply_delay`.
+        reload_config_if_requested();
         let is_following =
             node.has_flag(Flag::WalFetched) && !node.has_flag(Flag::DirectoryAccepted);
         if wait_for_shutdown(

@@ -59,16 +59,25 @@ pub struct WalSummary {
 
 /// Reads the WAL from `redo_position` to its end.
 pub fn scan_wal(files: WalFiles, redo_position: u64) -> Result<WalSummary> {
+    scan_range(files, redo_position..u64::MAX)
+}
+
+/// Reads the records that are entirely inside `positions`, which starts with one.
+pub fn scan_range(files: WalFiles, positions: Range<u64>) -> Result<WalSummary> {
     let summary = WalSummary {
-        last_record_end: redo_position,
+        last_record_end: positions.start,
         pending: redo::get_pending_transactions(),
         ..WalSummary::default()
     };
-    continue_scan(files, summary)
+    scan_records(files, summary, positions.end)
 }
 
 /// Adds the records that have arrived since the scan that returned `summary`.
-pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<WalSummary> {
+pub fn continue_scan(files: WalFiles, summary: WalSummary) -> Result<WalSummary> {
+    scan_records(files, summary, u64::MAX)
+}
+
+fn scan_records(mut files: WalFiles, mut summary: WalSummary, limit: u64) -> Result<WalSummary> {
     let mut store_tablespace = node::get_node().get_tablespace();
     let mut routine = pg_sys::XLogReaderRoutine {
         page_read: Some(read_page),
@@ -84,7 +93,9 @@ pub fn continue_scan(mut files: WalFiles, mut summary: WalSummary) -> Result<Wal
         );
         assert!(!reader.is_null(), "out of memory for a WAL reader");
         pg_sys::XLogBeginRead(reader, summary.last_record_end);
-        while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null() {
+        while !pg_sys::XLogReadRecord(reader, &mut std::ptr::null_mut()).is_null()
+            && get_record_positions(reader).end <= limit
+        {
             summary.last_record_end = (*reader).EndRecPtr;
             summary.last_record = get_record_positions(reader);
             if let Some(change) = decode_parameter_change(reader) {

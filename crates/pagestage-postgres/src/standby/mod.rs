@@ -1,5 +1,6 @@
 //! A hot standby on the primary's pages (W4), as an adapter of [`ReadOnlyNode`].
 
+mod delay;
 mod planner;
 pub mod promotion;
 pub mod receiver;
@@ -26,6 +27,10 @@ shared_struct! {
     pub struct ReceiverProgress {
         /// The end of the WAL in `pg_wal`.
         received_end: AtomicU64,
+        /// The LSN up to which the startup process has fetched the WAL.
+        fetched_lsn: AtomicU64,
+        /// A [`delay::StartingBase`].
+        starting_base: AtomicU64,
         /// When the store last answered, in milliseconds since 1970.
         contact_time_ms: AtomicU64,
     }

@@ -15,6 +15,7 @@ use pagestage_pgdata::{Control, FollowedRun};
 use pagestage_proto::Lsn;
 use prometheus_client::registry::Registry;
 
+use super::delay::{DelayLease, StartingBase};
 use super::statistics::StandbyCollector;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{Flag, Node};
@@ -37,15 +38,28 @@ unsafe extern "C-unwind" {
 pub struct Follower {
     attachment: ReadOnlyNode,
     service: ReadOnlyService,
+    delay_lease: DelayLease,
 }
 
 impl Follower {
-    /// Leases the store's latest state, from which the startup process then recovers.
+    /// Leases the state from which the startup process then recovers.
     pub fn start(node: &Node) -> Result<Self> {
         let (_, config) = node.read_only.as_ref().ok_or(Error::NotStandby)?;
         let attachment =
             super::attach_node(node, StorageManager::attach(&node.region, node.config)?)?;
-        let service = service::retry_start(|| ReadOnlyService::start(attachment.clone(), config))?;
+        let delay_lease = DelayLease::open(node.config.database, &config.name)?;
+        let service = service::retry_start(|| -> Result<_> {
+            let mut base_lsn = None;
+            if delay_lease.is_resumable() {
+                base_lsn = delay_lease.find_base_lsn(&mut node.config.create_store_client()?)?;
+                (base_lsn.map_or(StartingBase::Expired, |_| StartingBase::Replayed)).store(node);
+            }
+            Ok(ReadOnlyService::start_at(
+                attachment.clone(),
+                config,
+                base_lsn,
+            )?)
+        })?;
         node.header
             .receiver
             .contact_time_ms
@@ -54,6 +68,7 @@ impl Follower {
         Ok(Self {
             attachment,
             service,
+            delay_lease,
         })
     }
 
@@ -68,14 +83,18 @@ impl Follower {
         let mut client = self.service.create_client();
         client.set_timeout(Some(REQUEST_TIMEOUT));
         client.set_follower_preference(true);
-        // The startup process fetches the WAL up to this LSN.
-        let mut lsn = self.attachment.get_statistics().base_lsn;
+        let mut lsn = Lsn(0);
         let mut tracker = RunTracker::default();
         while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {
             self.service.check_health()?;
             let start_time = Instant::now();
             if node.has_flag(Flag::WalFetched) {
-                match receive_round(node, &mut client, &mut tracker, lsn, segment_bytes) {
+                lsn = lsn.max(Lsn(node.header.receiver.fetched_lsn.load(SeqCst)));
+                let base_lsn = self.attachment.get_statistics().base_lsn;
+                let result = (self.delay_lease.update(&mut client, base_lsn)).and_then(|()| {
+                    receive_round(node, &mut client, &mut tracker, lsn, segment_bytes)
+                });
+                match result {
                     Ok(received_lsn) => lsn = received_lsn,
                     Err(Error::DataDirectory(pagestage_pgdata::Error::Client(
                         error @ ClientError::Timeout { .. },
@@ -86,6 +105,9 @@ impl Follower {
                 }
             }
             thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
+        }
+        if node.has_flag(Flag::DirectoryAccepted) {
+            self.delay_lease.release(&mut client)?;
         }
         self.service.prepare_promotion();
         Ok(())

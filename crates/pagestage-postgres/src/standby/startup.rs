@@ -1,7 +1,7 @@
 //! Starts a standby as a crash recovery from the leased LSN. It admits queries at the end of that.
 
 use std::convert::Infallible;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -10,16 +10,17 @@ use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
 use pagestage_pgdata::{Control, FollowedRun, MountPoints, Snapshot, StoredControl, layout};
-use pagestage_proto::PAGE_SIZE;
+use pagestage_proto::{Lsn, PAGE_SIZE};
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
 
+use super::delay::{self, StartingBase};
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::startup::{
     DataDirectory, create_client, handle_interrupts, open_wal_files, retry_on_timeout,
 };
-use crate::wal_scan::WalSummary;
+use crate::wal_scan::{self, WalSummary};
 use crate::{base_copy, ffi, redo, tablespace, wal_files};
 
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,11 +36,21 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
     node::wait_for_flag(Flag::BaseLeased)?;
     let attachment = super::get_attachment()?;
-    let (mut client, lsn) = (create_client()?, attachment.get_statistics().base_lsn);
-    let mut snapshot =
-        retry_on_timeout(|| Ok(Snapshot::read(&mut client, node.config.database, lsn)?))?;
-    snapshot.hide_unrestorable_wal();
+    let (mut client, base_lsn) = (create_client()?, attachment.get_statistics().base_lsn);
+    let (database, starting_base) = (node.config.database, StartingBase::load(node));
+    let snapshot = retry_on_timeout(|| {
+        let lsn = match starting_base {
+            StartingBase::Replayed => client.get_latest_lsn(database)?,
+            _ => base_lsn,
+        };
+        delay::read_snapshot(&mut client, database, lsn)
+    })?;
     let control = get_control(&snapshot, control_file.system_identifier)?;
+    // A promotion that has written the control page replays all WAL.
+    let is_delayed = starting_base != StartingBase::Latest && control.run_id != state.next_run_id;
+    if is_delayed && starting_base == StartingBase::Expired {
+        return Err(Error::DelayLost("its lease in the store has expired"));
+    }
     if snapshot.lsn < state.checkpoint_lsn {
         return Err(Error::RunMismatch(snapshot.database));
     }
@@ -65,6 +76,14 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
             "pagestage: the store has lost WAL that the standby has received, or no longer lists its run"
         );
     }
+    let current_run = FollowedRun {
+        run_id: control.run_id,
+        min_position: store_wal_end,
+    };
+    if is_delayed && !has_diverged && !has_mixed_files && wal.end < control.wal_start {
+        current_run.write(Path::new(""))?;
+        wal = fetch_reclaimed_wal(control_file, base_lsn..=snapshot.lsn, control.wal_start)?;
+    }
     if has_mixed_files
         || has_diverged
         || wal.end < control.wal_start
@@ -79,6 +98,11 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         })?
         || (control.base_copy).is_some_and(|copy| copy.has_checksums != has_checksums)
     {
+        if is_delayed {
+            return Err(Error::DelayLost(
+                "it must continue from the store's base copy",
+            ));
+        }
         if control.base_copy.is_none() {
             reset_after_base_copy(&mut client, control.system_id)?;
         }
@@ -105,11 +129,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         followed_run = None;
     }
     if followed_run.is_none_or(|run| run.run_id != control.run_id) {
-        let run = FollowedRun {
-            run_id: control.run_id,
-            min_position: store_wal_end,
-        };
-        run.write(Path::new(""))?;
+        current_run.write(Path::new(""))?;
     }
     let mut directory = DataDirectory {
         control_file,
@@ -129,14 +149,31 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         super::promotion::recover_as_primary(state, store_wal_end)?;
     }
 
-    // The store's pages can depend on all of this WAL.
-    let (wal, timeline) = (directory.wal, control_file.checkPointCopy.ThisTimeLineID);
+    // The pages at the base can depend on all WAL that the store had there.
+    let (mut wal, timeline) = (directory.wal, control_file.checkPointCopy.ThisTimeLineID);
+    let (mut live_position, mut replayed_end) = (wal.last_record_end, 0);
+    if is_delayed {
+        let client = &mut directory.client;
+        let base_wal_end = retry_on_timeout(|| {
+            Ok(delay::read_snapshot(client, database, base_lsn)?.find_wal_end(client)?)
+        })?;
+        let redo_position = control_file.checkPointCopy.redo;
+        let base_wal =
+            wal_scan::scan_range(open_wal_files(control_file), redo_position..base_wal_end)?;
+        // The later records are replayed like those that have yet to arrive.
+        (wal.relations, wal.stored_position) = (base_wal.relations, base_wal.stored_position);
+        (live_position, replayed_end) = (base_wal.last_record_end, control_file.minRecoveryPoint);
+    }
     (
         control_file.minRecoveryPoint,
         control_file.minRecoveryPointTLI,
-    ) = (wal.last_record_end, timeline);
+    ) = (live_position.max(replayed_end), timeline);
     let replayer = Replayer::start(attachment, |number| !layout::is_hidden(number))?;
-    super::replay::begin_replay(replayer, wal.last_record_end);
+    super::replay::begin_replay(replayer, live_position);
+    node.header
+        .receiver
+        .fetched_lsn
+        .store(snapshot.lsn.0, SeqCst);
     node.header.timeline.store(timeline, SeqCst);
     node.header
         .receiver
@@ -144,6 +181,33 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         .store(store_wal_end, SeqCst);
     node.set_flag(Flag::WalFetched);
     redo::prepare_redo(wal)
+}
+
+/// Fetches the WAL before `wal_start` from the states in `lsns`, which a lease keeps readable.
+fn fetch_reclaimed_wal(
+    control_file: &ControlFileData,
+    lsns: RangeInclusive<Lsn>,
+    wal_start: u64,
+) -> Result<WalSummary> {
+    let (mut directory, mut client) = (DataDirectory::open(control_file)?, create_client()?);
+    let database = node::get_node().config.database;
+    while directory.wal.end < wal_start {
+        let (snapshot, wal_end) = retry_on_timeout(|| {
+            let lsn = delay::find_last_lsn(lsns.clone(), |lsn| {
+                let control = pagestage_pgdata::read_control(&mut client, database, lsn)?;
+                Ok(control.is_some_and(|control| control.wal_start <= directory.wal.end))
+            })?;
+            let snapshot = delay::read_snapshot(&mut client, database, lsn)?;
+            let wal_end = snapshot.find_wal_end(&mut client)?;
+            Ok((snapshot, wal_end))
+        })?;
+        // After `pg_resetwal`, no state continues the WAL.
+        if wal_end <= directory.wal.end {
+            break;
+        }
+        directory.fetch_wal(&snapshot, wal_end)?;
+    }
+    Ok(directory.wal)
 }
 
 /// Returns the position up to which the local files can depend on the WAL.

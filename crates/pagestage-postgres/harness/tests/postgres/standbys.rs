@@ -2,6 +2,7 @@
 
 mod crashed_locks;
 mod decoded_catalogs;
+mod delays;
 mod failover_answers;
 mod inspection;
 mod late_snapshots;

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
-use pagestage_proto::StoreError;
+use pagestage_proto::{Lsn, StoreError};
 use pagestage_shmem::{Event, ExitWatch};
 use parking_lot::Mutex;
 
@@ -84,10 +84,15 @@ impl ReadOnlyService {
     /// Leases the database's latest LSN as the base. `node` is an attachment for the service alone.
     /// After an error, it may be called again.
     pub fn start(node: ReadOnlyNode, config: &ReadOnlyConfig) -> Result<Self> {
+        Self::start_at(node, config, None)
+    }
+
+    /// Like [`Self::start`], with `lsn` as the base unless it is `None`. The store must retain it.
+    pub fn start_at(node: ReadOnlyNode, config: &ReadOnlyConfig, lsn: Option<Lsn>) -> Result<Self> {
         let shared = &node.manager.inner.node;
         let directories = NodeDirectories::open(&shared.config)?;
         let mut client = shared.config.create_store_client()?;
-        let lease = LeaseKeeper::acquire(&client, shared.config.database, None, &config.name)?;
+        let lease = LeaseKeeper::acquire(&client, shared.config.database, lsn, &config.name)?;
         shared.store_map.publish_value(&client.get_cluster_map()?);
         client.set_timeout(Some(REQUEST_TIMEOUT));
         directories.remove_segments()?;

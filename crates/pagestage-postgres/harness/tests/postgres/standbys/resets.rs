@@ -33,7 +33,11 @@ fn pause_replay(standby: &Server, primary: &mut Session) -> Result<()> {
 }
 
 /// Restarts the primary, and runs `program` on its data directory meanwhile.
-fn restart_with_tool(primary: &mut Server, program: &str, arguments: &[&str]) -> Result<Session> {
+pub fn restart_with_tool(
+    primary: &mut Server,
+    program: &str,
+    arguments: &[&str],
+) -> Result<Session> {
     primary.stop()?;
     let mut command = create_command(program);
     run_command(command.args(arguments).arg(primary.get_data_directory()))?;
