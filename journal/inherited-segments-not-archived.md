@@ -12,5 +12,4 @@ proves anything. It is retried after the next success, every minute and at a shu
 
 **Cost.** If `archive_command` refuses a file that the archive already has, those segments stay in `pg_wal`, with warnings, until the command accepts identical files.
 
-**Limit.** The archive lacks a segment that the primary had not archived, and that the successor never fetched or has already removed as a standby. No promise is broken: restores and
-standbys never read the archive, a backup includes its own WAL or waits for its archiving, and point-in-time recovery is refused. A stock failover with `archive_mode = on` leaves the same gap.
+**Limit.** The archive still lacked a segment that the successor never fetched. That was [fixed later](failover-left-archive-gap.md).
