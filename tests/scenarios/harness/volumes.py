@@ -1,6 +1,6 @@
 """File systems that a scenario fills, resizes or cuts off from power."""
 
-import contextlib
+import errno
 import fcntl
 import os
 import struct
@@ -39,11 +39,16 @@ class Volume:
 
     def fill_space(self, step_sizes: Iterable[int] = (16 << 20, 1 << 20, 64 << 10, 4096)) -> None:
         """Allocates the free space to `filler_path`, as another program would."""
-        with self.filler_path.open("ab") as file:
-            for byte_count in step_sizes:
-                with contextlib.suppress(OSError):
-                    while True:
-                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, byte_count)
+        # On a file system without fallocate, the emulation of glibc refuses a descriptor with O_APPEND.
+        descriptor = os.open(self.filler_path, os.O_WRONLY | os.O_CREAT)
+        for byte_count in step_sizes:
+            try:
+                while True:
+                    os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, byte_count)
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+        os.close(descriptor)
 
     def free_space(self) -> None:
         os.truncate(self.filler_path, 0)
