@@ -219,6 +219,11 @@ fn checker_detects_a_vote_from_a_replaced_process() {
 }
 
 #[test]
+fn checker_detects_a_replica_of_a_lost_history() {
+    assert_detected(Mutation::IgnoreHistory, &[Property::History]);
+}
+
+#[test]
 fn checker_detects_a_truncation_after_a_failed_read() {
     assert_detected(
         Mutation::TruncateAfterReadError,

@@ -5,7 +5,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    DatabaseId, Lsn, ReaderLease, ReaderLeaseId, ReaderLeaseTerms, Request, Response, StoreError,
+    DatabaseHistory, DatabaseId, HistoryId, Lsn, ReaderLease, ReaderLeaseId, ReaderLeaseTerms,
+    Request, Response, StoreError,
 };
 use parking_lot::Mutex;
 
@@ -26,6 +27,26 @@ fn convert_to_milliseconds(duration: Duration) -> u32 {
 }
 
 impl StoreClient {
+    /// Returns the overrides of the quarantine that the log of `database` has passed through (R14).
+    /// Linearizable.
+    pub fn get_history(&mut self, database: DatabaseId) -> Result<DatabaseHistory, ClientError> {
+        let request = Request::GetHistory { database };
+        call_expecting!(self, Route::Leader(database), request, Response::History { history, .. } => history)
+    }
+
+    /// Like [`Self::get_history`], and fails unless the log has the record that was reported at `lsn`:
+    /// with [`StoreError::LsnInFuture`] or [`StoreError::HistoryChanged`].
+    pub fn confirm_lsn(
+        &mut self,
+        database: DatabaseId,
+        lsn: Lsn,
+    ) -> Result<DatabaseHistory, ClientError> {
+        let request = Request::GetHistory { database };
+        let (history, last_lsn) = call_expecting!(self, Route::Leader(database), request, Response::History { history, last_lsn } => (history, last_lsn))?;
+        history.check_lsn(database, lsn, last_lsn)?;
+        Ok(history)
+    }
+
     /// Returns a replica's applied LSN as soon as it exceeds `after`, or `after` once `timeout` has
     /// passed. While the database has no leader, it waits like any request.
     pub fn wait_for_lsn(
@@ -34,10 +55,23 @@ impl StoreClient {
         after: Lsn,
         timeout: Duration,
     ) -> Result<Lsn, ClientError> {
+        self.wait_for_lsn_in_history(database, None, after, timeout)
+    }
+
+    /// Like [`Self::wait_for_lsn`]. With a `history`, it fails with [`StoreError::HistoryChanged`]
+    /// unless the log is in that history, and with [`StoreError::LsnInFuture`] if it ends before `after`.
+    pub fn wait_for_lsn_in_history(
+        &mut self,
+        database: DatabaseId,
+        history: Option<HistoryId>,
+        after: Lsn,
+        timeout: Duration,
+    ) -> Result<Lsn, ClientError> {
         let start_time = Instant::now();
         loop {
             let request = Request::WaitForLsn {
                 database,
+                history,
                 after,
                 timeout_ms: convert_to_milliseconds(
                     (timeout.saturating_sub(start_time.elapsed())).min(LSN_WAIT_DURATION),

@@ -18,6 +18,7 @@ pub enum Mutation {
     SkipFillCheck,
     AcceptReplacedProcess,
     TruncateAfterReadError,
+    IgnoreHistory,
 }
 
 impl std::fmt::Display for Mutation {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::extent_format::ExtentHeader;
-use crate::{BuildId, ExtentDescriptor, ExtentId, Manifest, StoreError, StoreNodeId};
+use crate::{BuildId, ExtentDescriptor, ExtentId, HistoryId, Manifest, StoreError, StoreNodeId};
 
 /// Number of copies that an extent has when enough nodes are reachable (R2).
 pub const EXTENT_COPY_COUNT: usize = 3;
@@ -47,8 +47,8 @@ pub struct RelayedPut {
 
 /// What a database's log says about the extents of a build (R5).
 ///
-/// The variants are in the order in which a build passes through them, so the answer of a lagging
-/// replica is safe and the greatest of several answers is the newest.
+/// The variants are in the order in which a build passes through them, so within one history the
+/// answer of a lagging replica is safe and the greatest of several answers is the newest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Disposition {
     /// The build is running, or the node cannot tell. Its extents are kept.
@@ -87,8 +87,9 @@ pub enum BulkRequest {
     CopyExtent(ExtentDescriptor),
     /// Answers [`BulkResponse::Dispositions`], in the same order.
     GetDispositions(Vec<BuildId>),
-    /// A replica that has applied the build's commit answers [`BulkResponse::Manifest`].
-    GetManifest(BuildId),
+    /// A replica that has applied the build's commit in that history answers
+    /// [`BulkResponse::Manifest`].
+    GetManifest(BuildId, HistoryId),
     /// Like [`Self::PutExtent`], but answers twice: [`BulkResponse::Received`], and then
     /// [`BulkResponse::Done`]. Or answers [`BulkResponse::RelayFailed`].
     PutRelayedExtent(RelayedPut),
@@ -119,7 +120,8 @@ pub enum BulkResponse {
     ExtentFollows {
         stored_bytes: u32,
     },
-    Dispositions(Vec<Disposition>),
+    /// `None` unless the node has a replica that is out of quarantine.
+    Dispositions(Vec<Option<(HistoryId, Disposition)>>),
     Manifest(Arc<Manifest>),
     /// The extent has arrived intact, and is not yet durable.
     Received {

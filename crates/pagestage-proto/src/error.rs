@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockNumber, BuildId, DatabaseId, Epoch, ExtentId, Fork, Lsn, ReaderLeaseId, RelationId,
-    StoreNodeId, WriterId,
+    BlockNumber, BuildId, DatabaseId, Epoch, ExtentId, Fork, HistoryId, Lsn, ReaderLeaseId,
+    RelationId, StoreNodeId, WriterId,
 };
 
 /// A store node's refusal or failure. Match on the variant; `detail` fields are for people.
@@ -94,6 +94,15 @@ pub enum StoreError {
     /// The request has changed nothing, and the epoch stays open for the writer whose log it is.
     #[error("the log of database {database}, which ends at LSN {last_lsn}, is not this writer's")]
     LogDiverged { database: DatabaseId, last_lsn: Lsn },
+    /// The request names an LSN or a history that the log no longer continues (R14).
+    #[error(
+        "an override of the quarantine has started history {history} of database {database}, and may have lost the writes after LSN {fork_lsn}"
+    )]
+    HistoryChanged {
+        database: DatabaseId,
+        history: HistoryId,
+        fork_lsn: Lsn,
+    },
 }
 
 impl StoreError {

@@ -41,9 +41,12 @@ define_identifiers! {
     WriterId(u64);
     /// Random identity that a reader chooses for a lease.
     ReaderLeaseId(u64);
+    /// One history of a Raft group. Each override of the quarantine starts another (R13).
+    HistoryId(u64);
     /// One attachment of a writer to a database, from 1. A higher epoch fences all lower ones.
     Epoch(u32);
-    /// Position in a database's log. Each record takes one, from 1; `Lsn(0)` is the empty log.
+    /// Position in a database's log. Each record takes one, from 1; `Lsn(0)` is the empty log. The
+    /// first attach after an override skips many (R14).
     Lsn(u64);
     /// The host's number for a relation. Numbers are reused.
     RelationNumber(u64);

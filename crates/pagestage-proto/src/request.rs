@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
-    BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseId,
-    Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, LogPosition, Lsn,
-    Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError,
-    StoreNodeId, Visibility, WriterEpoch, WriterId,
+    BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseHistory,
+    DatabaseId, Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, HistoryId,
+    LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId,
+    RelationNumber, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId,
 };
 
 /// Most blocks in one read request.
@@ -49,7 +49,8 @@ pub enum ReadPoint {
     Latest,
     /// Exactly this LSN. Served by any replica that has applied it. A replica that has not answers
     /// [`StoreError::Lagging`]; a confirmed leader whose log ends before it answers
-    /// [`StoreError::LsnInFuture`].
+    /// [`StoreError::LsnInFuture`]. The LSN of a lost record is [`StoreError::HistoryChanged`] once
+    /// the log has passed it.
     At(Lsn),
     /// The writer's own view: the newest state of any replica that has applied the start of
     /// `epoch` and `min_lsn`. Includes provisional relations. Fails with
@@ -248,8 +249,10 @@ pub enum Request {
     SetReadPacing(bool),
     /// Any replica answers [`Response::Lsn`] with its applied LSN once that exceeds `after`. After
     /// `timeout_ms` the leader answers all the same, and a follower with [`StoreError::NotLeader`].
+    /// If the log is not in `history`, a confirmed leader answers [`StoreError::HistoryChanged`].
     WaitForLsn {
         database: DatabaseId,
+        history: Option<HistoryId>,
         after: Lsn,
         timeout_ms: u32,
     },
@@ -284,6 +287,8 @@ pub enum Request {
         database: DatabaseId,
         relation: RelationId,
     },
+    /// Linearizable; answers [`Response::History`].
+    GetHistory { database: DatabaseId },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -322,6 +327,10 @@ pub enum Response {
     Lsn(Lsn),
     Epoch(Epoch),
     Generation(Option<GenerationInfo>),
+    History {
+        history: DatabaseHistory,
+        last_lsn: Lsn,
+    },
 }
 
 /// What a server sends for each [`Request`].

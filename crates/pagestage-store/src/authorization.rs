@@ -89,6 +89,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
         | Request::FindGeneration { database, .. }
         | Request::ListBuilds { database }
         | Request::WaitForLsn { database, .. }
+        | Request::GetHistory { database }
         | Request::AcquireReaderLease { database, .. }
         | Request::TakeOverLeadership { database, .. } => ReadPublic(*database),
         Request::GetBuildStatus { build } => ReadPublic(build.database),
@@ -131,7 +132,7 @@ fn get_bulk_permission(
         | BulkRequest::GetExtent(_)
         | BulkRequest::CopyExtent(_)
         | BulkRequest::GetDispositions(_)
-        | BulkRequest::GetManifest(_)
+        | BulkRequest::GetManifest(..)
         | BulkRequest::TakeRetainedExtent(_)
         | BulkRequest::ReleaseExtents(..) => Replicate,
     })

@@ -85,6 +85,22 @@ impl DataDirectory {
             .join(format!("{DATABASES_DIRECTORY_NAME}/{database}"))
     }
 
+    /// Returns the file or the directory of the state machine of `group`.
+    pub(crate) fn get_state_path(&self, group: GroupId) -> PathBuf {
+        match group {
+            GroupId::Metadata => self.get_metadata_path(),
+            GroupId::Database(database) => self.get_database_path(database),
+        }
+    }
+
+    /// Returns the file that names the history of [`Self::get_state_path`] (R13).
+    pub(crate) fn get_history_path(&self, group: GroupId) -> PathBuf {
+        match group {
+            GroupId::Metadata => self.data_volume.path.join("metadata-history"),
+            GroupId::Database(database) => self.get_database_path(database).join("history"),
+        }
+    }
+
     pub(crate) fn get_scheduler(&self) -> &Arc<Scheduler> {
         &self.shared_space.scheduler
     }
@@ -106,7 +122,7 @@ impl DataDirectory {
             .and(self.log_volume.refresh_space())
     }
 
-    /// Deletes what [`open_or_replace`] renamed more than `min_age` ago, if `is_replaced` accepts the
+    /// Deletes what [`set_aside`] renamed more than `min_age` ago, if `is_replaced` accepts the
     /// group whose data it has. That is `None` for the Raft log, which can have any group's.
     pub(crate) fn remove_corrupt_copies(
         &self,
@@ -195,7 +211,17 @@ pub(crate) fn remove_directory(path: &Path) -> Result<(), NodeError> {
     }
 }
 
-/// Calls `open`. If the replicated data at `path` is corrupt, renames it to `path.corrupt-TIME`
+/// Renames `path` to `path.corrupt-TIME`, and returns that.
+pub(crate) fn set_aside(path: &Path) -> Result<PathBuf, NodeError> {
+    let saved_path = path.with_extension(format!("corrupt-{}", get_unix_time().as_millis()));
+    // Without the sync, a power loss could bring the data back under a later history's stamp.
+    fs::rename(path, &saved_path)
+        .and_then(|()| sync_parent(path))
+        .map_err(NodeError::for_file("rename", path))?;
+    Ok(saved_path)
+}
+
+/// Calls `open`. If the replicated data at `path` is corrupt, sets it aside
 /// and calls `open` again, so that the peers rebuild it as they would an empty disk (R7).
 pub(crate) fn open_or_replace<T>(
     path: &Path,
@@ -204,10 +230,8 @@ pub(crate) fn open_or_replace<T>(
 ) -> Result<T, NodeError> {
     match open() {
         Err(error) if error.is_corrupt() && has_peers => {
-            let saved_path =
-                path.with_extension(format!("corrupt-{}", get_unix_time().as_millis()));
+            let saved_path = set_aside(path)?;
             tracing::error!(%error, saved_path = %saved_path.display(), "rebuilding corrupt data from peers");
-            fs::rename(path, &saved_path).map_err(NodeError::for_file("rename", path))?;
             open()
         }
         result => result,

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{DatabaseId, ReadPoint, StoreError, decode};
+use pagestage_proto::{DatabaseId, HistoryId, ReadPoint, StoreError, decode};
 use parking_lot::Mutex;
 
-use crate::consensus::{Context, Group, Origin, SnapshotWriter, StateMachine};
-use crate::data_directory::open_or_replace;
+use crate::consensus::{
+    Context, Entrance, Group, History, Origin, SnapshotWriter, StateMachine, open_machine,
+};
 use crate::database::{Command, CommandResult, Database, ImageKey, View};
 use crate::error::build_unavailable_error;
 use crate::image_repair::fetch_from_voters;
@@ -34,7 +35,9 @@ impl DatabaseReplica {
         context: &Arc<Context>,
         config: &StoreConfig,
         id: DatabaseId,
+        first_history: History,
         origin: Origin,
+        entrance: Entrance,
     ) -> Result<Arc<Self>, NodeError> {
         let path = context.directory.get_database_path(id);
         let open_database = || {
@@ -45,16 +48,23 @@ impl DatabaseReplica {
                 context.directory.get_shared_space(),
             )?)
         };
-        let database = Arc::new(open_or_replace(&path, config.has_peers(), open_database)?);
+        let group = GroupId::Database(id);
+        let (database, history) = open_machine(context, group, first_history, open_database)?;
+        let database = Arc::new(database);
         Ok(Arc::new(Self {
             id,
-            group: Group::open(context, GroupId::Database(id), database.clone(), origin)?,
+            group: Group::open(context, group, database.clone(), history, origin, entrance)?,
             database,
             lease: Mutex::new(None),
             lease_duration: config.replication.writer_lease,
             reader_renewals: Mutex::default(),
             metrics: context.metrics.clone(),
         }))
+    }
+
+    /// Returns the replica's history, unless it is quarantined.
+    pub(crate) fn get_served_history(&self) -> Option<HistoryId> {
+        (self.group.is_serving()).then(|| self.group.history.get_id())
     }
 
     /// Fails while the replica is quarantined (R7).
@@ -112,6 +122,10 @@ impl StateMachine for Database {
             decode(data)?
         };
         Ok(self.apply(index, command)?)
+    }
+
+    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError> {
+        Ok(self.apply(index, Command::StartHistory(history))?)
     }
 
     fn write_checkpoint(&self) -> Result<(), NodeError> {

@@ -12,8 +12,10 @@ use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::{DatabaseId, StoreError, StoreNodeId, ZoneMap};
 use parking_lot::Mutex;
 
-use crate::consensus::{Context, Group, Origin, StoredReplica, Target};
-use crate::data_directory::{open_or_replace, remove_directory};
+use crate::consensus::{
+    Context, Entrance, Group, History, Origin, StoredReplica, Target, open_machine,
+};
+use crate::data_directory::remove_directory;
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
@@ -34,12 +36,20 @@ const MAX_METADATA_READ_TIMEOUT: Duration = Duration::from_millis(3200);
 
 type DatabaseMap = BTreeMap<DatabaseId, Arc<DatabaseReplica>>;
 
+/// A replica whose files a reader may still use.
+struct ClosedReplica {
+    database: Arc<Database>,
+    /// How it starts again in another history. With `None` its files are deleted.
+    entrance: Option<Entrance>,
+}
+
 /// All Raft groups of a node. Every member has a replica of the metadata group.
 pub(crate) struct Groups {
     pub(crate) config: StoreConfig,
     pub(crate) context: Arc<Context>,
     pub(crate) metadata: Arc<Metadata>,
-    pub(crate) metadata_group: Arc<Group>,
+    /// A change of its history replaces it (R13).
+    metadata_group: ArcSwap<Group>,
     pub(crate) liveness: Liveness,
     pub(crate) peer_activities: PeerActivities,
     pub(crate) process_incarnation: u64,
@@ -52,8 +62,7 @@ pub(crate) struct Groups {
     metadata_read_timeout: Mutex<Duration>,
     /// Databases without a record in the log, for which a peer without a leader has recently probed.
     pub(crate) probed_databases: Mutex<BTreeSet<DatabaseId>>,
-    /// Replicas whose files are not deleted yet.
-    removed_replicas: Mutex<BTreeMap<DatabaseId, Arc<Database>>>,
+    closed_replicas: Mutex<BTreeMap<DatabaseId, ClosedReplica>>,
 }
 
 /// Returns the first voters of the metadata group: the configured members with the lowest ids.
@@ -74,13 +83,38 @@ fn remove_redirect(error: StoreError) -> StoreError {
     }
 }
 
+/// Opens a replica whose log has a record.
+fn reopen_database(
+    context: &Arc<Context>,
+    config: &StoreConfig,
+    id: DatabaseId,
+    entrance: Entrance,
+) -> Result<Arc<DatabaseReplica>, NodeError> {
+    DatabaseReplica::open(
+        context,
+        config,
+        id,
+        History::default(),
+        Origin::Joiner,
+        entrance,
+    )
+}
+
+fn open_metadata(
+    context: &Context,
+    changes: &Sender<()>,
+) -> Result<(Metadata, History), NodeError> {
+    let open = || Metadata::open(context.directory.get_metadata_path(), changes.clone());
+    open_machine(context, GroupId::Metadata, History::default(), open)
+}
+
 fn recover_databases(
     context: &Arc<Context>,
     config: &StoreConfig,
 ) -> Result<DatabaseMap, NodeError> {
     let recover_database = |id| match context.log.read_state(GroupId::Database(id))? {
         Some(StoredReplica::Live(_)) => {
-            DatabaseReplica::open(context, config, id, Origin::Joiner).map(Some)
+            reopen_database(context, config, id, Entrance::Isolated).map(Some)
         }
         // A crash interrupted the removal.
         _ => remove_directory(&context.directory.get_database_path(id)).map(|()| None),
@@ -111,9 +145,8 @@ impl Groups {
         context: Arc<Context>,
         metadata_changes: Sender<()>,
     ) -> Result<Self, NodeError> {
-        let path = context.directory.get_metadata_path();
-        let open_metadata = || Metadata::open(path.clone(), metadata_changes.clone());
-        let metadata = Arc::new(open_or_replace(&path, config.has_peers(), open_metadata)?);
+        let (metadata, history) = open_metadata(&context, &metadata_changes)?;
+        let metadata = Arc::new(metadata);
         let origin = match list_founders(&config) {
             voters if voters.contains(&config.node_id) => Origin::Founder {
                 voters,
@@ -122,9 +155,16 @@ impl Groups {
             _ => Origin::Joiner,
         };
         Ok(Self {
-            metadata_group: Group::open(&context, GroupId::Metadata, metadata.clone(), origin)?,
+            metadata_group: ArcSwap::new(Group::open(
+                &context,
+                GroupId::Metadata,
+                metadata.clone(),
+                history,
+                origin,
+                Entrance::Isolated,
+            )?),
             databases: ArcSwap::from_pointee(recover_databases(&context, &config)?),
-            removed_replicas: Mutex::default(),
+            closed_replicas: Mutex::default(),
             probed_databases: Mutex::default(),
             has_current_metadata: AtomicBool::new(false),
             metadata_read_timeout: Mutex::new(MIN_METADATA_READ_TIMEOUT),
@@ -138,6 +178,10 @@ impl Groups {
         })
     }
 
+    pub(crate) fn get_metadata_group(&self) -> Arc<Group> {
+        self.metadata_group.load_full()
+    }
+
     pub(crate) fn get_database(&self, database: DatabaseId) -> Option<Arc<DatabaseReplica>> {
         self.databases.load().get(&database).cloned()
     }
@@ -148,7 +192,7 @@ impl Groups {
 
     pub(crate) fn get_group(&self, group: GroupId) -> Option<Arc<Group>> {
         match group {
-            GroupId::Metadata => Some(self.metadata_group.clone()),
+            GroupId::Metadata => Some(self.get_metadata_group()),
             GroupId::Database(database) => self
                 .databases
                 .load()
@@ -159,10 +203,9 @@ impl Groups {
 
     pub(crate) fn list_groups(&self) -> Vec<Arc<Group>> {
         let databases = self.databases.load();
-        let database_groups = databases.values().map(|replica| &replica.group);
-        std::iter::once(&self.metadata_group)
+        let database_groups = databases.values().map(|replica| replica.group.clone());
+        std::iter::once(self.get_metadata_group())
             .chain(database_groups)
-            .cloned()
             .collect()
     }
 
@@ -200,7 +243,7 @@ impl Groups {
 
     /// Waits until the local metadata includes every change that was committed before this call.
     pub(crate) fn wait_for_current_metadata(&self, deadline: Instant) -> Result<(), StoreError> {
-        self.metadata_group
+        self.get_metadata_group()
             .wait_for_read_barrier(deadline)
             .map_err(remove_redirect)
     }
@@ -211,7 +254,7 @@ impl Groups {
         command: &MetadataCommand,
         deadline: Instant,
     ) -> Result<(), StoreError> {
-        self.metadata_group
+        self.get_metadata_group()
             .execute_command(command, deadline)
             .map(drop)
             .map_err(remove_redirect)
@@ -259,7 +302,7 @@ impl Groups {
         self.wait_for_current_metadata(deadline)?;
         let mut incarnations = self.liveness.collect_incarnations();
         // After this node's own restart, a voter's first report can follow its heartbeats.
-        let responsive_voters = self.metadata_group.list_responsive_voters();
+        let responsive_voters = self.get_metadata_group().list_responsive_voters();
         if let Some(node) = (responsive_voters.iter()).find(|node| !incarnations.contains_key(node))
         {
             return Err(build_unavailable_error(format!(
@@ -309,9 +352,13 @@ impl Groups {
 
     /// Creates and removes local replicas to match the placements, and tells each its target.
     pub(crate) fn reconcile_replicas(&self) {
+        if let Err(error) = self.finish_closed_replicas() {
+            let failure = format!("cannot open a replica in its new history: {error}");
+            return self.context.lifecycle.report_failure(failure);
+        }
         if !self.has_current_metadata.load(Ordering::Relaxed)
-            && self.metadata_group.is_serving()
-            && self.metadata_group.get_status().leader.is_some()
+            && self.get_metadata_group().is_serving()
+            && self.get_metadata_group().get_status().leader.is_some()
             && self.confirm_current_metadata()
         {
             self.has_current_metadata.store(true, Ordering::Relaxed);
@@ -331,10 +378,10 @@ impl Groups {
         metadata_target.informed_nodes = state.members.keys().copied().collect();
         metadata_target.removed_nodes = state.former_members.clone();
         metadata_target.is_current = true;
-        self.metadata_group.set_target(metadata_target);
+        self.get_metadata_group().set_target(metadata_target);
 
         // A quarantined copy may come from an old disk, and name placements that ended long ago.
-        let is_current = self.metadata_group.is_serving();
+        let is_current = self.get_metadata_group().is_serving();
         let probed_databases = std::mem::take(&mut *self.probed_databases.lock());
         for (database, placement) in state.iterate_databases() {
             match (
@@ -353,12 +400,17 @@ impl Groups {
                 _ => {}
             }
             if let Some(replica) = self.get_database(database) {
+                let first_history = state.get_first_history(database);
+                if self.has_current_metadata.load(Ordering::Relaxed)
+                    && !replica.group.history.is_descendant_of(&first_history)
+                {
+                    replica.group.request_history_change(first_history);
+                }
                 replica
                     .group
                     .set_target(self.build_target(&zones, &placement.replicas));
             }
         }
-        self.delete_removed_replicas();
         if is_current {
             self.delete_orphaned_replicas();
         }
@@ -368,7 +420,7 @@ impl Groups {
     fn confirm_current_metadata(&self) -> bool {
         let mut timeout = self.metadata_read_timeout.lock();
         let is_current = (self.wait_for_current_metadata(Instant::now() + *timeout)).is_ok();
-        if self.metadata_group.get_status().leader.is_none() {
+        if self.get_metadata_group().get_status().leader.is_none() {
             *timeout = MIN_METADATA_READ_TIMEOUT;
         } else if !is_current {
             *timeout = (2 * *timeout).min(MAX_METADATA_READ_TIMEOUT);
@@ -410,11 +462,19 @@ impl Groups {
     }
 
     fn create_replica(&self, database: DatabaseId, placement: &Placement) {
-        if !self.removed_replicas.lock().contains_key(&database)
+        if !self.closed_replicas.lock().contains_key(&database)
             && let Some(origin) = self.choose_origin(database, placement)
         {
             tracing::info!(%database, ?origin, "creating a replica");
-            match DatabaseReplica::open(&self.context, &self.config, database, origin) {
+            let history = self.metadata.get_state().get_first_history(database);
+            match DatabaseReplica::open(
+                &self.context,
+                &self.config,
+                database,
+                history,
+                origin,
+                Entrance::Isolated,
+            ) {
                 Ok(replica) => {
                     self.update_databases(|databases| databases.insert(database, replica))
                 }
@@ -427,24 +487,54 @@ impl Groups {
         tracing::info!(database = %replica.id, "removing the replica");
         // The tombstone precedes the unlink, so that a crash leaves no log without its checkpoint.
         if replica.group.remove_replica() {
-            self.update_databases(|databases| databases.remove(&replica.id));
-            self.removed_replicas
-                .lock()
-                .insert(replica.id, replica.database.clone());
+            self.record_closed_replica(replica, None);
         }
     }
 
-    /// Deletes the files of each removed replica once its last reader has finished.
-    fn delete_removed_replicas(&self) {
-        let mut removed_replicas = self.removed_replicas.lock();
-        for (id, database) in
-            removed_replicas.extract_if(.., |_, database| Arc::strong_count(database) == 1)
+    fn record_closed_replica(&self, replica: &DatabaseReplica, entrance: Option<Entrance>) {
+        self.update_databases(|databases| databases.remove(&replica.id));
+        let database = replica.database.clone();
+        (self.closed_replicas.lock()).insert(replica.id, ClosedReplica { database, entrance });
+    }
+
+    /// Closes the replicas that have stopped for a change of history (R13). Then deletes or opens each
+    /// closed replica whose last reader has finished.
+    fn finish_closed_replicas(&self) -> Result<(), NodeError> {
+        if let Some(entrance) = self.get_metadata_group().close_for_history_change() {
+            self.has_current_metadata.store(false, Ordering::Relaxed);
+            let (metadata, history) =
+                open_metadata(&self.context, &self.metadata.clone_change_sender())?;
+            self.metadata.reload_state(metadata);
+            let machine = self.metadata.clone();
+            (self.metadata_group).store(Group::open(
+                &self.context,
+                GroupId::Metadata,
+                machine,
+                history,
+                Origin::Joiner,
+                entrance,
+            )?);
+        }
+        for replica in self.list_databases() {
+            if let entrance @ Some(_) = replica.group.close_for_history_change() {
+                self.record_closed_replica(&replica, entrance);
+            }
+        }
+        let mut closed_replicas = self.closed_replicas.lock();
+        for (id, ClosedReplica { database, entrance }) in
+            closed_replicas.extract_if(.., |_, closed| Arc::strong_count(&closed.database) == 1)
         {
             // This stops its maintenance thread, which could otherwise write a new checkpoint.
             drop(database);
-            pagestage_fault::hit("store.replica.unlink");
-            self.delete_replica_files(id);
+            if let Some(entrance) = entrance {
+                let replica = reopen_database(&self.context, &self.config, id, entrance)?;
+                self.update_databases(|databases| databases.insert(id, replica));
+            } else {
+                pagestage_fault::hit("store.replica.unlink");
+                self.delete_replica_files(id);
+            }
         }
+        Ok(())
     }
 
     /// Deletes the files of replicas that are placed on other nodes, and that recovery did not find
@@ -463,7 +553,7 @@ impl Groups {
             if has_moved
                 && !placement.replicas.contains(&self.config.node_id)
                 && self.get_database(id).is_none()
-                && !self.removed_replicas.lock().contains_key(&id)
+                && !self.closed_replicas.lock().contains_key(&id)
             {
                 self.delete_replica_files(id);
             }
@@ -510,7 +600,7 @@ impl Groups {
                     peers.join(" and ")
                 ));
             }
-            if id == GroupId::Metadata && self.metadata_group.needs_bootstrap() {
+            if id == GroupId::Metadata && self.get_metadata_group().needs_bootstrap() {
                 return Err(format!(
                     "store node {node_id} has an empty disk and has heard of no cluster; mount its disk or \
                      reconnect the other members, or run `pagestage cluster bootstrap` if the cluster is new"
@@ -558,6 +648,6 @@ impl Groups {
         replicas.sort();
         let planner = self.create_planner(state);
         planner.plan_repair(GroupId::Metadata).is_some()
-            || self.metadata_group.get_status().voters != replicas
+            || self.get_metadata_group().get_status().voters != replicas
     }
 }

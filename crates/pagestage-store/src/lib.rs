@@ -77,6 +77,8 @@ pub const FAULT_POINTS: &[&str] = &[
     "store.snapshot.sent",
     "store.snapshot.installed",
     "store.replica.unlink",
+    "store.history.close",
+    "store.history.stamp",
     "store.witness.shutdown",
     "store.witness.final_state",
 ];

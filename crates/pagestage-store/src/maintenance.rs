@@ -177,7 +177,7 @@ fn run_placement(groups: &Groups, wakeups: &Receiver<()>) {
             groups.context.network.set_address(*node, address.clone());
         }
         groups.reconcile_replicas();
-        if groups.metadata_group.check_leadership().is_ok()
+        if groups.get_metadata_group().check_leadership().is_ok()
             && let Some(command) = plan_metadata_change(groups)
         {
             let result = groups.change_metadata(&command, Instant::now() + REQUEST_TIMEOUT);
@@ -338,7 +338,7 @@ fn lacks_space_for_replicas(groups: &Groups) -> bool {
 /// committed record. During a move, the placement does not tell which groups depend on this node.
 fn has_leaders(groups: &Groups, owner: Option<GroupId>) -> bool {
     let leaders = groups.liveness.collect_leader_reports();
-    groups.metadata_group.is_serving()
+    groups.get_metadata_group().is_serving()
         && leaders.contains_key(&GroupId::Metadata)
         && (groups.metadata.get_state().placements.keys())
             .filter(|group| owner.is_none_or(|owner| owner == **group))
@@ -388,6 +388,7 @@ fn fetch_retained_relations(groups: &Groups, replica: &DatabaseReplica) {
     };
     let request = PeerRequest::ListRetainedRelations {
         database: replica.id,
+        history: replica.group.history.get_id(),
         applied_index: replica.database.get_applied_index(),
     };
     match call_peer(&groups.context, leader, &request) {

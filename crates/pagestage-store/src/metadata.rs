@@ -9,13 +9,13 @@ use arc_swap::ArcSwap;
 use crossbeam_channel::Sender;
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
-    ClusterMap, DatabaseId, StoreAddress, StoreError, StoreMember, StoreNodeId, ZoneMap, decode,
-    encode,
+    ClusterMap, DatabaseId, HistoryId, StoreAddress, StoreError, StoreMember, StoreNodeId, ZoneMap,
+    decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
-use crate::consensus::{SnapshotWriter, StateMachine};
+use crate::consensus::{History, SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
 use crate::placement::choose_replicas;
@@ -80,6 +80,22 @@ pub(crate) struct ClusterState {
     pub(crate) former_members: BTreeSet<StoreNodeId>,
     /// Their last addresses. A removed node remains a voter until its groups have replaced it.
     pub(crate) former_addresses: BTreeMap<StoreNodeId, String>,
+    /// The history of the last applied entry (R13).
+    history: HistoryId,
+    /// The value of `history` at the creation of each database. Format version 3 has none.
+    creation_histories: BTreeMap<DatabaseId, HistoryId>,
+}
+
+fn decode_version_3(body: &[u8]) -> Result<ClusterState, NodeError> {
+    let (applied_index, members, placements, former_members, former_addresses) = decode(body)?;
+    Ok(ClusterState {
+        applied_index,
+        members,
+        placements,
+        former_members,
+        former_addresses,
+        ..ClusterState::default()
+    })
 }
 
 fn decode_version_2(body: &[u8]) -> Result<ClusterState, NodeError> {
@@ -237,6 +253,7 @@ impl ClusterState {
         }
         let replicas = choose_replicas(self, |node| reachable_nodes.contains(&node));
         incarnations.retain(|node, _| replicas.contains(node));
+        self.creation_histories.insert(database, self.history);
         self.placements.insert(
             group,
             Placement {
@@ -253,6 +270,16 @@ impl ClusterState {
             .values()
             .filter(|member| !member.is_draining)
             .map(|member| member.id)
+    }
+
+    /// Returns the history in which the group of `database` starts.
+    pub(crate) fn get_first_history(&self, database: DatabaseId) -> History {
+        History::from_creation(
+            self.creation_histories
+                .get(&database)
+                .copied()
+                .unwrap_or_default(),
+        )
     }
 
     pub(crate) fn build_zone_map(&self) -> ZoneMap {
@@ -277,7 +304,8 @@ impl ClusterState {
 
     pub(crate) fn to_cluster_map(&self) -> ClusterMap {
         ClusterMap {
-            version: self.applied_index,
+            // A client that has a map of a lost history must take this one for newer.
+            version: (self.history.0 & !u64::from(u32::MAX)) + self.applied_index,
             members: self.members.values().cloned().collect(),
             placements: self
                 .iterate_databases()
@@ -307,6 +335,7 @@ impl Metadata {
             None => Ok(ClusterState::default()),
             Some((1, body)) => decode_version_1(&body),
             Some((2, body)) => decode_version_2(&body),
+            Some((3, body)) => decode_version_3(&body),
             Some((_, body)) => decode(&body).map_err(NodeError::from),
         };
         // The checksum covers the body, so it is the version field that is damaged.
@@ -322,6 +351,15 @@ impl Metadata {
     /// Returns the local, possibly stale, state.
     pub(crate) fn get_state(&self) -> Arc<ClusterState> {
         self.state.load_full()
+    }
+
+    /// Takes the state of `reopened`, which has loaded the same file.
+    pub(crate) fn reload_state(&self, reopened: Self) {
+        self.state.store(reopened.get_state());
+    }
+
+    pub(crate) fn clone_change_sender(&self) -> Sender<()> {
+        self.changes.clone()
     }
 
     fn replace_state(&self, state: ClusterState) -> Result<(), NodeError> {
@@ -352,6 +390,15 @@ impl StateMachine for Metadata {
         };
         self.replace_state(state)?;
         Ok(result.map(|()| Reply::Done))
+    }
+
+    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError> {
+        self.replace_state(ClusterState {
+            applied_index: index,
+            history,
+            ..ClusterState::clone(&self.get_state())
+        })?;
+        Ok(Ok(Reply::Done))
     }
 
     fn write_checkpoint(&self) -> Result<(), NodeError> {

@@ -106,7 +106,7 @@ impl StoreNode {
     /// Lets this node found a new cluster, like `AdminRequest::BootstrapCluster`. Call it only at a
     /// cluster's first start: founders with empty disks would otherwise found a second cluster.
     pub fn request_bootstrap(&self) {
-        self.service.groups.metadata_group.request_bootstrap();
+        self.service.groups.get_metadata_group().request_bootstrap();
     }
 
     #[cfg(test)]

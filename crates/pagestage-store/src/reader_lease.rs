@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    Lsn, MAX_READER_LEASE_TIMEOUT, MAX_READER_NAME_BYTES, ReadPoint, ReaderLease, ReaderLeaseId,
-    ReaderLeaseTerms, StoreError,
+    HistoryId, Lsn, MAX_READER_LEASE_TIMEOUT, MAX_READER_NAME_BYTES, ReadPoint, ReaderLease,
+    ReaderLeaseId, ReaderLeaseTerms, StoreError,
 };
 use parking_lot::MutexGuard;
 
@@ -82,10 +82,7 @@ impl DatabaseReplica {
         // A new leader may not have applied the lease, or its removal.
         self.group.wait_for_read_barrier(deadline)?;
         let ReaderLease { database, id, lsn } = lease;
-        let last_lsn = self.database.get_last_lsn();
-        if lsn > last_lsn {
-            return Err(StoreError::LsnInFuture { lsn, last_lsn });
-        }
+        self.database.check_lsn(lsn)?;
         let mut renewals = self.lock_renewals()?;
         let renewal = (self.database.get_leased_lsn(id))
             .map(|lsn| renewals.get_renewal(ReaderLease { lsn, ..lease }))
@@ -135,14 +132,36 @@ impl DatabaseReplica {
         ))
     }
 
-    /// Returns the applied LSN once it exceeds `after`, or after `timeout`.
-    pub(crate) fn wait_for_lsn(&self, after: Lsn, timeout: Duration) -> Result<Lsn, StoreError> {
+    /// Returns the applied LSN once it exceeds `after`, or after `timeout`. Fails if that LSN is not
+    /// of `expected_history`, or if `after` is lost (R14).
+    pub(crate) fn wait_for_lsn(
+        &self,
+        expected_history: Option<HistoryId>,
+        after: Lsn,
+        timeout: Duration,
+        deadline: Instant,
+    ) -> Result<Lsn, StoreError> {
         self.check_serving()?;
         let at = ReadPoint::At(Lsn(after.0.saturating_add(1)));
-        if self.database.get_view(at, timeout).is_err() {
+        if let Err(StoreError::Lagging { .. }) = self.database.get_view(at, timeout) {
             // A follower that is cut off or stalled would report an idle log indefinitely.
             self.group.check_leadership()?;
         }
-        Ok(self.database.get_last_lsn())
+        let check_history = || {
+            let (history, last_lsn) = self.database.get_history();
+            let required_lsn = match expected_history {
+                Some(expected) => history.check_id(self.id, expected).map(|()| after)?,
+                // The caller may be waiting for a future LSN.
+                None => after.min(last_lsn),
+            };
+            history
+                .check_lsn(self.id, required_lsn, last_lsn)
+                .map(|()| last_lsn)
+        };
+        // It may be this replica that lags, or is in an earlier history.
+        check_history().or_else(|_| {
+            self.group.wait_for_read_barrier(deadline)?;
+            check_history()
+        })
     }
 }

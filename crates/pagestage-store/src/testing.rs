@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagestage_proto::{ClusterId, DatabaseId, StoreAddress, StoreNodeId};
+use pagestage_proto::{ClusterId, DatabaseId, Lsn, StoreAddress, StoreNodeId};
 use pagestage_transport::Server;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -148,6 +148,14 @@ impl TestCluster {
         let state = metadata.expect("read the metadata").get_state();
         (state.iterate_databases())
             .any(|(id, placement)| id == database && placement.founders.is_none())
+    }
+
+    /// Returns the last LSN in the checkpoint of the node's replica of `database`.
+    pub fn get_checkpoint_lsn(&self, index: usize, database: DatabaseId) -> Lsn {
+        let directory = self.configs[index]
+            .data_directory
+            .join(format!("databases/{database}"));
+        crate::database::read_checkpoint_lsn(&directory, database).expect("read the checkpoint")
     }
 
     /// Returns the configuration that the node's next start uses.

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from harness import IDLE_PROFILE, assert_correct, poll_until, run_tool, wait_until
 from harness.overrides import override_quarantines
 
@@ -23,7 +22,6 @@ def recover_without_first_node(store):
     return store.get_group("database 0").get("leader") in (1, 2)
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 def test_returning_node_mixes_histories(testbed, small_store, is_control):
     """A store node with the newest log is down during an override that loses writes, and returns with its disk. The
     store must keep the writes since the override. In the control the node returns with an empty directory.

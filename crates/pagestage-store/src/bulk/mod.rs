@@ -29,8 +29,8 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use pagestage_client::bulk::{BulkPool, RESPONSE_TIMEOUT};
 use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::{
-    BlockNumber, BuildId, ClusterMap, DatabaseId, Digest, ExtentDescriptor, ExtentId, Manifest,
-    PageImage, StoreError, StoreNodeId,
+    BlockNumber, BuildId, ClusterMap, DatabaseId, Digest, ExtentDescriptor, ExtentId, HistoryId,
+    Manifest, PageImage, StoreError, StoreNodeId,
 };
 use pagestage_scheduler::{Scheduler, TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, Connector, Identity};
@@ -68,9 +68,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns the node's copy of membership and placement.
     fn get_cluster_map(&self) -> ClusterMap;
 
-    /// Returns what the node's replica of the build's database has applied, or
-    /// [`BuildExtents::Undecided`] if the node has no replica. Must not block.
-    fn get_build_extents(&self, build: BuildId) -> BuildExtents;
+    /// Returns what the node's replica of the build's database has applied, and its history. It is
+    /// `None` unless the node has a replica that is out of quarantine. Must not block.
+    fn get_build_extents(&self, build: BuildId) -> Option<(HistoryId, BuildExtents)>;
 
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;

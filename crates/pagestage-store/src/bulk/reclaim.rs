@@ -2,7 +2,8 @@
 //!
 //! A copy is deleted only on positive evidence that no later event can reverse: its build is
 //! reclaimable, the committed manifest does not list it, or it has moved and its holders confirm a
-//! full set of copies (see [`super::surplus`]).
+//! full set of copies (see [`super::surplus`]). A replica that has missed an override gives evidence
+//! of a lost history, so only that of a majority's history counts (R13).
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -11,7 +12,7 @@ use std::time::Instant;
 
 use pagestage_client::bulk::RESPONSE_TIMEOUT;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition};
-use pagestage_proto::{BuildId, ClusterMap, Manifest, StoreMember};
+use pagestage_proto::{BuildId, ClusterMap, HistoryId, Manifest, StoreMember, StoreNodeId};
 use pagestage_scheduler::Work;
 
 use super::surplus::{remove_moved_copies, remove_released_copies};
@@ -21,13 +22,31 @@ use crate::database::BuildExtents;
 /// Deletion is deferred while the space for new extents exceeds this multiple of its backlog.
 const MIN_AVAILABLE_BYTES_PER_BACKLOG_BYTE: u64 = 4;
 
-pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Disposition {
-    match node.cluster.get_build_extents(build) {
+/// What one replica says about a build.
+type Answer = (HistoryId, Disposition);
+
+pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Option<Answer> {
+    let (history, extents) = node.cluster.get_build_extents(build)?;
+    let disposition = match extents {
         BuildExtents::Undecided => Disposition::Undecided,
         BuildExtents::Retained(manifest) => Disposition::Committed {
             extent_count: Reverse(manifest.extents.len()),
         },
         BuildExtents::Reclaimable => Disposition::Reclaimable,
+    };
+    Some((history, disposition))
+}
+
+pub(super) fn get_local_manifest(
+    node: &BulkNode,
+    build: BuildId,
+    history: HistoryId,
+) -> Option<Arc<Manifest>> {
+    match node.cluster.get_build_extents(build)? {
+        (served_history, BuildExtents::Retained(manifest)) if served_history == history => {
+            Some(manifest)
+        }
+        _ => None,
     }
 }
 
@@ -39,9 +58,12 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
         let map = node.cluster.get_cluster_map();
         let dispositions = fetch_dispositions(node, &map);
         reconciled_counts.retain(|build, _| dispositions.contains_key(build));
-        for (build, disposition) in dispositions {
+        for (build, answer) in dispositions {
             // This also scans the build's files after a restart, before a read has to wait for it.
             node.storage.retry_scans(build);
+            let Some((history, disposition)) = answer else {
+                continue;
+            };
             let local_count = node.storage.count_extents(build);
             match disposition {
                 Disposition::Reclaimable => node.storage.try_remove_build(build),
@@ -49,7 +71,7 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
                     if reconciled_counts.get(&build) != Some(&(local_count, extent_count.0))
                         || node.is_draining(&map) =>
                 {
-                    if let Some(manifest) = fetch_manifest(node, &map, build) {
+                    if let Some(manifest) = fetch_manifest(node, &map, build, history) {
                         remove_unneeded_extents(node, &map, build, &manifest)?;
                         reconciled_counts.insert(build, (local_count, manifest.extents.len()));
                     }
@@ -64,21 +86,36 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
     }
 }
 
+fn list_replicas(map: &ClusterMap, build: BuildId) -> &[StoreNodeId] {
+    (map.placements.get(&build.database)).map_or(&[], Vec::as_slice)
+}
+
 fn is_remote_replica(
     node: &BulkNode,
     map: &ClusterMap,
     member: &StoreMember,
     build: BuildId,
 ) -> bool {
-    let replicas = map.placements.get(&build.database);
-    member.id != node.id && replicas.is_some_and(|replicas| replicas.contains(&member.id))
+    member.id != node.id && list_replicas(map, build).contains(&member.id)
 }
 
-/// Returns the newest disposition that any reachable replica reports for each local build.
-fn fetch_dispositions(node: &BulkNode, map: &ClusterMap) -> HashMap<BuildId, Disposition> {
+/// Returns the newest of `answers` in the history of a majority of `replica_count` replicas.
+fn select_answer(answers: &[Answer], replica_count: usize) -> Option<Answer> {
+    let has_majority = |(history, _): &Answer| {
+        2 * answers.iter().filter(|(other, _)| other == history).count() > replica_count
+    };
+    answers.iter().copied().filter(has_majority).max()
+}
+
+/// Returns what the reachable replicas report for each local build.
+fn fetch_dispositions(node: &BulkNode, map: &ClusterMap) -> HashMap<BuildId, Option<Answer>> {
     let builds = node.storage.list_builds();
     let mut dispositions: HashMap<_, _> = (builds.iter())
-        .map(|build| (*build, get_local_disposition(node, *build)))
+        .map(|build| {
+            let is_replica = list_replicas(map, *build).contains(&node.id);
+            let answer = get_local_disposition(node, *build).filter(|_| is_replica);
+            (*build, Vec::from_iter(answer))
+        })
         .collect();
     let list_builds_of = |member| {
         let is_known = move |build: &BuildId| is_remote_replica(node, map, member, *build);
@@ -100,20 +137,32 @@ fn fetch_dispositions(node: &BulkNode, map: &ClusterMap) -> HashMap<BuildId, Dis
             continue;
         };
         for (build, answer) in list_builds_of(member).zip(answers) {
-            (dispositions.entry(build)).and_modify(|newest| *newest = answer.max(*newest));
+            dispositions.entry(build).or_default().extend(answer);
         }
     }
-    dispositions
+    (dispositions.into_iter())
+        .map(|(build, answers)| {
+            (
+                build,
+                select_answer(&answers, list_replicas(map, build).len()),
+            )
+        })
+        .collect()
 }
 
-fn fetch_manifest(node: &BulkNode, map: &ClusterMap, build: BuildId) -> Option<Arc<Manifest>> {
+fn fetch_manifest(
+    node: &BulkNode,
+    map: &ClusterMap,
+    build: BuildId,
+    history: HistoryId,
+) -> Option<Arc<Manifest>> {
     // The replica of a draining node may have left its group, and would never show new holders.
-    if let BuildExtents::Retained(manifest) = node.cluster.get_build_extents(build)
+    if let Some(manifest) = get_local_manifest(node, build, history)
         && !node.is_draining(map)
     {
         return Some(manifest);
     }
-    let request = BulkRequest::GetManifest(build);
+    let request = BulkRequest::GetManifest(build, history);
     (map.members.iter())
         .filter(|member| is_remote_replica(node, map, member, build))
         .find_map(

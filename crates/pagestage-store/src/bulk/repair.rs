@@ -115,7 +115,10 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
 }
 
 fn is_reclaimable(node: &BulkNode, build: BuildId) -> bool {
-    node.cluster.get_build_extents(build) == BuildExtents::Reclaimable
+    matches!(
+        node.cluster.get_build_extents(build),
+        Some((_, BuildExtents::Reclaimable))
+    )
 }
 
 impl<'a> Round<'a> {

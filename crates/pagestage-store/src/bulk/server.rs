@@ -14,7 +14,7 @@ use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due}
 use pagestage_transport::{Connection, Identity, TransportError};
 
 use super::BulkNode;
-use super::reclaim::get_local_disposition;
+use super::reclaim::{get_local_disposition, get_local_manifest};
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
 use crate::authorization::{AnyRequest, authorize_request};
@@ -164,10 +164,9 @@ impl Session<'_> {
                 let get_disposition = |build| get_local_disposition(node, build);
                 BulkResponse::Dispositions(builds.into_iter().map(get_disposition).collect())
             }
-            BulkRequest::GetManifest(build) => match node.cluster.get_build_extents(build) {
-                BuildExtents::Retained(manifest) => BulkResponse::Manifest(manifest),
-                _ => return Err(StoreError::BuildNotFound(build).into()),
-            },
+            BulkRequest::GetManifest(build, history) => BulkResponse::Manifest(
+                get_local_manifest(node, build, history).ok_or(StoreError::BuildNotFound(build))?,
+            ),
         }))
     }
 
@@ -290,7 +289,7 @@ impl Session<'_> {
 
 fn check_undecided(node: &BulkNode, build: BuildId) -> Result<(), StoreError> {
     match node.cluster.get_build_extents(build) {
-        BuildExtents::Undecided => Ok(()),
+        None | Some((_, BuildExtents::Undecided)) => Ok(()),
         _ => Err(StoreError::BuildEnded(build)),
     }
 }

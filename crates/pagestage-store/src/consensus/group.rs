@@ -14,6 +14,8 @@ use serde::Serialize;
 
 use super::apply_delay::ApplyDelay;
 use super::catch_up::WriteThrottle;
+use super::history::History;
+use super::history_change::Entrance;
 use super::log_store::{LogWrite, Removal, StoredReplica};
 use super::peer_link::send_after;
 use super::quarantine::Quarantine;
@@ -37,9 +39,11 @@ const MAX_MERGED_BATCHES: usize = 64;
 /// This node's replica of a Raft group.
 pub(crate) struct Group {
     pub(crate) id: GroupId,
+    /// A change of it closes the replica (R13).
+    pub(crate) history: History,
     pub(crate) context: Arc<Context>,
     pub(super) machine: Arc<dyn StateMachine>,
-    /// Orders applies, snapshot installation and removal. The value is true after removal.
+    /// Orders applies, snapshot installation and removal. The value is true once the replica is closed.
     pub(super) apply_lock: Mutex<bool>,
     pub(super) replica: Mutex<Replica>,
     pub(crate) throttle: Arc<WriteThrottle>,
@@ -51,14 +55,18 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// Recovers or creates the replica. It stays quarantined until it has heard from its peers.
+    /// Recovers or creates the replica, from the results of [`super::open_machine`]. It stays
+    /// quarantined until it has heard from its peers.
     pub(crate) fn open(
         context: &Arc<Context>,
         id: GroupId,
         machine: Arc<dyn StateMachine>,
+        history: History,
         origin: Origin,
+        entrance: Entrance,
     ) -> Result<Arc<Self>, NodeError> {
-        let log = recover_log(context, id, &*machine, origin)?;
+        let mut log = recover_log(context, id, &*machine, origin)?;
+        log.storage.state.history = history.clone();
         let quarantine = if log.is_complete || is_mutated(Mutation::VoteFromOldDisk) {
             Quarantine::Released
         } else {
@@ -76,6 +84,7 @@ impl Group {
         )?;
         let group = Arc::new(Self {
             id,
+            history,
             context: context.clone(),
             machine,
             apply_lock: Mutex::new(false),
@@ -96,7 +105,7 @@ impl Group {
         for entry in &log.configuration_changes {
             replica.apply_configuration_change(entry)?;
         }
-        group.run_event(&mut replica, |_| ());
+        group.run_event(&mut replica, |replica| replica.enter_history(entrance));
         drop(replica);
         Ok(group)
     }
@@ -167,7 +176,7 @@ impl Group {
         let mut applied_index = 0;
         for (entry, callback) in batch {
             pagestage_fault::hit("store.apply.before");
-            let result = apply_entry(&self.context, &*self.machine, &entry)?;
+            let result = apply_entry(&self.context, &*self.machine, &self.history, &entry)?;
             pagestage_fault::hit("store.apply.after");
             if let Some(callback) = callback {
                 callback(result.unwrap_or_else(|| {
@@ -428,7 +437,7 @@ impl Group {
         voters
     }
 
-    /// Ends the wait for missing peers, and returns whether there were any.
+    /// Vouches for the replica's disk. Returns whether it waits for peers, and may do without them.
     pub(crate) fn override_quarantine(&self) -> bool {
         self.update_replica(Replica::override_quarantine)
             .unwrap_or(false)
@@ -464,22 +473,54 @@ impl Group {
     /// Closes the replica and replaces its log with a tombstone. Returns whether that is durable,
     /// after which the state machine's files may be deleted.
     pub(crate) fn remove_replica(&self) -> bool {
-        self.is_serving.store(false, Ordering::Release);
-        let summary = {
-            let mut replica = self.replica.lock();
-            replica.apply_queue = None;
-            replica.fail_proposals(u64::MAX);
+        self.close_replica(|replica| {
             let mut summary = replica.summarize_log();
             summary.configuration = replica.find_newest_configuration().clone();
-            summary
+            let tombstone = StoredReplica::Removed(summary, self.history.clone());
+            (tombstone, Some(Removal::All))
+        })
+    }
+
+    /// Makes the replica leave its history for `history`, in which its database was created again.
+    pub(crate) fn request_history_change(&self, history: History) {
+        self.update_replica(|replica| replica.request_history_change(history, Entrance::Isolated));
+    }
+
+    /// If the replica has stopped for a change of history, closes it and makes its log durable in that
+    /// history. The caller must then open it again, with the result.
+    pub(crate) fn close_for_history_change(&self) -> Option<Entrance> {
+        let (history, entrance) = self.replica.lock().history_progress.change.take()?;
+        tracing::warn!(group = %self.id, from = %self.history.get_id(), to = %history.get_id(), "the replica changes its history");
+        pagestage_fault::hit("store.history.close");
+        let is_durable = self.close_replica(|replica| {
+            let (state, is_kept) = replica.convert_state(history);
+            (
+                StoredReplica::Live(state),
+                (!is_kept).then_some(Removal::All),
+            )
+        });
+        is_durable.then_some(entrance)
+    }
+
+    /// Ends the replica's work, and returns whether its last write is durable.
+    fn close_replica(
+        &self,
+        build_last_write: impl FnOnce(&mut Replica) -> (StoredReplica, Option<Removal>),
+    ) -> bool {
+        let (state, removal) = {
+            let mut replica = self.replica.lock();
+            replica.apply_queue = None;
+            self.is_serving.store(false, Ordering::Release);
+            replica.fail_proposals(u64::MAX);
+            build_last_write(&mut replica)
         };
         *self.apply_lock.lock() = true;
         let (sender, receiver) = crossbeam_channel::bounded(1);
         self.context.log.submit_write(LogWrite {
             group: self.id,
-            removal: Some(Removal::All),
+            removal,
             entries: Vec::new(),
-            state: StoredReplica::Removed(summary),
+            state,
             on_durable: Box::new(move || sender.send(()).unwrap_or_default()),
         });
         self.context.lifecycle.receive_item(&receiver).is_some()

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::engine_panic::call_engine;
 use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
+use super::history::History;
 use super::message::LogSummary;
 use super::queue_bounds::QueueBounds;
 use super::recovery_guard::{BatchMarker, RecoveryGuard, load_batch_marker};
@@ -33,6 +34,7 @@ const STATE_KEY: &[u8] = b"state";
 const REMOVAL_POSITION_KEY: &[u8] = b"removal";
 const REBUILD_POSITION_KEY: &[u8] = b"rebuild";
 const WITNESS_KEY: &[u8] = b"witness";
+const HISTORY_KEY: &[u8] = b"history";
 const BATCH_MARKER_KEY: &[u8] = b"marker";
 
 /// A batch closes at this size, so that a backlog is acknowledged in steps.
@@ -64,7 +66,16 @@ pub(crate) enum StoredReplica {
     Live(DurableState),
     /// The last state of a replica that left its group. It keeps a peer with an old disk from
     /// mistaking this node for an empty member (R7).
-    Removed(LogSummary),
+    Removed(LogSummary, #[serde(skip)] History),
+}
+
+impl StoredReplica {
+    fn get_history_mut(&mut self) -> &mut History {
+        match self {
+            Self::Live(state) => &mut state.history,
+            Self::Removed(_, history) => history,
+        }
+    }
 }
 
 /// Entries that a write removes before it appends.
@@ -267,7 +278,12 @@ impl LogStore {
         let mut witnesses = self.witness_file.get_recovered_witnesses().into_iter();
         let unlogged_witness = witnesses.find_map(|(id, witness)| (id == group).then_some(witness));
         let encoded = self.engine.get(region, STATE_KEY);
-        let mut replica = encoded.map(|encoded| decode(&encoded)).transpose()?;
+        let mut replica: Option<StoredReplica> =
+            encoded.map(|encoded| decode(&encoded)).transpose()?;
+        if let Some((replica, encoded)) = replica.as_mut().zip(self.engine.get(region, HISTORY_KEY))
+        {
+            *replica.get_history_mut() = decode(&encoded)?;
+        }
         if let Some(StoredReplica::Live(state)) = &mut replica {
             if let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY) {
                 state.removal_position = decode(&encoded)?;
@@ -396,7 +412,7 @@ impl LogWriter {
         Ok(())
     }
 
-    fn add_write(&mut self, write: LogWrite) -> Result<Job, NodeError> {
+    fn add_write(&mut self, mut write: LogWrite) -> Result<Job, NodeError> {
         let region = to_region_id(write.group);
         self.has_database_command |= write.group != GroupId::Metadata
             && (write.entries.iter()).any(|entry| !entry.data.is_empty());
@@ -413,6 +429,8 @@ impl LogWriter {
             .add_entries::<EntryCodec>(region, &write.entries)?;
         self.batch
             .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
+        let history = encode(write.state.get_history_mut());
+        self.batch.put(region, HISTORY_KEY.to_vec(), history)?;
         if let StoredReplica::Live(state) = &write.state {
             for (key, position) in [
                 (REMOVAL_POSITION_KEY, state.removal_position),

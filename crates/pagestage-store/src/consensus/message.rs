@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{DatabaseId, StoreAddress, StoreNodeId};
+use pagestage_proto::{DatabaseId, HistoryId, StoreAddress, StoreNodeId};
 use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::history::History;
 use super::process_registry::StartTimes;
+use super::quarantine::Quarantine;
 use super::recovery::INITIAL_POSITION;
 use super::storage::{Configuration, LogPosition};
 use super::witness::WitnessMessage;
@@ -38,7 +40,7 @@ pub(crate) enum PeerRequest {
         index: u64,
         message: GroupMessage,
     },
-    /// Answered with an optional page image per key.
+    /// Answered with an optional page image per key. A key has the hash, so any history may answer.
     ReadImages {
         database: DatabaseId,
         keys: Vec<ImageKey>,
@@ -46,9 +48,10 @@ pub(crate) enum PeerRequest {
     /// Answered with an empty message. Only further echo requests follow.
     Echo,
     /// Answered with optional [`crate::database::RetainedRelations`]. There are none unless the
-    /// replica has applied more than `applied_index`.
+    /// replica has applied more than `applied_index` in `history`.
     ListRetainedRelations {
         database: DatabaseId,
+        history: HistoryId,
         applied_index: u64,
     },
 }
@@ -69,6 +72,8 @@ pub(crate) enum PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct GroupMessage {
     pub(crate) group: GroupId,
+    /// The sender's. Terms and indexes mean nothing in another history (R13).
+    pub(super) history: HistoryId,
     /// [`NO_INCARNATION`] if the sender has no replica.
     pub(super) sender_incarnation: u64,
     /// The last one that the sender had seen when it produced the message, or zero.
@@ -81,12 +86,14 @@ pub(crate) struct GroupMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Raft(RaftMessage),
-    /// Asks for a `Summary`, and a leader also for an `Admission` if the flag is set.
+    /// Asks for a `Summary`, and a leader also for an `Admission` if the flag is set or its history
+    /// is another.
     Probe {
         needs_admission: bool,
+        tick: u64,
     },
     Summary {
-        summary: LogSummary,
+        summary: Box<ReplicaSummary>,
         /// The sender knows that the group has committed an entry.
         is_established: bool,
         /// The greatest position that the log of a removed voter may have.
@@ -100,8 +107,17 @@ pub(super) enum Body {
         term: u64,
         /// The sender's last position.
         position: LogPosition,
+        history: History,
+        /// That of a probe that preceded the confirmation.
+        probe_tick: u64,
     },
     Witness(WitnessMessage),
+    /// Asks a participant of a fork to enter `history`, if it still has these values.
+    Invitation {
+        history: History,
+        incarnation: u64,
+        last_position: LogPosition,
+    },
 }
 
 /// What a replica knows. The default value describes an empty disk.
@@ -110,6 +126,23 @@ pub(crate) struct LogSummary {
     pub(super) term: u64,
     pub(super) last_position: LogPosition,
     pub(super) configuration: Configuration,
+}
+
+/// The answer to a probe.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ReplicaSummary {
+    pub(super) log: LogSummary,
+    pub(super) history: History,
+    pub(super) incarnation: u64,
+    /// The log has an entry, and reaches the state machine.
+    pub(super) has_log: bool,
+    /// That of the state machine, whose files can outlast the log.
+    pub(super) applied_index: u64,
+    /// The last entry of the log that is known to be committed.
+    pub(super) commit_position: LogPosition,
+    pub(super) quarantine: Quarantine,
+    /// An operator has vouched for the replica's disk.
+    pub(super) is_overridden: bool,
 }
 
 /// What each node periodically tells all members.
@@ -156,17 +189,23 @@ impl GroupMessage {
     /// Returns the answer to a probe on a node that has no replica of the group.
     pub(crate) fn answer_without_replica(
         &self,
-        summary: LogSummary,
+        log: LogSummary,
+        history: History,
         has_saved_start_time: bool,
     ) -> Option<PeerMessage> {
         matches!(self.body, Body::Probe { .. }).then(|| {
             PeerMessage::Group(Self {
                 group: self.group,
+                history: history.get_id(),
                 sender_incarnation: NO_INCARNATION,
                 receiver_incarnation: self.sender_incarnation,
                 is_sender_eligible: false,
                 body: Body::Summary {
-                    summary,
+                    summary: Box::new(ReplicaSummary {
+                        log,
+                        history,
+                        ..ReplicaSummary::default()
+                    }),
                     is_established: false,
                     removal_position: LogPosition::default(),
                     has_saved_start_time,
@@ -226,11 +265,12 @@ mod tests {
         for has_saved_start_time in [false, true] {
             let bytes = encode(&PeerMessage::Group(GroupMessage {
                 group: GroupId::Metadata,
+                history: HistoryId::ORIGINAL,
                 sender_incarnation: 1,
                 receiver_incarnation: 2,
                 is_sender_eligible: true,
                 body: Body::Summary {
-                    summary: LogSummary::default(),
+                    summary: Box::default(),
                     is_established: true,
                     removal_position: INITIAL_POSITION,
                     has_saved_start_time,

@@ -10,7 +10,11 @@ mod catch_up;
 mod election;
 mod engine_panic;
 mod file_system;
+mod fork_plan;
 mod group;
+mod history;
+mod history_change;
+mod history_stamp;
 mod log_store;
 #[cfg(test)]
 mod log_tests;
@@ -41,10 +45,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use pagestage_proto::StoreNodeId;
+use pagestage_proto::{HistoryId, StoreNodeId};
 
 pub use engine_panic::is_panic_handled;
 pub(crate) use group::Group;
+pub(crate) use history::History;
+pub(crate) use history_change::Entrance;
+pub(crate) use history_stamp::open_machine;
 pub(crate) use log_store::StoredReplica;
 pub use member_lists::MemberSource;
 pub(crate) use membership::Target;
@@ -83,6 +90,9 @@ pub(crate) trait StateMachine: Send + Sync {
     /// Applies one entry; empty `data` only advances the index. Changes nothing if it fails with a
     /// full disk.
     fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError>;
+
+    /// Applies the empty entry with which `history` starts (R13), like [`Self::apply_entry`].
+    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError>;
 
     /// Makes the applied state durable.
     fn write_checkpoint(&self) -> Result<(), NodeError>;

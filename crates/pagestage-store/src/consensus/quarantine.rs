@@ -14,13 +14,18 @@
 //! An empty disk says nothing about what its node acknowledged or where its group has moved. One is
 //! within the fault model, but a majority of empty voters releases nobody. Founders with empty disks
 //! cannot tell a new cluster from one that they are cut off from, so they wait for an operator.
+//!
+//! An operator's override releases no replica in its own history. It [forks](super::fork_plan) the log.
+
+use std::sync::LazyLock;
 
 use pagestage_proto::admin::GroupId;
-use pagestage_proto::{StoreNodeId, encode};
+use pagestage_proto::{HistoryId, StoreNodeId, encode};
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress};
+use serde::{Deserialize, Serialize};
 
-use super::message::{Body, GroupMessage, LogSummary};
+use super::message::{Body, GroupMessage, LogSummary, ReplicaSummary};
 use super::ready::ReadPurpose;
 use super::recovery::INITIAL_POSITION;
 use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
@@ -48,12 +53,13 @@ pub(super) struct GroupEvidence {
     newest_configuration: Configuration,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Quarantine {
+    #[default]
     Isolated,
     CatchingUp(LogPosition),
     Released,
-    /// The replica is shutting down, and its term and its log are final.
+    /// The replica is shutting down or changing its history, and its term and its log are final.
     Stopped,
 }
 
@@ -90,7 +96,7 @@ pub(super) struct PeerState {
     /// The preceding index and the tick of the last append that was sent to find its match index.
     pub(super) last_probing_append: Option<(u64, u64)>,
     /// Its last answer to a probe of this incarnation, and the tick of its arrival.
-    summary: Option<(LogSummary, u64)>,
+    summary: Option<(ReplicaSummary, u64)>,
     /// According to that answer, it ignores this process's predecessors even after a crash.
     pub(super) has_saved_start_time: bool,
 }
@@ -108,6 +114,30 @@ impl Replica {
         }
     }
 
+    pub(super) fn summarize_replica(&self) -> ReplicaSummary {
+        let log = &self.node.raft.raft_log;
+        // A checkpoint can be ahead of the stored commit index, and a snapshot ahead of the log.
+        let applied_index = self.get_machine_index();
+        let index = log.committed.max(applied_index.min(log.last_index()));
+        ReplicaSummary {
+            log: self.summarize_log(),
+            history: self.get_history().clone(),
+            incarnation: self.incarnation,
+            has_log: !self.is_empty_node(self.context.node_id) && applied_index <= log.last_index(),
+            applied_index,
+            commit_position: LogPosition {
+                term: log.term(index).unwrap_or_default(),
+                index,
+            },
+            quarantine: self.quarantine,
+            is_overridden: self.history_progress.is_overridden,
+        }
+    }
+
+    fn get_machine_index(&self) -> u64 {
+        (self.group.upgrade()).map_or(0, |group| group.machine.get_applied_index())
+    }
+
     pub(super) fn get_last_position(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
         LogPosition {
@@ -119,8 +149,9 @@ impl Replica {
     /// Records the incarnation of the sender of `message`.
     pub(super) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
         self.expire_witness_records(sender, message);
+        let is_eligible = message.is_sender_eligible && self.is_own_history(message.history);
         let peer = self.peers.entry(sender).or_default();
-        peer.is_eligible = message.is_sender_eligible;
+        peer.is_eligible = is_eligible;
         peer.last_message_tick = self.tick_count;
         if peer.incarnation == message.sender_incarnation {
             return;
@@ -148,13 +179,20 @@ impl Replica {
         receivers.retain(|receiver| *receiver != self.context.node_id);
         let needs_admission = self.quarantine == Quarantine::Isolated;
         for receiver in receivers {
-            self.send_body(receiver, Body::Probe { needs_admission });
+            let tick = self.tick_count;
+            self.send_body(
+                receiver,
+                Body::Probe {
+                    needs_admission,
+                    tick,
+                },
+            );
         }
     }
 
     pub(super) fn send_summary(&self, receiver: StoreNodeId) {
         let body = Body::Summary {
-            summary: self.summarize_log(),
+            summary: Box::new(self.summarize_replica()),
             is_established: self.is_established(),
             removal_position: self.get_removal_position(),
             has_saved_start_time: self.context.network.has_saved_start_time(receiver),
@@ -173,31 +211,27 @@ impl Replica {
         self.node.store().state.removal_position
     }
 
-    pub(super) fn handle_probe(
+    pub(super) fn request_admission(
         &mut self,
         sender: StoreNodeId,
         incarnation: u64,
-        needs_admission: bool,
+        probe_tick: u64,
     ) {
-        self.send_summary(sender);
-        if needs_admission {
-            self.send_final_state(sender);
-        }
-        if needs_admission && self.is_leader() && self.context.network.has_saved_start_time(sender)
-        {
-            // The sender answers no heartbeat while it is isolated, so the quorum that confirms
-            // this read excludes it.
+        if self.is_leader() && self.context.network.has_saved_start_time(sender) {
+            // The sender answers no heartbeat while it is isolated or in another history, so the
+            // quorum that confirms this read excludes it.
             let sequence = self.allocate_sequence();
             self.node.read_index(encode(&ReadPurpose::Admission {
                 peer: sender,
                 incarnation,
+                probe_tick,
                 sequence,
             }));
         }
     }
 
     /// Admits `peer`, after a quorum without it has confirmed this leader.
-    pub(super) fn send_admission(&self, peer: StoreNodeId) {
+    pub(super) fn send_admission(&self, peer: StoreNodeId, probe_tick: u64) {
         let voters = &self.get_configuration().voters;
         let can_elect_removed_voter = |voter: &StoreNodeId| {
             (self.node.raft.prs().get(to_raft_id(*voter))).is_some_and(|progress| {
@@ -213,6 +247,8 @@ impl Replica {
             // The commit index would not suffice: a delayed acknowledgement of the peer's previous
             // incarnation can still commit any entry of this log.
             position: self.get_last_position(),
+            history: self.get_history().clone(),
+            probe_tick,
         };
         self.send_body(peer, body);
     }
@@ -237,7 +273,7 @@ impl Replica {
         candidate_term <= self.node.raft.term
     }
 
-    pub(super) fn handle_summary(&mut self, sender: StoreNodeId, summary: LogSummary) {
+    pub(super) fn compare_configurations(&mut self, sender: StoreNodeId, summary: &LogSummary) {
         let configuration = self.get_configuration();
         if !self.is_released()
             && self.get_leader().is_none()
@@ -249,6 +285,9 @@ impl Replica {
         if summary.configuration.index > self.evidence.newest_configuration.index {
             self.evidence.newest_configuration = summary.configuration.clone();
         }
+    }
+
+    pub(super) fn record_answer(&mut self, sender: StoreNodeId, summary: ReplicaSummary) {
         self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
     }
@@ -290,24 +329,25 @@ impl Replica {
         }
     }
 
-    /// Proceeds without the missing peers, and returns whether it did. The operator vouches for this
-    /// replica's log, so one that has none, as after damage, still needs an answer from every voter
-    /// and a log from one of them or from a learner.
+    /// Lets this replica take part in a fork without the missing peers, and returns whether it may. The
+    /// operator vouches for this replica's log, so one that has none, as after damage, still needs an
+    /// answer from every voter and a log from one of them or from a learner.
     /// A partly rebuilt log also needs those answers.
     pub(super) fn override_quarantine(&mut self) -> bool {
         let missing_peers = self.list_missing_peers();
         let has_log = !self.is_empty_node(self.context.node_id) && !self.is_founding_cluster();
         let is_rebuilding = self.get_last_position() < self.node.store().state.rebuild_position;
         let has_all_answers = (self.find_newest_configuration().voters.iter())
-            .all(|voter| *voter == self.context.node_id || self.get_summary(*voter).is_some());
+            .all(|voter| *voter == self.context.node_id || self.get_answer(*voter).is_some());
+        let has_any_log = self.iterate_answers().any(|(_, answer)| answer.has_log);
         let is_overridden = !missing_peers.is_empty()
             && self.get_witness_wait().is_none()
             && !self.needs_bootstrap()
             && (has_all_answers || !is_rebuilding)
-            && (has_log || (has_all_answers && !self.is_empty_log(self.find_reported_position())));
+            && (has_log || (has_all_answers && has_any_log));
         if is_overridden {
             tracing::warn!(group = %self.id, ?missing_peers, "an operator overrode the quarantine");
-            self.require_reported_position();
+            self.history_progress.is_overridden = true;
         }
         is_overridden
     }
@@ -319,21 +359,16 @@ impl Replica {
                 .filter_map(|peer| self.get_summary(peer))
                 .any(|summary| summary.last_position <= self.get_removal_position());
         let term = term.unwrap_or(0) + u64::from(can_miss_candidate);
-        self.require_position(term, self.find_reported_position());
+        // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
+        // voter from campaigning.
+        self.require_position(
+            term,
+            self.find_greatest_position(&self.list_required_peers()),
+        );
     }
 
     fn has_removed_voter(&self) -> bool {
         self.get_removal_position() != LogPosition::default()
-    }
-
-    fn find_reported_position(&self) -> LogPosition {
-        // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
-        // voter from campaigning, so it counts only if the learner campaigns instead.
-        let mut peers = self.list_required_peers();
-        if self.has_empty_majority() {
-            peers.extend(&self.find_newest_configuration().learners);
-        }
-        self.find_greatest_position(&peers)
     }
 
     fn find_greatest_position(&self, peers: &[StoreNodeId]) -> LogPosition {
@@ -347,16 +382,21 @@ impl Replica {
         self.is_released() && (self.get_configuration().learners).contains(&self.context.node_id)
     }
 
-    /// Returns whether this learner may have the only copy of a committed entry, and so must lead.
-    /// Its own vote does not count, and the empty voters stay isolated until an override.
+    /// Returns whether this learner has the log from which its history forks and no voter does, so
+    /// that it must lead. Its own vote does not count.
     pub(super) fn must_campaign_as_learner(&self) -> bool {
         self.is_released_learner()
             && self.has_applied_snapshot()
-            && self.has_empty_majority()
-            && self.get_last_position() > self.find_greatest_position(&self.list_required_peers())
+            && self.get_history().get_fork_position()
+                > self
+                    .find_greatest_position(&self.list_required_peers())
+                    .max(INITIAL_POSITION)
     }
 
     pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {
+        // Returning replicas keep their state on the assumption that every leader has this log.
+        let fork_position = self.get_history().get_fork_position();
+        let (term, position) = (term.max(fork_position.term), position.max(fork_position));
         if self.quarantine == Quarantine::Isolated && self.is_empty_node(self.context.node_id) {
             // It is written with the first entries.
             self.node.mut_store().state.rebuild_position = position;
@@ -392,12 +432,35 @@ impl Replica {
         }
     }
 
-    /// Lists the peers that a quarantined replica without a leader waits for.
+    /// Lists the peers that a replica without a leader waits for, and that an override can replace.
     pub(super) fn list_missing_peers(&self) -> Vec<StoreNodeId> {
-        if self.is_released() || self.get_leader().is_some() {
+        if self.get_leader().is_some() {
             return Vec::new();
         }
-        self.list_awaited_peers()
+        if self.is_released() {
+            // Concurrent overrides can leave the voters in different histories.
+            let mut voters = self.get_configuration().voters.clone();
+            voters.retain(|voter| {
+                (self.get_answer(*voter))
+                    .is_some_and(|answer| !self.is_own_history(answer.history.get_id()))
+            });
+            return voters;
+        }
+        let mut positions = self
+            .iterate_summaries()
+            .map(|summary| summary.last_position);
+        let fork_position = self.get_history().get_fork_position();
+        match self.list_awaited_peers() {
+            // The source of the fork has lost its log before it could replicate it.
+            peers
+                if peers.is_empty()
+                    && self.get_last_position() < fork_position
+                    && positions.all(|position| position < fork_position) =>
+            {
+                self.list_required_peers()
+            }
+            peers => peers,
+        }
     }
 
     /// Lists the peers that have not answered, or whose answers are not sufficient.
@@ -425,11 +488,25 @@ impl Replica {
             if !required_peers
                 .iter()
                 .any(|peer| self.peers[peer].has_saved_start_time)
+                || self.has_lost_applied_entries(&required_peers)
             {
                 return required_peers;
             }
         }
         peers
+    }
+
+    /// Returns whether this replica or one of `peers` has applied more than the newest of their logs
+    /// has. More than one disk is then old or empty, and the group may continue only in a new history.
+    fn has_lost_applied_entries(&self, peers: &[StoreNodeId]) -> bool {
+        let position = self
+            .find_greatest_position(peers)
+            .max(self.get_last_position());
+        (peers.iter().filter_map(|peer| self.get_answer(*peer)))
+            .filter(|answer| self.is_own_history(answer.history.get_id()))
+            .map(|answer| answer.applied_index)
+            .chain([self.get_machine_index()])
+            .any(|index| index > position.index)
     }
 
     /// Returns whether the voters with empty disks can have committed an entry by themselves.
@@ -442,7 +519,7 @@ impl Replica {
         2 * empty_voters.count() > voters.len()
     }
 
-    fn is_empty_node(&self, node: StoreNodeId) -> bool {
+    pub(super) fn is_empty_node(&self, node: StoreNodeId) -> bool {
         match node == self.context.node_id {
             true => self.is_empty_log(self.get_last_position()),
             false => (self.get_summary(node))
@@ -480,7 +557,9 @@ impl Replica {
 
     /// Returns whether the group is known to have committed an entry.
     fn is_established(&self) -> bool {
-        self.evidence.is_established || self.node.raft.raft_log.committed > INITIAL_POSITION.index
+        self.evidence.is_established
+            || self.node.raft.raft_log.committed > INITIAL_POSITION.index
+            || self.get_history().get_id() != HistoryId::ORIGINAL
     }
 
     fn is_founding_cluster(&self) -> bool {
@@ -506,7 +585,23 @@ impl Replica {
         )
     }
 
-    pub(super) fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {
+    /// Returns what `peer` has of this replica's history (R13). A peer in an earlier history has
+    /// nothing, like an empty disk. One in a later history may have had anything.
+    fn get_summary(&self, peer: StoreNodeId) -> Option<&LogSummary> {
+        static EMPTY_SUMMARY: LazyLock<LogSummary> = LazyLock::new(LogSummary::default);
+        let answer = self.get_answer(peer)?;
+        match answer.history.get_id() {
+            history if self.is_own_history(history) => Some(&answer.log),
+            history => (history < self.get_history().get_id()).then(|| &*EMPTY_SUMMARY),
+        }
+    }
+
+    pub(super) fn iterate_answers(&self) -> impl Iterator<Item = (StoreNodeId, &ReplicaSummary)> {
+        (self.peers.keys()).filter_map(|peer| Some((*peer, self.get_answer(*peer)?)))
+    }
+
+    /// Returns the recent answer of `peer` to a probe, in any history.
+    pub(super) fn get_answer(&self, peer: StoreNodeId) -> Option<&ReplicaSummary> {
         let (summary, arrival_tick) = self.peers.get(&peer)?.summary.as_ref()?;
         (self.tick_count - arrival_tick <= SUMMARY_LIFETIME_TICKS).then_some(summary)
     }

@@ -12,7 +12,7 @@ use super::log_store::{LogWrite, Removal, StoredReplica};
 use super::message::{GroupMessage, PeerMessage};
 use super::replica::{Callback, MAX_MESSAGE_BYTES, Replica};
 use super::snapshot::start_snapshot_transfer;
-use super::storage::{Configuration, LogPosition};
+use super::storage::{Configuration, DurableState, LogPosition};
 use super::{Group, to_node_id};
 
 /// Messages that can wait for one write. More accumulate only while the disk is stalled.
@@ -28,6 +28,7 @@ pub(super) enum ReadPurpose {
     Admission {
         peer: StoreNodeId,
         incarnation: u64,
+        probe_tick: u64,
         sequence: u64,
     },
 }
@@ -99,6 +100,10 @@ impl Replica {
     fn handle_leader_change(&mut self) {
         self.fail_proposals(u64::MAX);
         self.reads.in_flight = None;
+        if self.get_leader().is_some() {
+            self.history_progress.is_overridden = false;
+            self.history_progress.invitations.clear();
+        }
         // A failed pre-vote ends with the same leader in the same term.
         if let Some(leader) = self.get_leader()
             && self.last_leader_term < self.node.raft.term
@@ -132,14 +137,20 @@ impl Replica {
         self.submit_write(removal, ready.take_entries());
     }
 
-    /// Queues a write of `entries` and of the current Raft state.
-    pub(super) fn submit_write(&mut self, removal: Option<Removal>, entries: Vec<Entry>) {
+    /// Copies the current Raft state to the storage.
+    pub(super) fn update_durable_state(&mut self) -> &DurableState {
         let hard_state = self.node.raft.hard_state();
         let applied_index = self.get_applied_index();
         let state = &mut self.node.mut_store().state;
         state.applied_index = applied_index;
         (state.term, state.vote, state.commit_index) =
             (hard_state.term, hard_state.vote, hard_state.commit);
+        state
+    }
+
+    /// Queues a write of `entries` and of the current Raft state.
+    pub(super) fn submit_write(&mut self, removal: Option<Removal>, entries: Vec<Entry>) {
+        let state = self.update_durable_state().clone();
         self.pending_writes.push_back(PendingWrite {
             term: state.term,
             compacted_index: state.compacted.index,
@@ -150,7 +161,7 @@ impl Replica {
             group: self.id,
             removal,
             entries,
-            state: StoredReplica::Live(state.clone()),
+            state: StoredReplica::Live(state),
             on_durable: Box::new(move || {
                 if let Some(group) = group.upgrade() {
                     group.update_replica(Self::complete_write);
@@ -232,13 +243,16 @@ impl Replica {
                     (sequence, state.index);
             }
             Ok(ReadPurpose::Admission {
-                peer, incarnation, ..
+                peer,
+                incarnation,
+                probe_tick,
+                ..
             }) if self
                 .peers
                 .get(&peer)
                 .is_some_and(|peer| peer.incarnation == incarnation) =>
             {
-                self.send_admission(peer);
+                self.send_admission(peer, probe_tick);
             }
             _ => {}
         }
@@ -336,7 +350,7 @@ mod tests {
     use raft::eraftpb::ConfChangeType;
 
     use super::*;
-    use crate::consensus::message::{Body, LogSummary};
+    use crate::consensus::message::{Body, LogSummary, ReplicaSummary};
     use crate::consensus::quarantine::{PeerState, Quarantine};
     use crate::consensus::storage::ReplicaStorage;
     use crate::consensus::{Context, Target, to_raft_id};
@@ -447,6 +461,7 @@ mod tests {
     fn deliver_body(replica: &mut Replica, sender: StoreNodeId, body: Body) {
         let message = GroupMessage {
             group: replica.id,
+            history: replica.get_history().get_id(),
             sender_incarnation: 1,
             receiver_incarnation: replica.incarnation,
             is_sender_eligible: true,
@@ -533,11 +548,14 @@ mod tests {
             replica.target.is_current = true;
             for (peer, index) in PEERS.into_iter().zip([12, lagging_index]) {
                 let body = Body::Summary {
-                    summary: LogSummary {
-                        term: 2,
-                        last_position: to_position(index),
-                        ..LogSummary::default()
-                    },
+                    summary: Box::new(ReplicaSummary {
+                        log: LogSummary {
+                            term: 2,
+                            last_position: to_position(index),
+                            ..LogSummary::default()
+                        },
+                        ..ReplicaSummary::default()
+                    }),
                     is_established: true,
                     removal_position: to_position(10),
                     has_saved_start_time: true,

@@ -7,6 +7,7 @@ use pagestage_proto::admin::GroupId;
 use raft::Storage;
 use raft::eraftpb::{Entry, EntryType};
 
+use super::history::History;
 use super::log_store::{Removal, StoredReplica};
 use super::storage::{Configuration, DurableState, LogPosition, ReplicaStorage};
 use super::{Context, StateMachine};
@@ -50,10 +51,14 @@ pub(super) struct RecoveredLog {
 /// snapshot, which is installed before the log records it.
 fn try_apply_entry(
     machine: &dyn StateMachine,
+    history: &History,
     entry: &Entry,
 ) -> Result<Option<CommandResult>, NodeError> {
     if entry.index <= machine.get_applied_index() {
         return Ok(None);
+    }
+    if let Some(id) = history.find_start_at(entry.index) {
+        return machine.start_history(entry.index, id).map(Some);
     }
     let data = if entry.entry_type == EntryType::EntryNormal {
         &entry.data[..]
@@ -67,10 +72,11 @@ fn try_apply_entry(
 pub(super) fn apply_entry(
     context: &Context,
     machine: &dyn StateMachine,
+    history: &History,
     entry: &Entry,
 ) -> Result<Option<CommandResult>, NodeError> {
     let (volume, apply) = (&context.directory.data_volume, || {
-        try_apply_entry(machine, entry)
+        try_apply_entry(machine, history, entry)
     });
     (context.pending_applies)
         .track_write(|| volume.retry_while_full(NodeError::is_disk_full, apply))
@@ -134,7 +140,7 @@ fn load_log(
                 },
             );
         }
-        (Some(StoredReplica::Removed(_)), _) | (None, Origin::Joiner) => {}
+        (Some(StoredReplica::Removed(..)), _) | (None, Origin::Joiner) => {}
     }
     Ok(RecoveredLog {
         applied_index: state.commit_index,
@@ -223,7 +229,7 @@ fn replay_log(
                 continue;
             }
             pagestage_fault::hit("store.recovery.replay");
-            match try_apply_entry(machine, &entry) {
+            match try_apply_entry(machine, &log.storage.state.history, &entry) {
                 Err(error) if error.is_disk_full() => {
                     log.applied_index = entry.index - 1;
                     log.storage.append_entries(&[entry]);

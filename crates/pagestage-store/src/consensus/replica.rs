@@ -12,6 +12,7 @@ use raft::{INVALID_ID, ProgressState, RawNode, StateRole};
 
 use super::catch_up::WriteThrottle;
 use super::election::Suspicion;
+use super::history_change::HistoryProgress;
 use super::log_store::Removal;
 use super::membership::{PreferredProgress, Takeover, Target};
 use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
@@ -58,6 +59,7 @@ pub(super) struct Replica {
     pub(super) incarnation: u64,
     pub(super) quarantine: Quarantine,
     pub(super) evidence: GroupEvidence,
+    pub(super) history_progress: HistoryProgress,
     pub(super) peers: HashMap<StoreNodeId, PeerState>,
     pub(super) target: Target,
     pub(super) throttle: Arc<WriteThrottle>,
@@ -124,6 +126,7 @@ impl Replica {
             incarnation: rand::random::<u64>().max(1),
             quarantine,
             evidence: GroupEvidence::default(),
+            history_progress: HistoryProgress::default(),
             peers: HashMap::new(),
             target: Target::default(),
             start_time: Instant::now(),
@@ -206,6 +209,9 @@ impl Replica {
     pub(super) fn tick(&mut self) {
         self.tick_count += 1;
         self.observe_preferred_leader();
+        if self.is_leader() {
+            self.history_progress.last_participation_tick = Some(self.tick_count);
+        }
         if self.can_campaign() || (self.is_leader() && self.is_released_learner()) {
             if self.is_leader() || !pagestage_fault::is_triggered("store.election.skip_tick") {
                 self.node.tick();
@@ -227,12 +233,14 @@ impl Replica {
     }
 
     /// Probes the peers, which ends a quarantine or reveals a removal. The preferred leader of a
-    /// starting group, and a voter that suspects its leader, also campaign without waiting for a
-    /// timeout; pre-vote makes that harmless.
+    /// starting group, the source of a fork and a voter that suspects its leader also campaign without
+    /// waiting for a timeout; pre-vote makes that harmless.
     pub(super) fn search_for_leader(&mut self) {
         self.send_probes();
         self.evaluate_summaries();
-        let is_preferred = self.target.voters.first() == Some(&self.context.node_id);
+        self.advance_override();
+        let is_preferred = self.target.voters.first() == Some(&self.context.node_id)
+            || !self.history_progress.invitations.is_empty();
         let is_first_candidate = is_preferred && self.last_leader_term == 0;
         let is_early_candidate =
             (is_first_candidate || self.get_suspected_leader().is_some()) && self.can_campaign();
@@ -247,10 +255,31 @@ impl Replica {
     pub(super) fn handle_message(&mut self, sender: StoreNodeId, message: GroupMessage) {
         self.observe_sender(sender, &message);
         let is_current = message.receiver_incarnation == self.incarnation;
+        let is_foreign = !self.is_own_history(message.history);
         match message.body {
-            Body::Probe { needs_admission } => {
-                self.handle_probe(sender, message.sender_incarnation, needs_admission)
+            Body::Probe {
+                needs_admission,
+                tick,
+            } => {
+                self.send_summary(sender);
+                if needs_admission && !is_foreign {
+                    self.send_final_state(sender);
+                }
+                if needs_admission || is_foreign {
+                    self.request_admission(sender, message.sender_incarnation, tick);
+                }
             }
+            Body::Invitation {
+                history,
+                incarnation,
+                last_position,
+            } => self.handle_invitation(history, incarnation, last_position),
+            Body::Admission {
+                history,
+                probe_tick,
+                ..
+            } if is_current && is_foreign => self.handle_foreign_admission(history, probe_tick),
+            Body::Raft(_) | Body::Witness(_) if is_foreign => {}
             // A vote request assumes nothing about its receiver.
             Body::Raft(message) if is_current || is_vote_request(&message.0) => {
                 self.step_message(sender, *message.0)
@@ -263,10 +292,16 @@ impl Replica {
             } if is_current => {
                 self.peers.entry(sender).or_default().has_saved_start_time = has_saved_start_time;
                 self.evidence.is_established |= is_established;
-                self.record_removal_position(removal_position);
-                self.handle_summary(sender, summary)
+                match is_foreign {
+                    true => self.handle_foreign_summary(&summary.history),
+                    false => {
+                        self.record_removal_position(removal_position);
+                        self.compare_configurations(sender, &summary.log);
+                    }
+                }
+                self.record_answer(sender, *summary)
             }
-            Body::Admission { term, position } if is_current => {
+            Body::Admission { term, position, .. } if is_current => {
                 self.handle_admission(term, position)
             }
             Body::Witness(message) if is_current => self.handle_witness_message(sender, message),
@@ -292,6 +327,9 @@ impl Replica {
                 _ => true,
             };
         let match_index = self.get_match_index(sender);
+        if is_accepted {
+            self.history_progress.last_participation_tick = Some(self.tick_count);
+        }
         if is_accepted && let Err(error) = self.node.step(message) {
             tracing::debug!(group = %self.id, %error, "dropped a Raft message");
         }
@@ -432,6 +470,7 @@ impl Replica {
     pub(super) fn build_message(&self, receiver: StoreNodeId, body: Body) -> GroupMessage {
         GroupMessage {
             group: self.id,
+            history: self.get_history().get_id(),
             sender_incarnation: self.incarnation,
             receiver_incarnation: self.peers.get(&receiver).map_or(0, |peer| peer.incarnation),
             is_sender_eligible: self.is_eligible(),

@@ -203,7 +203,17 @@ pub(crate) fn receive_snapshot(
     index: u64,
     message: GroupMessage,
 ) -> Result<(), NodeError> {
-    let term = group.replica.lock().node.raft.term;
+    let (term, is_own_history) = {
+        let replica = group.replica.lock();
+        (
+            replica.node.raft.term,
+            replica.is_own_history(message.history),
+        )
+    };
+    if !is_own_history {
+        let detail = format!("store node {sender} leads in another history");
+        return Err(io::Error::other(detail).into());
+    }
     if !matches!(&message.body, Body::Raft(message) if message.0.term >= term) {
         let detail = format!("store node {sender} leads in a term before {term}");
         return Err(io::Error::other(detail).into());

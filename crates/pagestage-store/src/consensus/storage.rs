@@ -9,6 +9,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
 use super::witness::Witness;
 use super::{to_node_id, to_raft_id};
 
@@ -83,9 +84,20 @@ pub(crate) struct DurableState {
     /// ends before it can lack acknowledged entries. It also has its own key.
     #[serde(skip)]
     pub(super) rebuild_position: LogPosition,
+    /// The history to which the terms and indexes belong (R13). It also has its own key.
+    #[serde(skip)]
+    pub(super) history: History,
 }
 
 impl DurableState {
+    /// Returns the state of an empty log that has seen `term`.
+    pub(super) fn from_term(term: u64) -> Self {
+        Self {
+            term,
+            ..Self::default()
+        }
+    }
+
     /// Makes the log empty, to continue after `position`.
     pub(super) fn reset_log(&mut self, position: LogPosition, configuration: Configuration) {
         self.commit_index = position.index;

@@ -102,6 +102,7 @@ fn a_snapshot_of_an_earlier_term_is_refused_before_its_transfer() {
         index: 1000,
         message: GroupMessage {
             group: GroupId::Metadata,
+            history: HistoryId::ORIGINAL,
             sender_incarnation: 1,
             receiver_incarnation: 0,
             is_sender_eligible: true,
@@ -161,7 +162,7 @@ fn each_write_of_a_rewrite_file_is_synced() {
 #[test]
 fn the_position_of_a_removed_voter_survives_restarts() {
     let mut cluster = TestCluster::start(3);
-    let get_group = |cluster: &TestCluster| cluster.get_node(0).get_groups().metadata_group.clone();
+    let get_group = |cluster: &TestCluster| cluster.get_node(0).get_groups().get_metadata_group();
     let stop_after_writes = |cluster: &mut TestCluster| {
         wait_until(|| {
             let is_durable = get_group(cluster).replica.lock().pending_writes.is_empty();
@@ -215,32 +216,33 @@ fn the_position_of_a_removed_voter_survives_restarts() {
 fn the_position_of_a_drained_voter_survives_restarts() {
     let mut cluster = TestCluster::start(4);
     let groups = cluster.get_node(0).get_groups();
-    let drain_index = groups.metadata_group.get_status().last_index + 1;
+    let group = groups.get_metadata_group();
+    let drain_index = group.get_status().last_index + 1;
     let command = MetadataCommand::DrainNode(StoreNodeId(2));
     wait_until(|| groups.change_metadata(&command, Instant::now() + Duration::from_secs(1)));
-    wait_until(|| match groups.metadata_group.get_status().voters {
+    wait_until(|| match group.get_status().voters {
         voters if voters == [0, 1, 3].map(StoreNodeId) => Ok(()),
         voters => Err(voters),
     });
     // The drained node returns as a learner, so the latest configuration follows the removal.
     wait_until(|| {
-        let replica = groups.metadata_group.replica.lock();
+        let replica = group.replica.lock();
         let learners = replica.get_configuration().learners.clone();
         (learners == [StoreNodeId(2)]).then_some(()).ok_or(learners)
     });
-    let replica = groups.metadata_group.replica.lock();
+    let replica = group.replica.lock();
     let expected = replica.node.store().state.removal_position;
     drop(replica);
     assert!(expected.index > drain_index, "{expected:?}");
     wait_until(|| {
-        let replica = groups.metadata_group.replica.lock();
+        let replica = group.replica.lock();
         (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
     });
-    drop(groups);
+    drop((groups, group));
     (0..4).for_each(|node| cluster.stop_node(node));
     for _ in 0..2 {
         cluster.start_node(0);
-        let group = cluster.get_node(0).get_groups().metadata_group.clone();
+        let group = cluster.get_node(0).get_groups().get_metadata_group();
         let position = group.replica.lock().node.store().state.removal_position;
         assert!(position >= expected, "{position:?}");
         drop(group);

@@ -249,7 +249,7 @@ impl Replica {
         let Witness { node, lifetime } = self.node.store().state.witness?;
         let duration = (lifetime.saturating_add(lifetime / CLOCK_RATE_DIVISOR))
             .checked_sub(self.start_time.elapsed())?;
-        self.get_summary(node).is_none().then_some((node, duration))
+        self.get_answer(node).is_none().then_some((node, duration))
     }
 
     /// Discards the records that `message` may have outdated. Must precede its handling.
@@ -257,7 +257,11 @@ impl Replica {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestVote, MsgSnapshot};
         let seeks_quorum = matches!(&message.body, Body::Raft(message)
             if matches!(message.0.msg_type, MsgAppend | MsgHeartbeat | MsgRequestVote | MsgSnapshot));
-        let incarnation = message.sender_incarnation;
+        // A replica of an earlier history takes no more part than a node without a replica.
+        let incarnation = match message.history < self.get_history().get_id() {
+            true => NO_INCARNATION,
+            false => message.sender_incarnation,
+        };
         for (peer_id, peer) in &mut self.peers {
             peer.witness_record
                 .take_if(|record| match *peer_id == sender {

@@ -55,6 +55,7 @@ impl State {
     pub fn apply_command(&mut self, command: Command, batch: &mut ImageBatch) -> CommandResult {
         match command {
             Command::Noop => {}
+            Command::StartHistory(id) => self.start_history(id),
             Command::Attach {
                 writer,
                 token,
@@ -122,14 +123,11 @@ impl State {
                     epoch,
                 });
             }
-            epoch =
-                epoch
-                    .0
-                    .checked_add(1)
-                    .map(Epoch)
-                    .ok_or_else(|| StoreError::InvalidRequest {
-                        detail: format!("database {} has used its last epoch", self.database),
-                    })?;
+            epoch = self
+                .allocate_epoch(epoch)
+                .ok_or_else(|| StoreError::InvalidRequest {
+                    detail: format!("database {} has used its last epoch", self.database),
+                })?;
             self.end_epoch();
             self.rejection = None;
             self.writer = Some(WriterInfo {

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pagestage_fault::{DurableFile, check_io, hit};
-use pagestage_proto::DatabaseId;
+use pagestage_proto::{DatabaseId, Lsn};
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::format;
@@ -63,6 +63,19 @@ impl Default for CheckpointHistory {
     }
 }
 
+fn read_checkpoint(directory: &Path, database: DatabaseId) -> StorageResult<State> {
+    let path = directory.join(CHECKPOINT_FILE_NAME);
+    match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(State::new(database)),
+        file => format::read_state(&mut file.with_path("open", &path)?, database, &path),
+    }
+}
+
+/// Returns the last LSN of the checkpoint in `directory`, and changes no file.
+pub(crate) fn read_checkpoint_lsn(directory: &Path, database: DatabaseId) -> StorageResult<Lsn> {
+    Ok(read_checkpoint(directory, database)?.last_lsn)
+}
+
 /// Loads the checkpoint in `directory`, or an empty database if there is none.
 pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> StorageResult<Version> {
     DirBuilder::new()
@@ -70,11 +83,7 @@ pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> Storage
         .mode(0o700)
         .create(directory)
         .with_path("create", directory)?;
-    let path = directory.join(CHECKPOINT_FILE_NAME);
-    let state = match File::open(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => State::new(database),
-        file => format::read_state(&mut file.with_path("open", &path)?, database, &path)?,
-    };
+    let state = read_checkpoint(directory, database)?;
     let mut file_sizes = BTreeMap::<FileId, u64>::new();
     for image in state.iter_stored_images() {
         let size_bytes = file_sizes.entry(image.file).or_default();

@@ -2,7 +2,7 @@
 
 use pagestage_proto::{
     AppendRequest, BuildHistory, BuildId, DatabaseId, Epoch, ExtentDescriptor, Generation,
-    LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterId,
+    HistoryId, LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,8 @@ pub enum Command {
     RecordBuildHistories(Vec<(Generation, BuildHistory)>),
     /// Appends log records.
     Append(AppendRequest),
+    /// Stands for the empty entry with which a history starts (R14). It is not in the log itself.
+    StartHistory(HistoryId),
 }
 
 /// A compare-and-set of one extent's holders.

@@ -4,12 +4,13 @@
 //! header | body length u64 | CRC-32C of the body u32 | body (postcard)
 //! ```
 //!
-//! The body is the catalog, followed by the extents of its rewrites and by the digest of the log.
+//! The body is the catalog, followed by the extents of its rewrites, and the digest and the history of
+//! the log.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use pagestage_proto::{DatabaseId, LogDigest, Lsn, decode, try_encode_to};
+use pagestage_proto::{DatabaseHistory, DatabaseId, LogDigest, Lsn, decode, try_encode_to};
 use serde::Serialize;
 
 use super::error::{IoContext, StorageError, StorageResult};
@@ -73,7 +74,12 @@ pub(super) fn write_state(
     chunk_bytes: usize,
     write_chunk: impl FnMut(&[u8]) -> StorageResult<()>,
 ) -> StorageResult<()> {
-    let body = (state, state.list_rewrites(), state.log_digest);
+    let body = (
+        state,
+        state.list_rewrites(),
+        state.log_digest,
+        &state.history,
+    );
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
         length += chunk.len() as u64;
@@ -118,11 +124,14 @@ pub(super) fn read_state(
         pagestage_proto::encode_into(&fields, &mut body);
     }
     if version < 4 {
-        pagestage_proto::encode_into(&LogDigest::default(), &mut body);
+        pagestage_proto::encode_into(
+            &(LogDigest::default(), DatabaseHistory::default()),
+            &mut body,
+        );
     }
-    let (mut state, rewrites, log_digest): (State, RewriteList, LogDigest) =
+    let (mut state, rewrites, log_digest, history): (State, RewriteList, LogDigest, _) =
         decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
-    state.log_digest = log_digest;
+    (state.log_digest, state.history) = (log_digest, history);
     if version < 4 {
         state.reset_log_digest();
     }

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `command`, `apply` | Log entries and the deterministic transition function |
+//! | `history` | The numbers that a log skips after an override (R14) |
 //! | `state`, `relation`, `build`, `page_index`, `map_format` | The catalog, as persistent trees |
 //! | `cold`, `rewrite`, `rewrite_plan` | Extents of cold pages, the commands that add them, and which are due (R10) |
 //! | `storage`, `view` | Publication of immutable versions, and lock-free reads of them |
@@ -21,6 +22,7 @@ mod config;
 mod error;
 mod format;
 mod header;
+mod history;
 mod horizon;
 mod images;
 mod maintenance;
@@ -45,12 +47,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BlockNumber, BuildId, BuildStatus, DatabaseId, ExtentDescriptor, Fork, LogPosition, Lsn,
-    Manifest, PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId, StoreError,
-    Visibility, WriterEpoch,
+    BlockNumber, BuildId, BuildStatus, DatabaseHistory, DatabaseId, ExtentDescriptor, Fork,
+    LogPosition, Lsn, Manifest, PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId,
+    StoreError, Visibility, WriterEpoch,
 };
 use parking_lot::Mutex;
 
+pub(crate) use self::checkpoint::read_checkpoint_lsn;
 pub use self::cold::RangeVersion;
 pub use self::command::{Command, CommandResult, ExtentRelocation, Reply};
 pub use self::config::DatabaseConfig;
@@ -211,6 +214,17 @@ impl Database {
     /// Returns the end of the log, or fails unless `writer` is that of the open epoch (R1).
     pub fn get_log_end(&self, writer: WriterEpoch) -> Result<LogPosition, StoreError> {
         self.storage.get_version().state.get_log_end(writer)
+    }
+
+    /// Returns the applied part of the log's history, and the LSN of the last record in it.
+    pub fn get_history(&self) -> (DatabaseHistory, Lsn) {
+        let state = &self.storage.get_version().state;
+        (state.history.clone(), state.last_lsn)
+    }
+
+    /// Fails unless the applied log has `lsn` (R14).
+    pub fn check_lsn(&self, lsn: Lsn) -> Result<(), StoreError> {
+        self.storage.get_version().state.check_lsn(lsn)
     }
 
     /// Returns the oldest LSN at which the whole database is readable.

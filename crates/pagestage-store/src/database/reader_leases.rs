@@ -74,14 +74,12 @@ impl State {
 
     fn acquire_lease(&mut self, terms: ReaderLeaseTerms) -> Result<Lsn, StoreError> {
         let (horizon_lsn, last_lsn) = (self.horizon_lsn, self.last_lsn);
-        let (lsn, leases) = (
-            terms.lsn.unwrap_or(last_lsn),
-            &mut self.reader_leases.leases,
-        );
+        let lsn = terms.lsn.unwrap_or(last_lsn);
+        self.check_lsn(lsn)?;
+        let leases = &mut self.reader_leases.leases;
         match leases.get(&terms.id) {
             Some(lease) => Ok(lease.lsn),
             None if lsn < horizon_lsn => Err(StoreError::HistoryReclaimed { lsn, horizon_lsn }),
-            None if lsn > last_lsn => Err(StoreError::LsnInFuture { lsn, last_lsn }),
             None if leases.len() >= MAX_READER_LEASES => Err(StoreError::InvalidRequest {
                 detail: format!(
                     "database {} has its limit of {MAX_READER_LEASES} reader leases",

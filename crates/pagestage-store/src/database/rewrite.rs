@@ -46,7 +46,12 @@ impl Rewrites {
         self.open_target.map(|_| self.get_last_generation())
     }
 
-    /// Returns how many rewrites have committed or aborted.
+    /// Aborts the open rewrite, and leaves `count` generations unused.
+    pub fn skip_numbers(&mut self, count: u32) {
+        (self.last_number, self.open_target) = (self.last_number.saturating_add(count), None);
+    }
+
+    /// Returns how many rewrites have committed, aborted or been skipped.
     pub fn count_ended(&self) -> u32 {
         (self.last_number).saturating_sub(self.open_target.is_some().into())
     }

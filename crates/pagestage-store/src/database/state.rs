@@ -5,9 +5,9 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{
-    AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseId, Epoch, Generation,
-    LogDigest, LogPosition, Lsn, Manifest, PageImage, RelationId, RelationNumber, StoreError,
-    WriterEpoch, WriterId,
+    AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseHistory, DatabaseId,
+    Epoch, Generation, LogDigest, LogPosition, Lsn, Manifest, PageImage, RelationId,
+    RelationNumber, StoreError, WriterEpoch, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,9 @@ pub(super) struct State {
     /// That of the newest epoch up to `last_lsn` (R1). [`super::format`] stores it after the catalog.
     #[serde(skip)]
     pub log_digest: LogDigest,
+    /// [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    pub history: DatabaseHistory,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]

@@ -29,7 +29,7 @@ fn resolve_read_point(state: &State, at: ReadPoint) -> Result<Lsn, StoreError> {
     let required_lsn = match at {
         ReadPoint::Latest => return Ok(state.last_lsn),
         ReadPoint::At(lsn) | ReadPoint::ProvisionalAt(lsn) if lsn <= state.last_lsn => {
-            return Ok(lsn);
+            return state.check_lsn(lsn).map(|()| lsn);
         }
         ReadPoint::Writer { epoch, .. } if state.has_epoch_ended(epoch) => {
             return Err(StoreError::EpochEnded {

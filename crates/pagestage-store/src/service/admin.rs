@@ -43,7 +43,7 @@ impl Service {
                 return Ok(AdminResponse::ClusterMap(map));
             }
             AdminRequest::BootstrapCluster => {
-                self.groups.metadata_group.request_bootstrap();
+                self.groups.get_metadata_group().request_bootstrap();
                 if self.groups.metadata.get_state().members.is_empty() {
                     let reason = self.groups.check_readiness().err().unwrap_or_default();
                     return Err(build_unavailable_error(format!(
@@ -138,7 +138,11 @@ impl Service {
             .get(&node_id)
             .is_some_and(|member| member.is_draining)
             && !state.get_replicas(GroupId::Metadata).contains(&node_id)
-            && !groups.metadata_group.get_status().voters.contains(&node_id)
+            && !groups
+                .get_metadata_group()
+                .get_status()
+                .voters
+                .contains(&node_id)
             && groups.list_databases().is_empty()
             && self.bulk.get_stored_bytes() == 0
             && self.has_left_all_groups()
@@ -149,7 +153,7 @@ impl Service {
     fn has_left_all_groups(&self) -> bool {
         let groups = &self.groups;
         let leaders = groups.liveness.collect_leader_reports();
-        groups.metadata_group.is_serving()
+        groups.get_metadata_group().is_serving()
             && (groups.metadata.get_state().placements.keys()).all(|group| {
                 (leaders.get(group))
                     .is_some_and(|leader| !leader.voters.contains(&groups.config.node_id))

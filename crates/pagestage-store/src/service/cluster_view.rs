@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
-use pagestage_proto::{BuildId, ClusterMap, DatabaseId, Manifest, StoreError};
+use pagestage_proto::{BuildId, ClusterMap, DatabaseId, HistoryId, Manifest, StoreError};
 use pagestage_scheduler::Scheduler;
 
 use super::REQUEST_TIMEOUT;
@@ -29,11 +29,12 @@ impl ClusterView for Groups {
         map
     }
 
-    fn get_build_extents(&self, build: BuildId) -> BuildExtents {
-        self.get_database(build.database)
-            .map_or(BuildExtents::Undecided, |replica| {
-                replica.database.get_build_extents(build)
-            })
+    fn get_build_extents(&self, build: BuildId) -> Option<(HistoryId, BuildExtents)> {
+        let replica = self.get_database(build.database)?;
+        Some((
+            replica.get_served_history()?,
+            replica.database.get_build_extents(build),
+        ))
     }
 
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {

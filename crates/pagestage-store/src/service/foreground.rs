@@ -210,6 +210,12 @@ impl Service {
                 let info = view.find_generation(relation, identity.has_permission(permission));
                 Ok(Response::Generation(info))
             }
+            Request::GetHistory { database } => {
+                let replica = find_replica(database)?;
+                replica.group.wait_for_read_barrier(deadline)?;
+                let (history, last_lsn) = replica.database.get_history();
+                Ok(Response::History { history, last_lsn })
+            }
             Request::GetBuildStatus { build } => find_replica(build.database)?
                 .get_build_status(build, deadline)
                 .map(Response::Build),
@@ -229,12 +235,15 @@ impl Service {
             }
             Request::WaitForLsn {
                 database,
+                history,
                 after,
                 timeout_ms,
             } => find_replica(database)?
                 .wait_for_lsn(
+                    history,
                     after,
                     Duration::from_millis(timeout_ms.into()).min(REQUEST_TIMEOUT),
+                    deadline,
                 )
                 .map(Response::Lsn),
             Request::AcquireReaderLease { database, terms } => find_replica(database)?
@@ -281,6 +290,9 @@ impl Service {
         let runs = self.measure_read(range.get_build(), range.block_count, pacing, || {
             // Without a good local copy, the client gets the extent's holders instead.
             view.read_pages(range, |extent, first_block, block_count| {
+                // A copy from a lost history could have the same identifier (R14).
+                (self.bulk.get_extent_digest(extent.id))
+                    .filter(|digest| *digest == extent.digest)?;
                 self.bulk
                     .read_extent_pages(extent.id, first_block, block_count)
                     .ok()

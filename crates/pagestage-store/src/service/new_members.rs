@@ -63,7 +63,7 @@ impl Service {
         if is_member() {
             return Ok(());
         }
-        let voters = self.groups.metadata_group.get_status().voters;
+        let voters = self.groups.get_metadata_group().get_status().voters;
         let fetch_listing = |voter| match self.fetch_members(voter) {
             Ok(Ok(members)) if members.iter().any(|member| member.id == node) => Listing::Listed,
             Ok(Ok(_)) => Listing::Unlisted("omits it".to_owned()),

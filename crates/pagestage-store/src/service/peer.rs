@@ -58,10 +58,11 @@ impl Service {
             PeerRequest::Echo => self.answer_echoes(connection),
             PeerRequest::ListRetainedRelations {
                 database,
+                history,
                 applied_index,
             } => {
                 let retained = (self.groups.get_database(database))
-                    .filter(|replica| replica.group.is_serving())
+                    .filter(|replica| replica.get_served_history() == Some(history))
                     .and_then(|replica| replica.database.list_retained_relations(applied_index));
                 Ok(connection.send(&retained, Instant::now() + SEND_TIMEOUT)?)
             }
@@ -103,11 +104,11 @@ impl Service {
                     if let Some(address) = report
                         .address
                         .take()
-                        .filter(|_| !self.groups.metadata_group.is_serving())
+                        .filter(|_| !self.groups.get_metadata_group().is_serving())
                     {
                         network.set_address(sender, address);
                         // The sender has its address from the metadata.
-                        self.groups.metadata_group.mark_established();
+                        self.groups.get_metadata_group().mark_established();
                     }
                     self.copy_admissions(&report);
                     self.groups.liveness.record_report(sender, report);
@@ -133,14 +134,15 @@ impl Service {
         let context = &self.groups.context;
         let stored_replica = context.log.read_state(message.group)?;
         let has_record = stored_replica.is_some();
-        let summary = match stored_replica {
+        let (summary, history) = match stored_replica {
             // The replica is being created and will answer the next probe.
             Some(StoredReplica::Live(_)) => return Ok(()),
-            Some(StoredReplica::Removed(summary)) => summary,
+            Some(StoredReplica::Removed(summary, history)) => (summary, history),
             None => Default::default(),
         };
         let has_saved_start_time = context.network.has_saved_start_time(sender);
-        if let Some(answer) = message.answer_without_replica(summary, has_saved_start_time) {
+        if let Some(answer) = message.answer_without_replica(summary, history, has_saved_start_time)
+        {
             context.network.send_message(sender, answer);
             if let (GroupId::Database(database), false) = (message.group, has_record) {
                 self.groups.probed_databases.lock().insert(database);

@@ -1,7 +1,6 @@
 //! Empty and old disks that must not found, release or elect anything (R7).
 
 use std::fs;
-use std::path::PathBuf;
 
 use pagestage_client::ClientError;
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, ReplicaRole};
@@ -9,39 +8,6 @@ use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
-
-/// Moves the directory of a stopped node away, and returns its new path.
-fn unmount_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
-    let directory = &cluster.get_config_mut(node).data_directory;
-    let path = directory.with_extension("unmounted");
-    fs::rename(directory, &path).unwrap();
-    path
-}
-
-fn back_up_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
-    cluster.stop_node(node);
-    let directory = &cluster.get_config_mut(node).data_directory;
-    let path = directory.with_extension("backup");
-    copy_directory(directory, &path);
-    cluster.start_node(node);
-    cluster.wait_until_ready();
-    path
-}
-
-fn restart_with_empty_disks(cluster: &mut TestCluster, nodes: &[usize]) -> Vec<PathBuf> {
-    nodes.iter().for_each(|node| cluster.stop_node(*node));
-    let paths = Vec::from_iter(nodes.iter().map(|node| unmount_disk(cluster, *node)));
-    nodes.iter().for_each(|node| cluster.start_node(*node));
-    paths
-}
-
-fn restart_with_disks(cluster: &mut TestCluster, nodes: &[usize], paths: &[PathBuf]) {
-    nodes.iter().for_each(|node| cluster.stop_node(*node));
-    for (node, path) in nodes.iter().zip(paths) {
-        copy_directory(path, &cluster.get_config_mut(*node).data_directory);
-        cluster.start_node(*node);
-    }
-}
 
 /// Repeats the bootstrap, as an operator might by mistake.
 fn request_bootstrap(cluster: &TestCluster, nodes: &[usize]) {
@@ -463,28 +429,6 @@ fn a_removed_voter_that_no_configuration_lists_ends_a_stall_with_an_empty_disk()
     cluster.start_node(2);
     writer.append_pages(10);
     writer.verify_replicas(0..2);
-}
-
-/// Overrides the quarantine on `nodes` until all of them are ready.
-fn recover_with_overrides(cluster: &TestCluster, nodes: &[usize]) {
-    wait_until(|| {
-        let statuses = Vec::from_iter(
-            nodes
-                .iter()
-                .map(|node| cluster.get_node(*node).get_status()),
-        );
-        if statuses
-            .iter()
-            .all(|status| status.unready_reason.is_none())
-        {
-            return Ok(());
-        }
-        for node in nodes {
-            // It is refused on a node that has not yet heard from all voters.
-            let _ = send_admin_request(cluster, *node as u32, AdminRequest::OverrideQuarantine);
-        }
-        Err(statuses)
-    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A writer whose pages can be recomputed, and helpers that inspect a cluster.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -112,6 +112,61 @@ pub fn copy_directory(source: &Path, destination: &Path) {
             fs::copy(entry.path(), path).unwrap();
         }
     }
+}
+
+/// Moves the directory of a stopped node away, and returns its new path.
+pub fn unmount_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
+    let directory = &cluster.get_config_mut(node).data_directory;
+    let path = directory.with_extension("unmounted");
+    fs::rename(directory, &path).unwrap();
+    path
+}
+
+pub fn back_up_disk(cluster: &mut TestCluster, node: usize) -> PathBuf {
+    cluster.stop_node(node);
+    let directory = &cluster.get_config_mut(node).data_directory;
+    let path = directory.with_extension("backup");
+    copy_directory(directory, &path);
+    cluster.start_node(node);
+    cluster.wait_until_ready();
+    path
+}
+
+pub fn restart_with_empty_disks(cluster: &mut TestCluster, nodes: &[usize]) -> Vec<PathBuf> {
+    nodes.iter().for_each(|node| cluster.stop_node(*node));
+    let paths = Vec::from_iter(nodes.iter().map(|node| unmount_disk(cluster, *node)));
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    paths
+}
+
+pub fn restart_with_disks(cluster: &mut TestCluster, nodes: &[usize], paths: &[PathBuf]) {
+    nodes.iter().for_each(|node| cluster.stop_node(*node));
+    for (node, path) in nodes.iter().zip(paths) {
+        copy_directory(path, &cluster.get_config_mut(*node).data_directory);
+        cluster.start_node(*node);
+    }
+}
+
+/// Overrides the quarantine on `nodes` until all of them are ready.
+pub fn recover_with_overrides(cluster: &TestCluster, nodes: &[usize]) {
+    wait_until(|| {
+        let statuses = Vec::from_iter(
+            nodes
+                .iter()
+                .map(|node| cluster.get_node(*node).get_status()),
+        );
+        if statuses
+            .iter()
+            .all(|status| status.unready_reason.is_none())
+        {
+            return Ok(());
+        }
+        for node in nodes {
+            // It is refused on a node that has not yet heard from all voters.
+            let _ = send_admin_request(cluster, *node as u32, AdminRequest::OverrideQuarantine);
+        }
+        Err(statuses)
+    });
 }
 
 /// Returns a page that is stored compressed, but still fills logs and files almost like a raw one.

@@ -234,6 +234,7 @@ fn a_wait_ends_with_the_next_record_on_any_replica_or_with_its_timeout() {
     assert_eq!(waiter.join().unwrap().unwrap(), last_lsn);
 
     let request = Request::WaitForLsn {
+        history: None,
         database: DATABASE,
         after,
         timeout_ms: u32::MAX,

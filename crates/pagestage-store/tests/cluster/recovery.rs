@@ -1,5 +1,6 @@
 //! Restarts with current, old, empty and damaged disks (R7).
 
+mod histories;
 mod overrides;
 
 use std::fs;

@@ -1,5 +1,6 @@
 //! Which errors a call may return (P3, P4).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pagestage::Error;
@@ -20,12 +21,21 @@ pub fn check_errors(events: &[&Event], builds: &Builds<'_>, report: &mut CheckRe
         }
         _ => false,
     });
+    let reported_lsns = BTreeSet::from_iter(events.iter().copied().filter_map(get_reported_lsn));
     for event in events {
         report.add_count("operations_without_reply", event.result.is_none().into());
         let Some(error) = event.get_error() else {
             continue;
         };
         report.add_count("operations_failed", 1);
+        // Clients also read shortly before a reported LSN, and a new history skips LSNs (R14).
+        if let Error::Store(StoreError::HistoryChanged { fork_lsn, .. }) = error
+            && let Operation::Lookup(_, ReadPoint::At(lsn), _) = &event.operation
+            && fork_lsn < lsn
+            && !reported_lsns.contains(lsn)
+        {
+            continue;
+        }
         let is_staging_damaged =
             first_damage.is_some_and(|damage| damage.start_time <= event.end_time);
         if let Some(property) =

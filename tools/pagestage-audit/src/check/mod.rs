@@ -46,6 +46,8 @@ pub enum Property {
     Linearizability,
     /// A build has one outcome, and `get_build_status` reports it.
     BuildStatus,
+    /// After an override, no replica serves the lost history (R13, R14).
+    History,
     /// Without faults, every operation completes, and no process crashes.
     Liveness,
 }

@@ -74,6 +74,8 @@ pub enum FaultKind {
     DestroyZone,
     ReplacedNodeReturns,
     RemovedNodeReturns,
+    Override,
+    LossyOverride,
 }
 
 /// Where a build of the targeted database stood when a fault was injected.

@@ -5,6 +5,7 @@ mod compute;
 mod injection;
 mod membership;
 pub mod mutations;
+mod overrides;
 mod page_cache;
 pub mod parallel;
 mod process;

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use super::RunOptions;
 use super::catalog::TARGET_TIMEOUT;
 use super::compute::HEARTBEAT_POINT;
+use super::overrides::Absence;
 use super::process::read_status_field;
 use super::report::RunReport;
 use super::settings::ClusterSettings;
@@ -67,6 +68,7 @@ pub fn run_mutation_schedule(
             Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
             Mutation::AcceptReplacedProcess => outvote_with_replaced_process(testbed, is_active),
             Mutation::TruncateAfterReadError => read_after_failed_recovery(testbed),
+            Mutation::IgnoreHistory => return_after_lossy_override(testbed),
         },
     )
 }
@@ -259,6 +261,12 @@ fn outvote_with_replaced_process(testbed: &mut Testbed, can_elect: bool) -> Resu
         lagging_node,
     ));
     run_election(testbed, can_elect)
+}
+
+/// Lets a paused node continue with lost commits, once the new log is longer than its own.
+fn return_after_lossy_override(testbed: &mut Testbed) -> Result<()> {
+    let _absence = testbed.lose_commits(Absence::Paused)?;
+    testbed.wait_for_commits(8)
 }
 
 fn run_election(testbed: &mut Testbed, can_elect: bool) -> Result<()> {

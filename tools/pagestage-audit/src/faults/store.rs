@@ -15,8 +15,10 @@ use pagestage_transport::{Direction, get_partition_point};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
+use strum::VariantArray;
 
 use super::catalog::{Fault, FaultKind};
+use super::overrides::Absence;
 use super::process::Process;
 use super::testbed::Testbed;
 use crate::files::{copy_directory, list_files};
@@ -65,6 +67,13 @@ impl Testbed {
         let (store_nodes, faulty_node) = (self.cluster.list_store_nodes(), self.faulty_disk_node);
         let node = match kind {
             RestartBesideDeadNode => return self.restart_beside_dead_node(database),
+            Override | LossyOverride => {
+                let absence = self.choose_item(Absence::VARIANTS);
+                return match kind {
+                    Override => self.override_beside_absent_node(database, absence),
+                    _ => self.lose_commits(absence),
+                };
+            }
             KillLeader | PauseLeader | KillFollower | PauseFollower => {
                 match self.find_replicas(database)? {
                     Some(replicas) if matches!(kind, KillLeader | PauseLeader) => replicas[0],
@@ -249,7 +258,7 @@ impl Testbed {
         Ok(is_draining.then(|| Fault::with_undo(cancel_drain)))
     }
 
-    fn get_data_directory(&self, node: Node) -> PathBuf {
+    pub(super) fn get_data_directory(&self, node: Node) -> PathBuf {
         self.cluster.get_node_directory(node).join("data")
     }
 
@@ -377,7 +386,7 @@ impl Testbed {
         Ok(Some(fault))
     }
 
-    fn erase_disk(&mut self, node: Node) -> Result<()> {
+    pub(super) fn erase_disk(&mut self, node: Node) -> Result<()> {
         self.pending_power_losses.remove(&node);
         let data_directory = self.get_data_directory(node);
         if data_directory.exists() {

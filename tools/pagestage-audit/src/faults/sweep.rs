@@ -56,6 +56,9 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
                 LONG_FAULT_DURATION,
             ));
         }
+        _ if has_prefix("store.history.") => {
+            return Some((FaultKind::Override, Phase::Unknown, LONG_FAULT_DURATION));
+        }
         "manager.page_cache.space_demanded" => (FaultKind::StagingFull, Phase::Unknown),
         "manager.fence.blocked" => (FaultKind::PauseService, Phase::Fence),
         "manager.fence.timed_out" => (FaultKind::PauseLateWriter, Phase::Unknown),

@@ -13,7 +13,7 @@ use pagestage_cluster::{LocalCluster, Node};
 use pagestage_fault::{
     Action, ArmedFault, FaultController, PowerLoss, Rule, discard_unsynced_writes,
 };
-use pagestage_proto::DatabaseId;
+use pagestage_proto::{DatabaseId, Lsn};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
@@ -63,6 +63,10 @@ pub struct Testbed {
     /// A store node that a fault may have removed from the members.
     pub removed_node: Option<Node>,
     pub(super) proxy: Option<Proxy>,
+    /// Overrides the quarantine, from the first such fault on.
+    pub(super) operator: Option<Fault>,
+    /// For each lossy override, the last LSN of the first database that it has lost.
+    pub(super) lost_lsns: Vec<Lsn>,
 }
 
 /// Starts a cluster and its load, calls `inject_faults`, requires progress, and checks the history.
@@ -125,6 +129,8 @@ impl Testbed {
             executable: options.executable.clone(),
             removed_node: None,
             proxy: None,
+            operator: None,
+            lost_lsns: Vec::new(),
         };
         fs::create_dir(testbed.get_history_directory())?;
         if testbed.report.settings.has_proxy {
@@ -338,6 +344,7 @@ impl Testbed {
     /// Requires that every node becomes ready, and that every client completes an iteration.
     fn stop_load(&mut self) -> Result<()> {
         self.wait_for_readiness()?;
+        self.check_lost_lsns()?;
         self.count_cache_activity();
         self.writers
             .iter_mut()

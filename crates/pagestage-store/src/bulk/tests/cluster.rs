@@ -77,9 +77,12 @@ pub struct ScriptedLog {
     pub builds: HashMap<BuildId, BuildExtents>,
     /// Manifests that a round of repair lists, and that are outdated before it audits them.
     pub expiring_builds: Vec<(BuildId, Arc<Manifest>)>,
+    /// Further replicas, each with its own history and its one answer for all builds.
+    pub replica_answers: HashMap<StoreNodeId, (HistoryId, BuildExtents)>,
 }
 
 struct NodeView {
+    id: StoreNodeId,
     has_replica: bool,
     latencies: Arc<LatencyHistograms>,
     log: Arc<Mutex<ScriptedLog>>,
@@ -90,25 +93,31 @@ impl ClusterView for NodeView {
         self.log.lock().map.clone()
     }
 
-    fn get_build_extents(&self, build: BuildId) -> BuildExtents {
-        let extents = self.log.lock().builds.get(&build).cloned();
-        extents
-            .filter(|_| self.has_replica)
-            .unwrap_or(BuildExtents::Undecided)
+    fn get_build_extents(&self, build: BuildId) -> Option<(HistoryId, BuildExtents)> {
+        let log = self.log.lock();
+        let extents = log.builds.get(&build).cloned();
+        (log.replica_answers.get(&self.id).cloned()).or_else(|| {
+            (self.has_replica).then(|| {
+                (
+                    HistoryId::ORIGINAL,
+                    extents.unwrap_or(BuildExtents::Undecided),
+                )
+            })
+        })
     }
 
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let outdated_builds = self.log.lock().expiring_builds.clone();
         match self.get_build_extents(BUILD) {
             _ if self.has_replica && !outdated_builds.is_empty() => outdated_builds,
-            BuildExtents::Retained(manifest) => vec![(BUILD, manifest)],
+            Some((_, BuildExtents::Retained(manifest))) => vec![(BUILD, manifest)],
             _ => Vec::new(),
         }
     }
 
     fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>> {
         match self.get_build_extents(build) {
-            BuildExtents::Retained(manifest) => Some(manifest),
+            Some((_, BuildExtents::Retained(manifest))) => Some(manifest),
             _ => None,
         }
     }
@@ -270,6 +279,7 @@ impl TestCluster {
 
     pub fn start_node(&mut self, index: usize) -> std::io::Result<()> {
         let view = NodeView {
+            id: StoreNodeId(index as u32),
             has_replica: index == 0,
             latencies: self.nodes[index].latencies.clone(),
             log: self.log.clone(),

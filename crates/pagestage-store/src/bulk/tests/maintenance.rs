@@ -46,6 +46,28 @@ fn reclaimable_build_is_deleted_and_undecided_build_is_kept() {
 }
 
 #[test]
+fn only_the_history_of_a_majority_reclaims_a_build() {
+    let cluster = TestCluster::start(3);
+    let extents = cluster.upload_pages(64).get_extents();
+    let nodes = [0, 1, 2].map(StoreNodeId);
+    let set_answers = |answers: [(u64, BuildExtents); 3]| {
+        let mut log = cluster.log.lock();
+        log.map.placements.insert(BUILD.database, nodes.into());
+        let answers = answers.map(|(history, extents)| (HistoryId(history), extents));
+        log.replica_answers = nodes.into_iter().zip(answers).collect();
+    };
+    // Node 0 has missed the override that lost the end of the build.
+    use BuildExtents::{Reclaimable, Undecided};
+    set_answers([(0, Reclaimable), (1, Undecided), (1, Undecided)]);
+    std::thread::sleep(50 * cluster.config.maintenance_interval);
+    for index in 0..3 {
+        cluster.verify_copy(index, &extents[0], 0).unwrap();
+    }
+    set_answers([(0, Undecided), (1, Undecided), (1, Reclaimable)]);
+    wait_until(|| (0..3).all(|index| cluster.list_files(index).is_empty()));
+}
+
+#[test]
 fn superseded_extents_are_removed_after_the_commit() {
     let mut cluster = TestCluster::start(3);
     let mut uploader = cluster.upload_pages(160);

@@ -1,0 +1,186 @@
+//! How a replica moves to another history of its group (R13).
+//!
+//! A replica ignores the Raft messages of every other history. It leaves its own in three ways:
+//!
+//! 1. It takes part in the fork of an override, as the [source](super::fork_plan) or on the source's
+//!    invitation. It has forgotten nothing of a history that is new, so it needs no isolation.
+//! 2. A quorum has confirmed a leader of another history since the replica last took part in its
+//!    own. That quorum intersects each quorum of the replica's history, which therefore has ended.
+//! 3. It is isolated and has no log, and a peer has a later history.
+//!
+//! The replica stops at once. Its node then closes it, and opens it again in the new history: as an old
+//! disk if the new history includes its log, and otherwise as an empty one.
+
+use std::time::SystemTime;
+
+use pagestage_fault::{Mutation, is_mutated};
+use pagestage_proto::{HistoryId, StoreNodeId};
+use raft::INVALID_ID;
+
+use super::fork_plan::{Summaries, plan_fork};
+use super::history::{Fork, History};
+use super::message::{Body, ReplicaSummary};
+use super::quarantine::Quarantine;
+use super::replica::Replica;
+use super::storage::{DurableState, LogPosition};
+
+/// A participant of a fork, as the source saw it. It joins only if it has not changed since.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Invitation {
+    node: StoreNodeId,
+    incarnation: u64,
+    last_position: LogPosition,
+}
+
+/// How a replica starts in its history.
+#[derive(Debug, Default, Clone)]
+pub(crate) enum Entrance {
+    /// With a disk that may be old (R7).
+    #[default]
+    Isolated,
+    /// As a participant of the history's fork. The source has the others' invitations.
+    Participant(Vec<Invitation>),
+}
+
+/// A replica's part in changes of history. It is not on disk.
+#[derive(Debug, Default)]
+pub(super) struct HistoryProgress {
+    /// An operator has vouched for this replica's disk, and the group has had no leader since.
+    pub(super) is_overridden: bool,
+    /// The last tick at which the replica led, or received a Raft message of its history.
+    pub(super) last_participation_tick: Option<u64>,
+    /// Repeated until the group has a leader.
+    pub(super) invitations: Vec<Invitation>,
+    /// What the node has yet to carry out.
+    pub(super) change: Option<(History, Entrance)>,
+}
+
+impl Replica {
+    pub(super) fn get_history(&self) -> &History {
+        &self.node.store().state.history
+    }
+
+    /// Returns whether a message of `history` is one of this replica's Raft group.
+    pub(super) fn is_own_history(&self, history: HistoryId) -> bool {
+        history == self.get_history().get_id() || is_mutated(Mutation::IgnoreHistory)
+    }
+
+    pub(super) fn enter_history(&mut self, entrance: Entrance) {
+        if let Entrance::Participant(invitations) = entrance {
+            self.history_progress.invitations = invitations;
+            self.require_position(self.node.raft.term, LogPosition::default());
+        }
+    }
+
+    pub(super) fn request_history_change(&mut self, history: History, entrance: Entrance) {
+        if self.quarantine != Quarantine::Stopped {
+            self.quarantine = Quarantine::Stopped;
+            let raft = &mut self.node.raft;
+            raft.become_follower(raft.term, INVALID_ID);
+            self.history_progress.change = Some((history, entrance));
+        }
+    }
+
+    /// Takes the next step of an override, while the group has no leader.
+    pub(super) fn advance_override(&mut self) {
+        let mut has_pending_invitation = false;
+        for invitation in &self.history_progress.invitations {
+            let is_unchanged = self.get_answer(invitation.node).is_some_and(|answer| {
+                (answer.incarnation, answer.log.last_position)
+                    == (invitation.incarnation, invitation.last_position)
+            });
+            if is_unchanged {
+                has_pending_invitation = true;
+                let body = Body::Invitation {
+                    history: self.get_history().clone(),
+                    incarnation: invitation.incarnation,
+                    last_position: invitation.last_position,
+                };
+                self.send_body(invitation.node, body);
+            }
+        }
+        if !has_pending_invitation && let Some((history, invitations)) = self.plan_own_fork() {
+            tracing::warn!(group = %self.id, ?history, ?invitations, "an override forks this replica's log");
+            self.request_history_change(history, Entrance::Participant(invitations));
+        }
+    }
+
+    /// Returns the new history and its other participants, if this replica is the source of a fork.
+    fn plan_own_fork(&self) -> Option<(History, Vec<Invitation>)> {
+        let (node_id, own_summary) = (self.context.node_id, self.summarize_replica());
+        let mut summaries = Summaries::from_iter(self.iterate_answers());
+        summaries.insert(node_id, &own_summary);
+        let plan = plan_fork(&summaries).filter(|plan| plan.source == node_id)?;
+        let is_in_own_log = |summary: &&&ReplicaSummary| {
+            let LogPosition { term, index } = summary.commit_position;
+            summary.history == own_summary.history
+                && self.node.raft.raft_log.match_term(index, term)
+        };
+        let greatest_id = (summaries.values().map(|summary| summary.history.get_id())).max()?;
+        let fork = Fork {
+            id: greatest_id.derive_successor(SystemTime::now(), rand::random()),
+            last_position: self.get_last_position(),
+            commit_index: (summaries.values().filter(is_in_own_log))
+                .map(|summary| summary.commit_position.index)
+                .max()?,
+        };
+        let invitations = (plan.participants.into_iter())
+            .filter(|node| *node != node_id)
+            .map(|node| Invitation {
+                node,
+                incarnation: summaries[&node].incarnation,
+                last_position: summaries[&node].log.last_position,
+            });
+        Some((own_summary.history.append_fork(fork), invitations.collect()))
+    }
+
+    pub(super) fn handle_invitation(
+        &mut self,
+        history: History,
+        incarnation: u64,
+        last_position: LogPosition,
+    ) {
+        // Entries that this replica has acknowledged since its summary would not be in the fork.
+        if (incarnation, last_position) == (self.incarnation, self.get_last_position()) {
+            self.request_history_change(history, Entrance::Participant(Vec::new()));
+        }
+    }
+
+    /// Handles the admission by a leader of `history`, which answers the probe of `probe_tick`.
+    pub(super) fn handle_foreign_admission(&mut self, history: History, probe_tick: u64) {
+        if self.history_progress.last_participation_tick < Some(probe_tick) {
+            self.request_history_change(history, Entrance::Isolated);
+        }
+    }
+
+    pub(super) fn handle_foreign_summary(&mut self, history: &History) {
+        // An overridden replica waits for its invitation, which the next incarnation could not accept.
+        if self.quarantine == Quarantine::Isolated
+            && !self.history_progress.is_overridden
+            && self.is_empty_node(self.context.node_id)
+            && history.get_id() > self.get_history().get_id()
+        {
+            self.request_history_change(history.clone(), Entrance::Isolated);
+        }
+    }
+
+    /// Returns the replica's stored state in `history`, and whether it keeps its entries.
+    pub(super) fn convert_state(&mut self, history: History) -> (DurableState, bool) {
+        let mut state = self.update_durable_state().clone();
+        let is_kept = is_mutated(Mutation::IgnoreHistory)
+            || history.includes_log(&state.history, self.get_last_position(), state.commit_index);
+        let fork_position = history.get_fork_position();
+        if !is_kept {
+            tracing::warn!(group = %self.id, history = %history.get_id(), "discarding a log that has passed the fork of its group's history");
+            state = DurableState::from_term(state.term);
+        }
+        // The entries of the new history must differ in their terms from those that it has inherited.
+        if state.term < fork_position.term {
+            (state.term, state.vote) = (fork_position.term, INVALID_ID);
+        }
+        state.rebuild_position = state.rebuild_position.min(fork_position);
+        state.removal_position = state.removal_position.min(fork_position);
+        state.history = history;
+        (state, is_kept)
+    }
+}

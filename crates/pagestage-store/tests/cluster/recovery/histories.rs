@@ -1,0 +1,277 @@
+//! Replicas and readers that meet a history which an override has started (R13, R14).
+
+use std::fs;
+use std::ops::Range;
+use std::time::Duration;
+
+use pagestage_client::{LogAppender, Route};
+use pagestage_proto::admin::ReplicaRole;
+use pagestage_proto::{
+    DatabaseId, Epoch, Generation, HistoryId, Lsn, ReadPoint, Record, RelationId, RelationNumber,
+    Request, Response, StoreError, StoreNodeId, Visibility, WriterId,
+};
+use pagestage_store::testing::{TestCluster, wait_until};
+
+use crate::harness::*;
+
+const KEPT_NUMBERS: Range<u64> = 1..5;
+const LOST_NUMBERS: Range<u64> = 100..120;
+/// The new log becomes longer than the lost one.
+const NEW_NUMBERS: Range<u64> = 200..240;
+
+/// Creates each relation with its own entry, in a new epoch. Returns that and the last LSN.
+fn create_relations(
+    cluster: &TestCluster,
+    database: DatabaseId,
+    numbers: Range<u64>,
+) -> (Epoch, Lsn) {
+    let mut client = create_client(cluster);
+    let (writer, mut lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
+    let mut appender = LogAppender::new(&client, writer, lsn);
+    for number in numbers {
+        let record = Record::CreateRelation {
+            relation: RelationId {
+                number: RelationNumber(number),
+                generation: Generation::new(writer.epoch, number as u32),
+            },
+            visibility: Visibility::Public,
+        };
+        lsn = appender.append_records(vec![record], TIMEOUT).unwrap();
+    }
+    (writer.epoch, lsn)
+}
+
+/// Checks the relations that each of `nodes` has at the end of the log.
+#[track_caller]
+fn assert_relations(
+    cluster: &TestCluster,
+    database: DatabaseId,
+    nodes: &[u32],
+    numbers: &[Range<u64>],
+) {
+    let mut client = create_client(cluster);
+    let request = Request::ListRelations {
+        database,
+        after: None,
+        at: ReadPoint::At(client.get_latest_lsn(database).unwrap()),
+    };
+    for node in nodes {
+        let response = client.send_request(Route::Nodes(&[StoreNodeId(*node)]), &request);
+        let Ok(Response::Relations { relations, .. }) = response else {
+            panic!("node {node}: {response:?}");
+        };
+        assert_eq!(
+            Vec::from_iter(relations.iter().map(|info| info.relation.number.0)),
+            Vec::from_iter(numbers.iter().cloned().flatten()),
+            "node {node}"
+        );
+    }
+}
+
+fn count_saved_replicas(cluster: &mut TestCluster, node: usize) -> usize {
+    let entries = fs::read_dir(
+        cluster
+            .get_config_mut(node)
+            .data_directory
+            .join("databases"),
+    );
+    (entries.unwrap().map(Result::unwrap))
+        .filter(|entry| entry.file_name().to_string_lossy().contains("corrupt"))
+        .count()
+}
+
+fn start_with_relations() -> TestCluster {
+    let cluster = TestCluster::start_with_config(3, |config| {
+        config.database.checkpoint_interval = Duration::from_millis(50);
+    });
+    create_relations(&cluster, DATABASE, KEPT_NUMBERS);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    cluster
+}
+
+/// Waits until the files of `node` have the whole log of [`DATABASE`].
+fn wait_for_checkpoint(cluster: &TestCluster, node: usize, lsn: Lsn) {
+    wait_until(|| match cluster.get_checkpoint_lsn(node, DATABASE) {
+        checkpoint_lsn if checkpoint_lsn >= lsn => Ok(()),
+        checkpoint_lsn => Err(checkpoint_lsn),
+    });
+}
+
+/// Calls `write`, and loses its writes by an override of two old disks. Node 0 keeps them, and is down.
+fn lose_writes<T>(cluster: &mut TestCluster, write: impl FnOnce(&TestCluster) -> T) -> T {
+    let backups = [1, 2].map(|node| back_up_disk(cluster, node));
+    let result = write(cluster);
+    wait_for_full_replication(cluster, &[0, 1, 2]);
+    cluster.stop_node(0);
+    restart_with_disks(cluster, &[1, 2], &backups);
+    recover_with_overrides(cluster, &[1, 2]);
+    result
+}
+
+fn create_lost_relations(cluster: &TestCluster) -> (Epoch, Lsn) {
+    let (epoch, lsn) = create_relations(cluster, DATABASE, LOST_NUMBERS);
+    wait_for_checkpoint(cluster, 0, lsn);
+    (epoch, lsn)
+}
+
+#[test]
+fn a_node_that_returns_with_the_lost_history_is_rebuilt() {
+    // Without its log, only the checkpoint shows the node's history.
+    for has_log in [true, false] {
+        let mut cluster = start_with_relations();
+        lose_writes(&mut cluster, create_lost_relations);
+        create_relations(&cluster, DATABASE, NEW_NUMBERS);
+        if !has_log {
+            fs::remove_dir_all(cluster.get_config_mut(0).data_directory.join("log")).unwrap();
+        }
+        cluster.start_node(0);
+        wait_for_replica(&cluster, 0, GROUP, |replica| {
+            replica.role == ReplicaRole::Leader
+        });
+        assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+        assert_eq!(count_saved_replicas(&mut cluster, 0), 1);
+    }
+}
+
+#[test]
+fn a_participant_discards_its_checkpoint_of_the_lost_history() {
+    // With an old disk on node 2, only the checkpoint of node 1 shows that entries are lost.
+    for is_empty in [true, false] {
+        let mut cluster = start_with_relations();
+        let backup_path = back_up_disk(&mut cluster, 2);
+        assert_relations(&cluster, DATABASE, &[0], &[KEPT_NUMBERS]);
+        cluster.stop_node(0);
+        let (_, lsn) = create_relations(&cluster, DATABASE, LOST_NUMBERS);
+        wait_for_checkpoint(&cluster, 1, lsn);
+        (1..3).for_each(|node| cluster.stop_node(node));
+        fs::remove_dir_all(cluster.get_config_mut(1).data_directory.join("log")).unwrap();
+        let path = &cluster.get_config_mut(2).data_directory;
+        match is_empty {
+            true => fs::remove_dir_all(path).unwrap(),
+            false => copy_directory(&backup_path, path),
+        }
+        (0..3).for_each(|node| cluster.start_node(node));
+        assert_stalled(&cluster);
+        recover_with_overrides(&cluster, &[0, 1, 2]);
+        create_relations(&cluster, DATABASE, NEW_NUMBERS);
+        assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+    }
+}
+
+#[test]
+fn old_files_under_a_current_log_are_rebuilt() {
+    let mut cluster = start_with_relations();
+    lose_writes(&mut cluster, create_lost_relations);
+    let path = cluster.get_config_mut(0).data_directory.join("databases/0");
+    let backup_path = cluster
+        .get_config_mut(0)
+        .data_directory
+        .with_extension("files");
+    copy_directory(&path, &backup_path);
+    cluster.start_node(0);
+    assert_relations(&cluster, DATABASE, &[0], &[KEPT_NUMBERS]);
+    cluster.stop_node(0);
+    copy_directory(&backup_path, &path);
+    create_relations(&cluster, DATABASE, NEW_NUMBERS);
+    cluster.start_node(0);
+    assert_relations(&cluster, DATABASE, &[0], &[KEPT_NUMBERS, NEW_NUMBERS]);
+}
+
+#[test]
+fn an_override_without_a_loss_rebuilds_no_replica() {
+    let mut cluster = start_with_relations();
+    cluster.stop_node(2);
+    create_relations(&cluster, DATABASE, 5..10);
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    recover_with_overrides(&cluster, &[0, 1]);
+    create_relations(&cluster, DATABASE, NEW_NUMBERS);
+    cluster.start_node(2);
+    assert_relations(&cluster, DATABASE, &[0, 1, 2], &[1..10, NEW_NUMBERS]);
+    for node in 0..3 {
+        assert_eq!(count_saved_replicas(&mut cluster, node), 0);
+    }
+}
+
+#[test]
+fn the_lost_history_elects_no_leader_with_an_old_or_empty_disk() {
+    for is_empty in [false, true] {
+        let mut cluster = start_with_relations();
+        lose_writes(&mut cluster, create_lost_relations);
+        create_relations(&cluster, DATABASE, NEW_NUMBERS);
+        let backup_path = cluster
+            .get_config_mut(1)
+            .data_directory
+            .with_extension("backup");
+        match is_empty {
+            true => drop(restart_with_empty_disks(&mut cluster, &[1])),
+            false => restart_with_disks(&mut cluster, &[1], &[backup_path]),
+        }
+        cluster.start_node(0);
+        assert_stalled(&cluster);
+        recover_with_overrides(&cluster, &[0, 1, 2]);
+        assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+    }
+}
+
+#[test]
+fn a_new_history_tolerates_an_empty_or_old_disk_without_an_operator() {
+    let mut cluster = start_with_relations();
+    lose_writes(&mut cluster, create_lost_relations);
+    cluster.start_node(0);
+    create_relations(&cluster, DATABASE, NEW_NUMBERS);
+    for (node, extension) in [(0, None), (1, Some("backup"))] {
+        wait_for_full_replication(&cluster, &[0, 1, 2]);
+        (0..3).for_each(|node| cluster.stop_node(node));
+        let path = cluster.get_config_mut(node).data_directory.clone();
+        match extension {
+            Some(extension) => copy_directory(&path.with_extension(extension), &path),
+            None => fs::remove_dir_all(path).unwrap(),
+        }
+        (0..3).for_each(|node| cluster.start_node(node));
+        assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+    }
+}
+
+#[test]
+fn a_database_that_is_created_again_does_not_continue_the_lost_one() {
+    const LOST_DATABASE: DatabaseId = DatabaseId(1);
+    let mut cluster = start_with_relations();
+    let (lost_epoch, _) = lose_writes(&mut cluster, |cluster| {
+        create_relations(cluster, LOST_DATABASE, LOST_NUMBERS)
+    });
+    let (epoch, _) = create_relations(&cluster, LOST_DATABASE, NEW_NUMBERS);
+    cluster.start_node(0);
+    assert_relations(&cluster, LOST_DATABASE, &[0, 1, 2], &[NEW_NUMBERS]);
+    assert!(epoch > lost_epoch);
+}
+
+#[test]
+fn a_lost_lsn_or_epoch_is_not_used_again() {
+    let mut cluster = start_with_relations();
+    let mut client = create_client(&cluster);
+    let fork_lsn = client.get_latest_lsn(DATABASE).unwrap();
+    let mut lease = (client.acquire_reader_lease(DATABASE, None, "reader", TIMEOUT)).unwrap();
+    let (lost_epoch, lost_lsn) = lose_writes(&mut cluster, create_lost_relations);
+    let (epoch, _) = create_relations(&cluster, DATABASE, NEW_NUMBERS);
+    assert!(epoch > lost_epoch);
+
+    let expected_error = StoreError::HistoryChanged {
+        database: DATABASE,
+        history: client.get_history(DATABASE).unwrap().get_id(),
+        fork_lsn,
+    };
+    lease.lsn = lost_lsn;
+    let original_history = Some(HistoryId::ORIGINAL);
+    for result in [
+        (client.list_relations(DATABASE, ReadPoint::At(lost_lsn))).map(drop),
+        (client.acquire_reader_lease(DATABASE, Some(lost_lsn), "reader", TIMEOUT)).map(drop),
+        client.renew_reader_lease(lease).map(drop),
+        client.wait_for_lsn(DATABASE, lost_lsn, TIMEOUT).map(drop),
+        (client.wait_for_lsn_in_history(DATABASE, original_history, fork_lsn, TIMEOUT)).map(drop),
+    ] {
+        assert_eq!(get_refusal(result), expected_error);
+    }
+    let (_, relations) = (client.list_relations(DATABASE, ReadPoint::At(fork_lsn))).unwrap();
+    assert_eq!(relations.len(), KEPT_NUMBERS.count());
+}
