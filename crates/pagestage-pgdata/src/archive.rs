@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use tar::{Builder, EntryType, Header};
 
 use crate::key_files::is_key_file;
-use crate::{Error, PathContext, Result, state_file};
+use crate::renewal::Renewal;
+use crate::{Error, PathContext, Result, stamps, state_file};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 pub const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
@@ -59,19 +60,17 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 19] = [
+const OMITTED_PATHS: [&str; 17] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/delay-lease",
     "pagestage/followed-run",
     "pagestage/foreign-base-copy",
-    "pagestage/mount-points",
     "pagestage/overlay",
     "pagestage/required-wal",
     "pagestage/run",
     "pagestage/running",
     "pagestage/sequence",
-    "pagestage/tablespace-disks",
     "pagestage/tablespace-mapping",
     "pagestage/unlogged",
     "pagestage/writer-id",
@@ -156,7 +155,7 @@ pub(crate) fn is_cyclic_link(path: &Path) -> bool {
 pub fn check_tablespace(link: &Path, version_name: &str) -> Result<()> {
     let directory = link.join(version_name);
     if fs::read_dir(&directory).is_err() && link.is_symlink() {
-        return Err(Error::TablespaceMissing(directory));
+        return Err(Error::DirectoryMissing(directory));
     }
     Ok(())
 }
@@ -171,9 +170,24 @@ pub fn check_data_directory() -> Result<()> {
 ///
 /// `control_file` must have been read before this call. The other files may change meanwhile: redo
 /// from its checkpoint repeats each change, and restores each torn page from a full-page image.
-pub fn pack_base_copy(paths: &ServerPaths, control_file: &[u8], output: impl Write) -> Result<u64> {
-    let mut packer = Packer::new(output)?;
-    packer.add_children(paths, Path::new(""))?;
+///
+/// Without a `renewal`, the copy takes the files as they are.
+pub fn pack_base_copy(
+    paths: &ServerPaths,
+    control_file: &[u8],
+    renewal: Option<&mut Renewal<'_, '_>>,
+    output: impl Write,
+) -> Result<u64> {
+    let mut walk = DirectoryWalk {
+        paths,
+        renewal,
+        packer: Packer::new(output)?,
+    };
+    walk.add_children(Path::new(""))?;
+    let mut packer = walk.packer;
+    if let Some(renewal) = walk.renewal {
+        renewal.add_missing_segments(&mut packer, None)?;
+    }
     packer.add_bytes(Path::new(CONTROL_FILE), control_file)?;
     packer.finish()
 }
@@ -232,6 +246,129 @@ fn is_transient(name: &str, names: &BTreeSet<OsString>) -> bool {
         || name.starts_with("pg_internal.init")
 }
 
+/// Adds the server's files to a base copy, in the order of their paths.
+struct DirectoryWalk<'a, 'renewal, 'input, W: Write> {
+    paths: &'a ServerPaths,
+    renewal: Option<&'a mut Renewal<'renewal, 'input>>,
+    packer: Packer<W>,
+}
+
+impl<W: Write> DirectoryWalk<'_, '_, '_, W> {
+    fn add_children(&mut self, directory: &Path) -> Result<()> {
+        let names = ignore_dispensable(directory, list_names(directory))
+            .with_path("list", directory)?
+            .unwrap_or_default();
+        let may_have_segments = self.paths.is_in_emptied_list(directory)?;
+        for name in &names {
+            let path = directory.join(name);
+            let is_omitted = is_transient(&name.to_string_lossy(), &names)
+                || stamps::is_stamp_name(name)
+                || (OMITTED_PATHS.iter()).any(|omitted| path == Path::new(omitted))
+                || (may_have_segments
+                    && path.extension() == Some(pagestage::SEGMENT_EXTENSION.as_ref()))
+                // A tablespace inside the data directory is copied through its link.
+                || (*name == *self.paths.tablespace_version_name && !is_server_path(&path));
+            if !is_omitted {
+                self.add_entry(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_entry(&mut self, path: &Path) -> Result<()> {
+        if let Some(renewal) = &mut self.renewal {
+            renewal.add_missing_segments(&mut self.packer, Some(path))?;
+        }
+        let Some(mut metadata) =
+            ignore_dispensable(path, path.symlink_metadata()).with_path("stat", path)?
+        else {
+            return Ok(());
+        };
+        if self.paths.is_emptied(path)? {
+            return self.packer.add_directory(path);
+        }
+        if metadata.is_symlink() {
+            let Some(target) = ignore_inaccessible(fs::read_link(path)).with_path("read", path)?
+            else {
+                return Ok(());
+            };
+            if path.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) {
+                return self.add_tablespace(path, &target);
+            }
+            // An administrator has moved this part of the data directory to another disk.
+            let is_moved = is_server_path(path)
+                || (path.is_dir() && !target.starts_with(TABLESPACE_DIRECTORY));
+            if is_moved && !is_cyclic_link(path) {
+                metadata = path.metadata().with_path("follow the link", path)?;
+            } else if is_configuration_file(path) {
+                return Ok(());
+            } else {
+                return self.packer.add_link(path, &target);
+            }
+        }
+        if metadata.is_dir() {
+            // A tablespace has its version directory here, also if it is in place and has no link.
+            if let Some(renewal) = &mut self.renewal
+                && let Some(link) = path.parent()
+                && link.parent() == Some(Path::new(TABLESPACE_DIRECTORY))
+            {
+                renewal.record_tablespace(link);
+            }
+            self.packer.add_directory(path)?;
+            self.add_children(path)
+        } else if !metadata.is_file() {
+            Ok(())
+        } else if path.starts_with("pg_twophase") {
+            self.add_prepared_transaction(path)
+        } else if (!is_server_path(path) && (is_configuration_file(path) || is_key_file(path)?))
+            || (!is_relation_path(path) && self.paths.is_private_key(path)?)
+        {
+            Ok(())
+        } else {
+            self.add_file(path, metadata.permissions().mode())
+        }
+    }
+
+    fn add_tablespace(&mut self, link: &Path, target: &Path) -> Result<()> {
+        check_tablespace(link, &self.paths.tablespace_version_name)?;
+        // In another data directory, a relative target would select another directory.
+        let location = match target.is_absolute() {
+            true => target.to_owned(),
+            false => link.canonicalize().with_path("resolve", link)?,
+        };
+        self.packer.add_link(link, &location)?;
+        self.add_entry(&link.join(&self.paths.tablespace_version_name))?;
+        // The files of a disk that was removed meanwhile have counted as deleted.
+        check_tablespace(link, &self.paths.tablespace_version_name)
+    }
+
+    /// A later checkpoint may be writing the file. Redo then recreates it, but fails on a partial one.
+    fn add_prepared_transaction(&mut self, path: &Path) -> Result<()> {
+        let contents = state_file::read_file(path)?.unwrap_or_default();
+        match contents.split_last_chunk() {
+            Some((state, checksum)) if crc32c::crc32c(state) == u32::from_ne_bytes(*checksum) => {
+                self.packer.add_bytes(path, &contents)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add_file(&mut self, path: &Path, mode: u32) -> Result<()> {
+        let Some(file) = ignore_dispensable(path, File::open(path)).with_path("open", path)? else {
+            return Ok(());
+        };
+        let size = file.metadata().with_path("stat", path)?.len();
+        if let Some(renewal) = &mut self.renewal
+            && renewal.add_file(&mut self.packer, path, &file, size)?
+        {
+            return Ok(());
+        }
+        // The header has the size, so a file that is truncated meanwhile is padded.
+        self.packer
+            .add_contents(path, mode, size, file.chain(io::repeat(0)).take(size))
+    }
+}
+
 pub(crate) struct Packer<W: Write> {
     builder: Builder<zstd::Encoder<'static, W>>,
     file_bytes: u64,
@@ -253,83 +390,6 @@ impl<W: Write> Packer<W> {
         Ok(self.file_bytes)
     }
 
-    fn add_children(&mut self, paths: &ServerPaths, directory: &Path) -> Result<()> {
-        let names = ignore_dispensable(directory, list_names(directory))
-            .with_path("list", directory)?
-            .unwrap_or_default();
-        let may_have_segments = paths.is_in_emptied_list(directory)?;
-        for name in &names {
-            let path = directory.join(name);
-            let is_omitted = is_transient(&name.to_string_lossy(), &names)
-                || (OMITTED_PATHS.iter()).any(|omitted| path == Path::new(omitted))
-                || (may_have_segments
-                    && path.extension() == Some(pagestage::SEGMENT_EXTENSION.as_ref()))
-                // A tablespace inside the data directory is copied through its link.
-                || (*name == *paths.tablespace_version_name && !is_server_path(&path));
-            if !is_omitted {
-                self.add_entry(paths, &path)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_entry(&mut self, paths: &ServerPaths, path: &Path) -> Result<()> {
-        let Some(mut metadata) =
-            ignore_dispensable(path, path.symlink_metadata()).with_path("stat", path)?
-        else {
-            return Ok(());
-        };
-        if paths.is_emptied(path)? {
-            return self.add_directory(path);
-        }
-        if metadata.is_symlink() {
-            let Some(target) = ignore_inaccessible(fs::read_link(path)).with_path("read", path)?
-            else {
-                return Ok(());
-            };
-            if path.parent() == Some(Path::new(TABLESPACE_DIRECTORY)) {
-                return self.add_tablespace(paths, path, &target);
-            }
-            // An administrator has moved this part of the data directory to another disk.
-            let is_moved = is_server_path(path)
-                || (path.is_dir() && !target.starts_with(TABLESPACE_DIRECTORY));
-            if is_moved && !is_cyclic_link(path) {
-                metadata = path.metadata().with_path("follow the link", path)?;
-            } else if is_configuration_file(path) {
-                return Ok(());
-            } else {
-                return self.add_link(path, &target);
-            }
-        }
-        if metadata.is_dir() {
-            self.add_directory(path)?;
-            self.add_children(paths, path)
-        } else if !metadata.is_file() {
-            Ok(())
-        } else if path.starts_with("pg_twophase") {
-            self.add_prepared_transaction(path)
-        } else if (!is_server_path(path) && (is_configuration_file(path) || is_key_file(path)?))
-            || (!is_relation_path(path) && paths.is_private_key(path)?)
-        {
-            Ok(())
-        } else {
-            self.add_file(path, metadata.permissions().mode())
-        }
-    }
-
-    fn add_tablespace(&mut self, paths: &ServerPaths, link: &Path, target: &Path) -> Result<()> {
-        check_tablespace(link, &paths.tablespace_version_name)?;
-        // In another data directory, a relative target would select another directory.
-        let location = match target.is_absolute() {
-            true => target.to_owned(),
-            false => link.canonicalize().with_path("resolve", link)?,
-        };
-        self.add_link(link, &location)?;
-        self.add_entry(paths, &link.join(&paths.tablespace_version_name))?;
-        // The files of a disk that was removed meanwhile have counted as deleted.
-        check_tablespace(link, &paths.tablespace_version_name)
-    }
-
     fn add_link(&mut self, path: &Path, target: &Path) -> Result<()> {
         let mut header = create_header(EntryType::Symlink, 0o777, 0);
         self.builder
@@ -337,31 +397,11 @@ impl<W: Write> Packer<W> {
             .with_path("archive", path)
     }
 
-    /// A later checkpoint may be writing the file. Redo then recreates it, but fails on a partial one.
-    fn add_prepared_transaction(&mut self, path: &Path) -> Result<()> {
-        let contents = state_file::read_file(path)?.unwrap_or_default();
-        match contents.split_last_chunk() {
-            Some((state, checksum)) if crc32c::crc32c(state) == u32::from_ne_bytes(*checksum) => {
-                self.add_bytes(path, &contents)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn add_file(&mut self, path: &Path, mode: u32) -> Result<()> {
-        let Some(file) = ignore_dispensable(path, File::open(path)).with_path("open", path)? else {
-            return Ok(());
-        };
-        let size = file.metadata().with_path("stat", path)?.len();
-        // The header has the size, so a file that is truncated meanwhile is padded.
-        self.add_contents(path, mode, size, file.chain(io::repeat(0)).take(size))
-    }
-
     pub fn add_bytes(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
         self.add_contents(path, 0o600, contents.len() as u64, contents)
     }
 
-    fn add_contents(
+    pub fn add_contents(
         &mut self,
         path: &Path,
         mode: u32,

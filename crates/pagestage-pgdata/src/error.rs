@@ -53,37 +53,35 @@ pub enum Error {
     #[error("another restore is writing to directory {0:?}")]
     DirectoryLocked(PathBuf),
     #[error(
-        "directory {0:?} of a tablespace is missing or unreadable; mount its disk, or use `pagestage \
-         postgres restore`; to give up the tablespace's files, create the directory"
+        "directory {0:?} is missing or unreadable; mount its disk, or use `pagestage postgres restore`"
     )]
-    TablespaceMissing(PathBuf),
+    DirectoryMissing(PathBuf),
     #[error(
         "link {0:?} of a tablespace is missing; create it again, or drop the tablespace and run CHECKPOINT"
     )]
     TablespaceLinkMissing(PathBuf),
     #[error(
-        "directory {0:?} was a mount point, and its disk is missing; mount it, or use `pagestage \
-         postgres restore`; if its files were moved or dropped, delete pagestage/mount-points"
+        "directory {0:?} has no stamp of this server, as in the mount point of a missing disk; mount \
+         its disk, or use `pagestage postgres restore`"
     )]
-    DiskUnmounted(PathBuf),
+    StampMissing(PathBuf),
     #[error(
-        "mount point {0:?} has another disk than at the previous start, as when a container's host \
-         lacks a disk; mount the previous one, or use `pagestage postgres restore`; if the current \
-         files were copied to this one, delete pagestage/mount-points"
+        "directory {0:?} is not from the last checkpoint, as on an older copy of its disk; mount the \
+         current disk, or use `pagestage postgres restore`"
     )]
-    DiskReplaced(PathBuf),
+    DirectoryOutdated(PathBuf),
+    #[error("the disk or directory of {0:?} has been replaced under the running server")]
+    DirectoryReplaced(PathBuf),
     #[error(
-        "link {0:?} leads to another directory than at the previous start, as when the disk of its \
-         target is missing; mount that disk, or use `pagestage postgres restore`; if the current \
-         files were copied to this directory, delete pagestage/mount-points"
+        "{0:?} is a mount point or a link, and no start could notice an older copy of it; move its \
+         files to that path on the parent's disk, and use a tablespace for another disk"
     )]
-    LinkTargetReplaced(PathBuf),
+    UncoveredPath(PathBuf),
     #[error(
-        "the server has run without the disk at {0:?}, whose files may be outdated; unmount it, or \
-         use `pagestage postgres restore`; if the current files were moved there, delete \
-         pagestage/mount-points"
+        "file {path:?} is damaged: {defect}; `pagestage postgres restore` recovers it, and dropping, \
+         truncating or reindexing its relation gives it up"
     )]
-    NewDisk(PathBuf),
+    FileDamaged { path: PathBuf, defect: String },
     #[error("expected OLD=NEW with two absolute paths, not {0:?}")]
     InvalidMapping(String),
 }

@@ -11,10 +11,11 @@ mod error;
 mod followed_run;
 mod key_files;
 pub mod layout;
-mod mount_points;
 mod refresh;
+pub mod renewal;
 mod restore;
 mod snapshot;
+pub mod stamps;
 pub mod state_file;
 mod tablespace_mapping;
 mod unarchived_wal;
@@ -26,7 +27,6 @@ pub use control::{
 };
 pub use error::{Error, PathContext, Result};
 pub use followed_run::FollowedRun;
-pub use mount_points::{MountPoints, check_tablespace_disks, save_tablespace_disks};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
     RestoreOptions, RestoreReport, check_store_space, format_setting, restore_data_directory,

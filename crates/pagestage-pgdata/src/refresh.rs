@@ -11,12 +11,13 @@ use crate::restore::{
     complete_directory, get_archives, get_pending_path, list_tablespaces, remove_entries,
     sync_tree, unpack_archive,
 };
+use crate::stamps::{self, Stamps};
 use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
 use crate::wal_reader::TablespaceHistory;
 use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
 
 /// The directories that redo changes. Logs, keys and settings stay the standby's own.
-pub(crate) const REPLAYED_DIRECTORIES: [&str; 12] = [
+const REPLAYED_DIRECTORIES: [&str; 12] = [
     "pg_wal",
     "base",
     "global",
@@ -43,7 +44,7 @@ const KEPT_NAMES: [&str; 4] = ["pg_control", "archive_status", "summaries", LOST
 /// opened any of them, and reads the control file again afterwards.
 ///
 /// Fails if the copy has a tablespace whose link lacks the subdirectory `version_name`, because its
-/// disk would later be mounted with the old files. [`crate::MountPoints`] covers all other disks.
+/// disk would later be mounted with the old files. [`Stamps`] covers all other disks.
 ///
 /// Marks the extension's directory as incomplete, for the caller to clear. Until then, each start
 /// must repeat the call.
@@ -64,6 +65,15 @@ pub fn refresh_data_directory(
             locations.push(link.canonicalize().with_path("resolve", &link)?);
             // A location can also have the directories of other major versions.
             let version_path = link.join(version_name);
+            // A mount point keeps its stamp, so that a repetition notices the absence of its disk.
+            if (version_path.is_symlink() || !stamps::is_mount_point(&version_path))
+                && let Some(oid) = link
+                    .file_name()
+                    .and_then(|name| name.to_str()?.parse().ok())
+            {
+                Stamps::lock(directory, version_name)?.remove_tablespace(oid)?;
+                stamps::remove_stamps(&version_path)?;
+            }
             // If it is a link, its target is emptied too.
             clear_directory(&version_path)?;
             if !remove_tree(&version_path)? {
@@ -90,7 +100,7 @@ pub fn refresh_data_directory(
         }
         if name.parent() == Some(links_path) {
             if name.is_symlink() && !is_incomplete(name) {
-                return Err(Error::TablespaceMissing(name.join(version_name)));
+                return Err(Error::DirectoryMissing(name.join(version_name)));
             }
             tablespaces.push(name.to_owned());
         }
@@ -119,6 +129,7 @@ pub fn refresh_data_directory(
     // `complete_directory` follows only the links of tablespaces.
     (cleared_paths.iter().filter(|path| path.is_symlink())).try_for_each(|path| sync_tree(path))?;
     complete_directory(directory, &pending_names)?;
+    Stamps::lock(directory, version_name)?.replace_all()?;
     // These include the locations of dropped tablespaces.
     (locations.iter()).try_for_each(|location| mark_complete(location))
 }
@@ -136,7 +147,7 @@ fn is_created_by_wal(
     Ok(changes.any(|(oid, location)| location.is_some() && link.ends_with(oid.to_string())))
 }
 
-/// Removes the contents of the directory `path`, except `KEPT_NAMES` and mount points at any
+/// Removes the contents of the directory `path`, except `KEPT_NAMES`, stamps, and mount points at any
 /// depth, which it empties.
 pub fn clear_directory(path: &Path) -> Result<()> {
     let entries = match fs::read_dir(path) {
@@ -146,7 +157,8 @@ pub fn clear_directory(path: &Path) -> Result<()> {
     // Some file systems skip entries of a directory that changes while it is read.
     for entry in Vec::from_iter(entries) {
         let entry = entry.with_path("list", path)?;
-        if !KEPT_NAMES.iter().any(|&name| entry.file_name() == name) {
+        let name = entry.file_name();
+        if !KEPT_NAMES.iter().any(|&kept| name == kept) && !stamps::is_stamp_name(&name) {
             remove_tree(&entry.path())?;
         }
     }

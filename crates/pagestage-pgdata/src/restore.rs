@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::archive::{LOST_AND_FOUND, TABLESPACE_DIRECTORY, list_accessible};
 use crate::configuration::normalize_path;
 use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting};
+use crate::stamps::Stamps;
 use crate::state_file::{self, RunState};
 use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
@@ -310,7 +311,7 @@ fn write_files(
 
     options.tablespace_mapping.write(directory)?;
     locations.write_location_files(directory)?;
-    crate::save_tablespace_disks(directory)?;
+    add_stamps(directory)?;
     let mut state = RunState {
         checkpoint_lsn: snapshot.lsn,
         ..RunState::default()
@@ -331,6 +332,15 @@ fn write_files(
     }
     state.write(directory)?;
     Ok(((base_copy, configuration), locations, lacks_key_files))
+}
+
+/// Makes the first start notice a disk that it lacks.
+fn add_stamps(directory: &Path) -> Result<()> {
+    // The restore has created the only such entry of each location.
+    let first_link = list_tablespaces(directory)?.into_iter().next();
+    let names = first_link.map_or(Ok(Vec::new()), state_file::list_directory)?;
+    let version_name = names.into_iter().find(|name| name.starts_with("PG_"));
+    Stamps::lock(directory, &version_name.unwrap_or_default())?.add_unlisted()
 }
 
 /// `select_name` returns the name under which an entry is created, if at all.

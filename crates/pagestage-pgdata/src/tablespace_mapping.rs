@@ -11,8 +11,8 @@ use pagestage_client::StoreClient;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::TABLESPACE_DIRECTORY;
-use crate::mount_points::claim_own_empty_mount;
 use crate::restore::get_archives;
+use crate::stamps::is_unused_mount_point;
 use crate::{Error, PathContext, Result, Snapshot, state_file};
 
 const FILE_NAME: &str = "tablespace-mapping";
@@ -56,12 +56,11 @@ impl TablespaceMapping {
     }
 
     /// Fails if the new directory of `location` may belong to another server than that in `data_directory`.
-    /// Otherwise, that server's later starts require its empty mounts in the directory.
     pub fn check_unused(&self, data_directory: &Path, location: &Path) -> Result<()> {
         let location = self.map_location(location);
         let names = state_file::list_directory(location)?;
         for name in names.iter().filter(|name| name.starts_with("PG_")) {
-            if !claim_own_empty_mount(data_directory, &location.join(name))? {
+            if !is_unused_mount_point(data_directory, &location.join(name))? {
                 return Err(Error::TablespaceInUse(location.to_owned()));
             }
         }

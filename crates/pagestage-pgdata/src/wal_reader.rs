@@ -40,7 +40,7 @@ pub(crate) type TablespaceChange = (u32, Option<PathBuf>);
 
 /// Returns the offsets of the remainder of an earlier record, which may be empty, and of each record
 /// that starts in `page`. The last range can exceed the page. A page of zeros has none.
-fn iterate_records(page: &Page) -> impl Iterator<Item = Range<usize>> {
+pub(crate) fn iterate_records(page: &Page) -> impl Iterator<Item = Range<usize>> {
     let read_length =
         |offset: usize| u32::from_ne_bytes(page.as_chunks().0[offset / size_of::<u32>()]) as usize;
     let header_bytes = match [[page[0], page[1]], [page[2], page[3]]].map(u16::from_ne_bytes) {

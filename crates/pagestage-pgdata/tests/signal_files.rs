@@ -21,7 +21,7 @@ fn base_copy_omits_signal_files() {
         tablespace_version_name: "PG_17_202406281".to_owned(),
     };
     let mut output = Vec::new();
-    pack_base_copy(&paths, b"control", &mut output).unwrap();
+    pack_base_copy(&paths, b"control", None, &mut output).unwrap();
 
     let mut archive = tar::Archive::new(zstd::Decoder::new(&output[..]).unwrap());
     let entries = archive.entries().unwrap();

@@ -79,6 +79,9 @@ pub unsafe extern "C-unwind" fn is_private_path(path: *const c_char) -> bool {
             )
     };
     path == Path::new(unpatched_redo::RECOVERY_GUARD_PATH)
+        || path
+            .file_name()
+            .is_some_and(pagestage_pgdata::stamps::is_stamp_name)
         || is_same_directory(&config.data_directory)
         || (config.staging.directories.iter()).any(|directory| is_same_directory(directory))
 }

@@ -3,6 +3,7 @@
 //! It runs on two threads of the service, which must not call into the server.
 
 pub mod recovery_settings;
+pub mod verification;
 
 use std::io::{self, Write};
 use std::mem::offset_of;
@@ -24,7 +25,7 @@ use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationId, RelationNumber};
 use pgrx::pg_sys::{self, ControlFileData, DBState};
 use pgrx::prelude::*;
 
-use crate::admission;
+use self::verification::Verification;
 use crate::error::{Error, PathContext, Result};
 use crate::node::{self, Flag, Node};
 use crate::tablespace::databases::{check_databases, check_tablespace_links};
@@ -32,6 +33,7 @@ use crate::tablespace::locations::{
     has_foreign_base_copy, list_moved_tablespaces, mark_base_copy_own, save_link,
 };
 use crate::wal_scan::WalSummary;
+use crate::{admission, disks};
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
 pub const RESERVED_RELATION_COUNT: u32 = 16_384;
@@ -43,6 +45,7 @@ const STARTUP_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DELAY: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(30);
+const RETRY_DELAY_FACTOR: u32 = 4;
 
 /// An archive has at most this much in the node's log, ahead of a commit.
 const BATCH_BYTES: usize = 32 * PAGE_SIZE;
@@ -132,11 +135,13 @@ impl BaseCopier {
         is_copy_outdated |= has_foreign_base_copy();
         while self.manager.check_health().is_ok() {
             thread::sleep(CHECK_INTERVAL);
+            let start_time = Instant::now();
             if let Err(error) = self.update_base_copy(&mut is_copy_outdated)
                 && self.manager.check_health().is_ok()
             {
                 tracing::warn!(%error, "could not renew the base copy; the store keeps the WAL");
-                thread::sleep(RETRY_DELAY);
+                // Each attempt reads all WAL since the stored copy.
+                thread::sleep(RETRY_DELAY.max(start_time.elapsed() * RETRY_DELAY_FACTOR));
             }
         }
     }
@@ -234,11 +239,18 @@ impl BaseCopier {
             // The copy would also omit a link that returns before it ends.
             check_tablespace_links()?;
         }
+        // No WAL leads from a fallback to these files, and an unchecked copy can lack some.
+        let mut verification = (control.base_copy.filter(|_| control.is_base_copy_checked))
+            .map(|copy| Verification::begin(self.node, &self.manager, copy, redo_position))
+            .transpose()?;
         let mut duration = Duration::ZERO;
         let archive = self.store_archive(BASE_COPY_RELATIONS, previous, |output| {
             pagestage_fault::check_io("postgres.base_copy.started").with_path("archive", ".")?;
             let start_time = Instant::now();
-            let file_bytes = archive::pack_base_copy(&self.paths, &bytes, output);
+            let file_bytes = match &mut verification {
+                Some(verification) => verification.pack_copy(&self.paths, &bytes, output),
+                None => archive::pack_base_copy(&self.paths, &bytes, None, output),
+            };
             duration = start_time.elapsed();
             file_bytes
         });
@@ -247,14 +259,17 @@ impl BaseCopier {
             if !is_valid() {
                 return Ok(None);
             }
-            // The copy takes a deleted file for a dropped one. If the whole directory is being
-            // deleted, that shows within this time, because deleting is faster than copying.
+            // The WAL does not show the removal of some files, such as an intent's. If the whole
+            // directory is being deleted, that shows within this time, because deleting is faster.
             if previous.is_some() {
                 thread::sleep(duration.min(MAX_CONFIRMATION_DELAY));
                 check_tablespace_links()?;
             }
+            disks::check_mounts(self.node)?;
             archive::check_data_directory()?;
-            check_databases(&WalSummary::default()).map(|()| Some(archive))
+            check_databases(&WalSummary::default())?;
+            verification.iter().try_for_each(Verification::check_copy)?;
+            Ok(Some(archive))
         };
         let archive = match archive.and_then(confirm_archive) {
             Ok(Some(archive)) => archive,

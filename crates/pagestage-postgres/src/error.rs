@@ -113,6 +113,8 @@ pub enum Error {
         format_wal_position(*.0)
     )]
     CheckpointMissing(u64),
+    #[error("the server has more than {0} tablespaces")]
+    TooManyTablespaces(usize),
     #[error(
         "database {0} has no file \"{0}/PG_VERSION\" in \"base\" or a tablespace; mount its disk, or use \
          `pagestage postgres restore`; to give up the database, create that file and drop the database"
@@ -189,6 +191,7 @@ impl Error {
         match self {
             _ if self.is_disk_full() => ERRCODE_DISK_FULL,
             Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,
+            Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_)) => {
                 ERRCODE_DATA_CORRUPTED

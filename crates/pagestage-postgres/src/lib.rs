@@ -10,6 +10,7 @@
 //! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
 //! | `wal_shipper`, `wal_files`, `commit_wait`, `drop_cascade`, `base_copy` | the copy of the WAL and the local files in the store |
 //! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
+//! | `disks` | an older or replaced disk stops the server |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
 //! | `backup`, `wal_archive`, `unpatched_redo` | base backups and archived WAL for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
@@ -30,6 +31,7 @@ mod build;
 mod build_table;
 mod catalogs;
 mod commit_wait;
+mod disks;
 mod drop_cascade;
 mod error;
 mod ffi;
@@ -113,6 +115,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     confirm_error: Some(read_lease::confirm_error),
     confirm_login: Some(read_lease::confirm_login),
     file_copy_logged: Some(base_copy::record_file_copy),
+    file_opened: Some(disks::check_opened_file),
     get_received_wal: Some(standby::get_received_wal),
     begin_promotion: Some(standby::promotion::begin_promotion),
     complete_promotion: Some(standby::promotion::complete_promotion),

@@ -10,7 +10,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::resolve::{self, Phase};
 use crate::{
-    base_copy, intent, required_wal, standby, tablespace, unlogged, unpatched_redo, wal,
+    base_copy, disks, intent, required_wal, standby, tablespace, unlogged, unpatched_redo, wal,
     wal_archive, wal_files,
 };
 
@@ -61,6 +61,7 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 /// Follows redo, and precedes the first transaction that can write.
 pub fn recover_relations() -> Result<()> {
     tablespace::remove_stale_links()?;
+    disks::accept_directories()?;
     resolve::resolve_intents(Phase::Startup)?;
     unlogged::restore_relations()
 }
@@ -123,6 +124,7 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
+    disks::advance_stamps()?;
     // The service, which has the pages of the deferred relations, exits at this flag.
     if is_shutdown && !unlogged::has_deferred_relations() {
         node.set_flag(Flag::ShutdownCheckpointComplete);

@@ -8,6 +8,7 @@ use pagestage_cluster::{METRIC_PREFIX, Monitor};
 use pgrx::prelude::*;
 use prometheus_client::registry::Registry;
 
+use crate::base_copy::verification;
 use crate::node::Node;
 use crate::settings;
 
@@ -41,7 +42,8 @@ impl Endpoints {
             let mut registry = Registry::with_prefix(METRIC_PREFIX);
             register_metrics(&mut registry);
             monitor.set_node(registry, move || {
-                check_readiness().map_err(|error| error.to_string())
+                check_readiness().map_err(|error| error.to_string())?;
+                verification::check_readiness()
             });
         }
     }

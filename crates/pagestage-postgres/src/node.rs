@@ -9,6 +9,7 @@ use pagestage_shmem::{Region, Shared, shared_struct};
 use pgrx::prelude::*;
 
 use crate::build_table::BuildTable;
+use crate::disks::MountTable;
 use crate::error::{Error, PathContext, Result};
 use crate::standby::ReceiverProgress;
 use crate::wal_shipper::WalProgress;
@@ -62,6 +63,7 @@ shared_struct! {
         pub base_redo_position: AtomicU64,
         pub wal: WalProgress,
         pub receiver: ReceiverProgress,
+        pub mounts: MountTable,
     }
 }
 

@@ -23,7 +23,7 @@ use crate::intent::{self, Intent};
 use crate::standby::{self, replay};
 use crate::wal::{ChangeKind, Record};
 use crate::wal_scan::{PendingTransactions, RelationHistory, WalSummary};
-use crate::{node, relation, resolve, tablespace, unpatched_redo, wal_files};
+use crate::{disks, node, relation, resolve, tablespace, unpatched_redo, wal_files};
 
 thread_local! {
     static HISTORIES: RefCell<HashMap<RelationNumber, RelationHistory>> = RefCell::default();
@@ -242,13 +242,13 @@ fn create_restored_tablespace(tablespace: Oid, location: &Path) -> Result<bool> 
             )?;
         }
         mapping.create_link(location, &link)?;
-        pagestage_pgdata::save_tablespace_disks(Path::new(""))?;
         pagestage_fault::hit("postgres.redo.tablespace_linked");
     } else if !link.exists() {
         // The start has accepted this only for a tablespace that does not outlast redo.
         create_private_directory(&link.read_link().with_path("read", &link)?)?;
     }
     create_private_directory(&link.join(tablespace::get_version_name()))?;
+    disks::add_tablespace(tablespace)?;
     pagestage_pgdata::mark_complete(&link)?;
     Ok(true)
 }

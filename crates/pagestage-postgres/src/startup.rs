@@ -18,7 +18,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::node::{self, Flag};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{ffi, lifecycle, redo, required_wal, standby, tablespace, unlogged, upgrade};
+use crate::{disks, ffi, lifecycle, redo, required_wal, standby, tablespace, unlogged, upgrade};
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
@@ -43,7 +43,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         // The store may have WAL that the directory has lost.
         Error::SingleUserMode.raise();
     } else {
-        tablespace::check_mount_points().or_raise();
+        disks::check_stamps().or_raise();
         tablespace::check_directories(&WalSummary::default()).or_raise();
     }
 }
@@ -112,10 +112,6 @@ impl<'a> DataDirectory<'a> {
 
     fn begin_run(mut self) -> Result<()> {
         let config = node::get_node().config;
-        if self.state.is_restored {
-            pagestage_pgdata::check_tablespace_disks(&tablespace::get_version_name())?;
-        }
-        let mut mount_points = tablespace::check_mount_points()?;
         let mut client = create_client()?;
         let attachment = self.attach_writer(&mut client)?;
         pagestage_fault::hit("postgres.startup.attached");
@@ -126,7 +122,7 @@ impl<'a> DataDirectory<'a> {
             self.fetch_wal(snapshot, store_wal_end)?;
             self.check_local_files()?;
         }
-        mount_points.save()?;
+        disks::accept_directories()?;
         if self.state.is_restored {
             tablespace::check_new_locations(&self.wal)?;
         }
@@ -213,6 +209,7 @@ impl<'a> DataDirectory<'a> {
         if self.wal.end < required_end && !can_fetch {
             return Err(self.describe_short_wal(required_end));
         }
+        disks::check_stamps()?;
         self.check_checkpoint()?;
         // After a shutdown, all files precede the checkpoint, which `pg_resetwal` may have moved.
         if self.control_file.state != DBState::DB_SHUTDOWNED {

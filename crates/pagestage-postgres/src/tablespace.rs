@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use pagestage::RelationDescriptor;
 use pagestage_pgdata::archive::{self, TABLESPACE_DIRECTORY};
-use pagestage_pgdata::{MountPoints, TablespaceMapping, layout, state_file};
+use pagestage_pgdata::{TablespaceMapping, layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
@@ -25,8 +25,8 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::wal_scan::WalSummary;
 use crate::{
-    admission, base_copy, drop_cascade, ffi, intent, interrupt, node, relation, settings, standby,
-    wal,
+    admission, base_copy, disks, drop_cascade, ffi, intent, interrupt, node, relation, settings,
+    standby, wal,
 };
 
 const FILE_NAME: &str = "tablespace";
@@ -71,7 +71,11 @@ unsafe extern "C-unwind" fn handle_object_access(
         pgrx::register_xact_callback(pgrx::PgXactCallbackEvent::PreCommit, move || {
             locations::save_link(object).or_raise()
         });
+        disks::track_creation(object);
     } else if access == ObjectAccessType::OAT_DROP {
+        if class == pg_sys::TableSpaceRelationId {
+            disks::track_drop(object).or_raise();
+        }
         drop_cascade::record_drop(class, object);
     }
 }
@@ -232,13 +236,6 @@ pub fn check_directories(wal: &WalSummary) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a disk has been mounted or unmounted since the last start.
-pub fn check_mount_points() -> Result<MountPoints> {
-    let mount_points = MountPoints::read(&get_version_name())?;
-    mount_points.check_unchanged()?;
-    Ok(mount_points)
-}
-
 /// Creates the missing version directory of each link that the redo of `wal` removes. The server
 /// refuses to redo a change below a link without one.
 pub fn prepare_drops(wal: &WalSummary) {
@@ -263,6 +260,7 @@ pub fn remove_stale_links() -> Result<()> {
         {
             let link = get_directory(tablespace);
             log!("pagestage: removing link {link:?} to {location:?}, which has no tablespace");
+            disks::remove_tablespace(tablespace)?;
             state_file::remove_file(&link)?;
         }
     }
@@ -360,6 +358,7 @@ pub fn sync_directory(path: &Path) -> Result<()> {
 /// `reader` must be positioned on the drop of `tablespace`.
 pub unsafe fn redo_drop(reader: *mut pg_sys::XLogReaderState, tablespace: Oid) -> Result<()> {
     let link = get_directory(tablespace);
+    disks::remove_tablespace(tablespace)?;
     if has_shared_location(tablespace)? {
         // The other link loses its version directory until redo reaches its creation.
         if link.exists() {

@@ -1,6 +1,6 @@
 """Starts stores and PostgreSQL servers as separate processes, and injects faults that need root."""
 
-from .bind_mounts import mount_disk, move_to_disk
+from .bind_mounts import copy_to_disk, mount_disk, move_to_disk
 from .cluster import CLIENT_GROUP_ID, Cluster, collect_result, fetch_endpoint
 from .files import PAGE_SIZE, create_directory, set_owner, write_random_pages
 from .local_cluster import LocalCluster

@@ -25,6 +25,13 @@ def mount_disk(server: Server, disk: Path, mount_point: Path, is_present: bool =
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
 
 
+def copy_to_disk(server: Server, pattern: str) -> tuple[Path, Path]:
+    """Like `move_to_disk`, but the mount point keeps the files."""
+    disk, mount_point = server.directory / "disk", next(server.directory.glob(pattern))
+    run_tool("cp", "-a", mount_point, disk)
+    return disk, mount_point
+
+
 def move_to_disk(server: Server, pattern: str) -> tuple[Path, Path]:
     """Moves the directory of `server` that matches `pattern` to a disk. Returns the disk and its empty mount point."""
     mount_point = next(server.directory.glob(pattern))

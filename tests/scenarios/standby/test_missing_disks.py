@@ -7,6 +7,7 @@ import pytest
 from harness import (
     FaultPause,
     assert_correct,
+    copy_to_disk,
     create_directory,
     log_step,
     mount_disk,
@@ -18,7 +19,7 @@ from harness.accounts import assert_account_count, create_accounts, insert_accou
 from harness.workloads import renew_base_copy
 
 INCOMPLETE_MARKER = "pagestage/pagestage-incomplete"
-MOUNT_PATTERNS = ["local/PG_*/5", "local/PG_*", "data/base/5", "data/base", "data/pg_xact", "data/pg_multixact/offsets"]
+MOUNT_PATTERNS = ["local/PG_*", "local", "data/base", "data/pg_logical", "data/pg_xact", "data/pg_multixact"]
 
 
 def try_start_and_stop(standby, timeout_s):
@@ -55,12 +56,12 @@ def kill_at_fault_point(standby, name):
 
 def check_standby_with_new_disk(primary, standby, pattern, is_control):
     log_step("mount point:", pattern)
-    disk, mount_point = move_to_disk(standby, pattern)
+    disk, mount_point = copy_to_disk(standby, pattern)
     primary.run_sql("INSERT INTO in_base VALUES (1)", "INSERT INTO in_tablespace VALUES (1)")
     expected = count_rows(primary)
     renew_base_copy(primary)
     if not is_control:
-        # No start has seen the disk, so this one fills the mount point.
+        # Both copies are current, so this start uses the one in the mount point.
         standby.start_server().stop_server()
     with mount_disk(standby, disk, mount_point):
         for name in ("postgres.standby.files_removed", "postgres.standby.refreshed"):
@@ -72,13 +73,17 @@ def check_standby_with_new_disk(primary, standby, pattern, is_control):
         refresh_count = standby.start_server().read_log().count("too far behind") - previous_count
         assert_correct(refresh_count == 0, f"a start with the same disk has refresh_count={refresh_count}")
     if not is_control:
-        is_refused = is_start_refused(standby, "was a mount point")
-        assert_correct(is_refused, f"a start with the old files in the mount point has is_refused={is_refused}")
+        previous_count = standby.read_log().count("too far behind")
+        counts = count_rows(standby.start_server())
+        refresh_count = standby.read_log().count("too far behind") - previous_count
+        summary = f"a start with the old files in the mount point has refresh_count={refresh_count} and counts={counts}"
+        assert_correct((refresh_count, counts) == (1, expected), summary)
+        standby.kill_server()
 
 
 def check_promoted_server(primary, standby):
     expected = count_rows(primary)
-    disk, mount_point = move_to_disk(standby, MOUNT_PATTERNS[0])
+    disk, mount_point = copy_to_disk(standby, MOUNT_PATTERNS[0])
     renew_base_copy(primary)
     standby.start_server()
     with mount_disk(standby, disk, mount_point):
@@ -88,11 +93,10 @@ def check_promoted_server(primary, standby):
     standby.start_server().promote_server()
     standby.stop_server()
     with mount_disk(standby, disk, mount_point):
-        is_refused = is_start_refused(standby, "has run without the disk")
+        is_refused = is_start_refused(standby, "is not from the last checkpoint")
         assert_correct(is_refused, f"a start of the promoted server with the old disk has is_refused={is_refused}")
     shutil.rmtree(disk)
     with mount_disk(standby, *move_to_disk(standby, MOUNT_PATTERNS[0])):
-        (standby.data / "pagestage/mount-points").unlink()
         counts = count_rows(standby.start_server())
         assert_correct(counts == expected, f"after a move of the files, counts={counts} and expected={expected}")
 
@@ -132,10 +136,10 @@ def kill_at_start_of_refresh(standby):
 @pytest.mark.parametrize(
     ("pattern", "has_kill", "has_new_database"),
     [
-        pytest.param("local/PG_*/20000", False, False, id="database_in_tablespace"),
+        pytest.param("local/PG_*", False, False, id="version_directory"),
         pytest.param("data/pg_xact", False, False, id="pg_xact"),
         pytest.param("data/base", True, False, id="killed_refresh"),
-        pytest.param("data/base/20000", False, True, id="new_database"),
+        pytest.param("data/base", False, True, id="new_database"),
     ],
 )
 def test_container_volume_hides_missing_disk(primary, standby, is_control, pattern, has_kill, has_new_database):
@@ -157,9 +161,7 @@ def test_container_volume_hides_missing_disk(primary, standby, is_control, patte
     host_directory = create_directory(standby.directory / "host")
     if has_new_database:
         create_database()
-        disk, volume = create_directory(standby.directory / "disk"), create_directory(standby.directory / pattern)
-    else:
-        disk, volume = move_to_disk(standby, pattern)
+    disk, volume = move_to_disk(standby, pattern)
 
     @contextlib.contextmanager
     def mount_volume(has_disk):
@@ -216,13 +218,13 @@ def test_linked_directory_hides_missing_disk(primary, standby, is_control):
 
 
 def test_interrupted_refresh_ignores_database_disk(primary, standby, is_control):
-    """A standby is killed while it continues from the base copy, and its next start lacks the disk of a database. With
+    """A standby is killed while it continues from the base copy, and its next start lacks the disk of `base`. With
     the disk, it must then have all rows or refuse the start. In the control it is killed after the refresh.
     """
     primary.run_sql("CREATE EXTENSION pagestage", "CREATE DATABASE other OID 20000")
     create_accounts(primary, 500, database="other")
     renew_base_copy(primary)
-    disk, mount_point = move_to_disk(standby.restore_standby(primary), "data/base/20000")
+    disk, mount_point = move_to_disk(standby.restore_standby(primary), "data/base")
     with mount_disk(standby, disk, mount_point):
         standby.start_server().stop_server()
         insert_accounts(primary, 501, 1000, "other")
@@ -247,7 +249,7 @@ def test_interrupted_refresh_ignores_database_disk(primary, standby, is_control)
 @pytest.mark.parametrize(
     ("pattern", "is_control_behind"),
     [
-        pytest.param("local/PG_*/5", True, id="disk_in_other_tablespace"),
+        pytest.param("local", True, id="disk_in_other_tablespace"),
         pytest.param("local/PG_*", False, id="version_directory_disk"),
     ],
 )

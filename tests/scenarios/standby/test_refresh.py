@@ -31,14 +31,14 @@ def primary(primary):
 @pytest.mark.parametrize(
     ("pattern", "database_tablespace", "start_timeout_s", "attempt_count"),
     [
-        pytest.param("local/PG_*/20000", "local", 20, 2, id="in_tablespace"),
-        pytest.param("data/base/20000", None, 120, 1, id="in_base"),
+        pytest.param("local/PG_*", "local", 20, 2, id="in_tablespace"),
+        pytest.param("data/base", None, 120, 1, id="in_base"),
     ],
 )
 def test_standby_refresh_keeps_database_mount(
     primary, standby, is_control, pattern, database_tablespace, start_timeout_s, attempt_count
 ):
-    """A database's directory is a mount point. In the control the standby does not fall behind."""
+    """The parent of a database's directory is a mount point. In the control the standby does not fall behind."""
     if database_tablespace:
         primary.create_local_tablespace()
         primary.run_sql("CREATE DATABASE other OID 20000 TABLESPACE local")
@@ -103,7 +103,6 @@ def test_refresh_fails_on_lost_and_found(primary, standby, is_control, name, is_
     standby.restore_standby(primary)
     if is_on_primary:
         primary.stop_server()
-        (primary.data / "pagestage/mount-points").unlink()
         move_to_ext4(primary, name, is_link, is_control)
         primary.start_server()
     move_to_ext4(standby, name, is_link, is_control)
@@ -116,12 +115,12 @@ def test_refresh_fails_on_lost_and_found(primary, standby, is_control, name, is_
 
 
 def test_refresh_keeps_record_of_removed_link(primary, standby, is_control):
-    """`base/5` is a link to another disk, and a refresh replaces the link with a directory. At the next stop, the
-    operator moves that directory to the disk again, and creates a new link. The control restarts once before that.
+    """A PG_17_* directory is a link to another disk, and a refresh replaces the link with a directory. At the next
+    stop, the operator moves that directory to the disk again, and creates a new link. The control restarts once before.
     """
     renew_base_copy(primary)
     standby.restore_standby(primary)
-    path, target = standby.data / "base/5", standby.directory / "target"
+    path, target = next(standby.tablespace.glob("PG_*")), standby.directory / "target"
     path.symlink_to(path.rename(target))
     standby.start_server().stop_server()
     renew_base_copy(primary)
@@ -153,7 +152,7 @@ def test_interrupted_refresh_refuses_empty_base(local_cluster, primary, standby,
         standby.spawn_server()
         wait_until((standby.data / "pagestage/pagestage-incomplete").exists, 20, "start of the refresh", 0)
         local_cluster.signal_store_nodes(signal.SIGSTOP)
-        wait_until(lambda: not any((standby.data / "pg_xact").iterdir()), 10, "removal of the old files")
+        wait_until(lambda: not (standby.data / "pg_xact/0000").exists(), 10, "removal of the old files")
     standby.kill_server()
     local_cluster.signal_store_nodes(signal.SIGCONT)
     assert_account_count(standby.assert_start(20, attempt_count=2), 2000)

@@ -127,7 +127,6 @@ def test_recreated_tablespace_stops_standby_with_mount(primary, standby, is_cont
     """
     primary.create_local_tablespace()
     standby.restore_standby(primary, "local").start_server().stop_server()
-    (standby.data / "pagestage/mount-points").unlink(missing_ok=True)
     with contextlib.nullcontext() if is_control else mount_disk(standby, *move_to_disk(standby, "local/PG_*")):
         standby.start_server()
         primary.run_sql("DROP TABLESPACE local")
@@ -157,7 +156,7 @@ def test_unused_disk_stops_standby_at_new_tablespace(primary, standby, is_contro
         create_tablespace_with_accounts(primary, 1)
         assert_replay_of_accounts(standby, 1)
         standby.stop_server()
-        is_refreshed = "has run without the disk" in standby.start_server().read_log()
+        is_refreshed = "too far behind" in standby.start_server().read_log()
         assert_correct(not is_refreshed, f"after the replay of the new tablespace, is_refreshed={is_refreshed}")
 
 

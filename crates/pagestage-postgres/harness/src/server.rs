@@ -49,6 +49,11 @@ impl Server {
         Self::initialize_with(directory, &[])
     }
 
+    /// Like [`Self::initialize`], with the data checksums that let a base copy notice a corrupt page.
+    pub fn initialize_with_checksums(directory: PathBuf) -> Result<Self> {
+        Self::initialize_with(directory, &["--data-checksums"])
+    }
+
     /// Like [`Self::initialize`], with further `arguments` for `initdb`.
     pub fn initialize_with(directory: PathBuf, arguments: &[&str]) -> Result<Self> {
         let server = Self::new(directory)?;

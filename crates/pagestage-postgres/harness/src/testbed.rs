@@ -47,6 +47,11 @@ impl Testbed {
         Self::create_with_tls(settings, false)
     }
 
+    /// Like [`Self::create`], with data checksums.
+    pub fn create_with_checksums(settings: &str) -> Result<Self> {
+        Self::create_from_parts(settings, false, "", Server::initialize_with_checksums)
+    }
+
     /// Like [`Self::create`]; `tls` selects whether the store requires mutual TLS.
     pub fn create_with_tls(settings: &str, tls: bool) -> Result<Self> {
         Self::create_with_store(settings, tls, "")
@@ -54,6 +59,15 @@ impl Testbed {
 
     /// Like [`Self::create_with_tls`], with the TOML `store_settings` on each store node.
     pub fn create_with_store(settings: &str, tls: bool, store_settings: &str) -> Result<Self> {
+        Self::create_from_parts(settings, tls, store_settings, Server::initialize)
+    }
+
+    fn create_from_parts(
+        settings: &str,
+        tls: bool,
+        store_settings: &str,
+        initialize_server: fn(std::path::PathBuf) -> Result<Server>,
+    ) -> Result<Self> {
         let directory = RunDirectory::create()?;
         let options = ClusterOptions {
             compute_node_count: 0,
@@ -63,7 +77,7 @@ impl Testbed {
         };
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;
         cluster.up()?;
-        let server = Server::initialize(directory.get_path().join("server"))?;
+        let server = initialize_server(directory.get_path().join("server"))?;
         let testbed = Self {
             server,
             cluster,

@@ -22,7 +22,7 @@ use crate::node::{self, Flag};
 use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
 use crate::wal_files::{self, WalFiles};
 use crate::wal_scan::{self, WalSummary};
-use crate::{base_copy, lifecycle, redo, tablespace};
+use crate::{base_copy, disks, lifecycle, redo, tablespace};
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -96,7 +96,7 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
     }
     wal.pending.check_lock_tables()?;
 
-    tablespace::check_mount_points()?;
+    disks::check_stamps()?;
     tablespace::check_directories(&wal)?;
     redo::check_next_locations(&wal.tablespaces, &wal.pending)?;
     // Only its creation shows whether this machine permits a directory.
@@ -284,7 +284,7 @@ pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infall
     // That recovery would not invalidate the slots that conflict with the remaining WAL.
     for name in state_file::list_directory(SLOT_DIRECTORY)? {
         let path = Path::new(SLOT_DIRECTORY).join(&name);
-        if path == Path::new(crate::unpatched_redo::RECOVERY_GUARD_PATH) {
+        if !path.is_dir() || path == Path::new(crate::unpatched_redo::RECOVERY_GUARD_PATH) {
             continue;
         }
         log!("pagestage: removing replication slot {name:?}");

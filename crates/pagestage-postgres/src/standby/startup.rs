@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Control, FollowedRun, MountPoints, Snapshot, StoredControl, layout};
+use pagestage_pgdata::{Control, FollowedRun, Snapshot, StoredControl, layout};
 use pagestage_proto::{Lsn, PAGE_SIZE};
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
@@ -21,7 +21,7 @@ use crate::startup::{
     DataDirectory, create_client, handle_interrupts, open_wal_files, retry_on_timeout,
 };
 use crate::wal_scan::{self, WalSummary};
-use crate::{base_copy, ffi, redo, tablespace, wal_files};
+use crate::{base_copy, disks, ffi, redo, tablespace, wal_files};
 
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,13 +57,12 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
 
     let state_directory = Path::new(state_file::DIRECTORY);
     let has_checksums = control_file.data_checksum_version != 0;
-    pagestage_pgdata::check_tablespace_disks(&tablespace::get_version_name())?;
-    let mut mount_points = MountPoints::read(&tablespace::get_version_name())?;
-    if let Some(path) = mount_points.find_new_disk() {
-        log!("pagestage: the standby has run without the disk at {path:?}");
+    let outdated_path = disks::find_outdated_directory()?;
+    if let Some(path) = &outdated_path {
+        log!("pagestage: directory {path:?} is not from the standby's last restartpoint");
     }
     let has_mixed_files =
-        pagestage_pgdata::is_incomplete(state_directory) || mount_points.find_new_disk().is_some();
+        pagestage_pgdata::is_incomplete(state_directory) || outdated_path.is_some();
     let mut wal = DataDirectory::open(control_file)?.wal;
     let store_wal_end = retry_on_timeout(|| Ok(snapshot.find_wal_end(&mut client)?))?;
     let stored_positions = control.wal_start..store_wal_end;
@@ -107,7 +106,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
             reset_after_base_copy(&mut client, control.system_id)?;
         }
         log!("pagestage: the standby is too far behind, and continues from the store's base copy");
-        // The first start with a new mount point may lack its disk, which the refresh would not fill.
+        // The first start with stamps may lack a disk, which the refresh would not fill.
         // A base copy without its WAL is not consistent.
         if !has_mixed_files && wal.end > control_file.checkPoint {
             tablespace::databases::check_databases(&wal)?;
@@ -119,10 +118,6 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
                 &tablespace::get_version_name(),
             )?)
         })?;
-        mount_points.save()?;
-        // The refresh has replaced the links to databases' directories with directories.
-        mount_points = tablespace::check_mount_points()?;
-        mount_points.save()?;
         *control_file = base_copy::read_control_file()?.1;
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
@@ -140,10 +135,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if store_wal_end > directory.wal.end {
         directory.fetch_wal(&snapshot, store_wal_end)?;
     }
-    pagestage_pgdata::save_tablespace_disks(Path::new(""))?;
     pagestage_pgdata::mark_complete(state_directory)?;
     directory.check_local_files()?;
-    mount_points.save()?;
+    disks::accept_directories()?;
     tablespace::check_new_locations(&directory.wal)?;
     if control.run_id == state.next_run_id {
         super::promotion::recover_as_primary(state, store_wal_end)?;

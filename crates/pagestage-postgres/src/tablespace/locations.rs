@@ -16,13 +16,21 @@ use crate::error::{Error, Result};
 use crate::node::{self, Flag};
 use crate::{interrupt, standby};
 
-/// Exists from a standby's start until its first base copy as a primary. Meanwhile, the store's base
-/// copy has the locations of another server, which the other files may lack.
+/// Exists from a standby's start, or an upgrade, until the first base copy as a primary. Meanwhile, the
+/// store's base copy can have the locations of another server, which the other files may lack.
 const FOREIGN_COPY_PATH: &str = "pagestage/foreign-base-copy";
 
 /// Returns whether another server may have written the store's base copy.
 pub fn has_foreign_base_copy() -> bool {
     Path::new(FOREIGN_COPY_PATH).exists()
+}
+
+/// Makes this server renew the base copy as soon as it is a primary.
+pub fn mark_base_copy_foreign() -> Result<()> {
+    if !has_foreign_base_copy() {
+        state_file::replace_file(Path::new(FOREIGN_COPY_PATH), &[])?;
+    }
+    Ok(())
 }
 
 /// Records that the store's base copy is this server's.
@@ -49,8 +57,8 @@ pub fn save_link(tablespace: Oid) -> Result<()> {
 
 /// Records the links that have no file, as after a restore, and removes the files that have no link.
 pub fn reconcile_files() -> Result<()> {
-    if standby::is_active() && !has_foreign_base_copy() {
-        state_file::replace_file(Path::new(FOREIGN_COPY_PATH), &[])?;
+    if standby::is_active() {
+        mark_base_copy_foreign()?;
     }
     for name in state_file::list_directory(state_file::DIRECTORY)? {
         if let Some(Ok(oid)) = name.strip_prefix(LOCATION_PREFIX).map(str::parse::<u32>)

@@ -1,9 +1,11 @@
 //! `pagestage postgres restore` recreates a server from the store alone (P6, W3, W5).
 
 pub mod base_copies;
+mod damaged_files;
 mod lost_disks;
 mod lost_writes;
 mod occupied_directories;
+mod older_disks;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

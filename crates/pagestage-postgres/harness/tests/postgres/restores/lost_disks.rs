@@ -82,7 +82,8 @@ fn standby_repeats_a_refresh_that_has_only_removed_its_files() -> Result<()> {
     standby.stop()?;
     renew_base_copy(&mut session)?;
     interrupt_refresh(&mut standby)?;
-    let databases = fs::read_dir(standby.get_data_directory().join("base"))?;
+    let entries = fs::read_dir(standby.get_data_directory().join("base"))?.flatten();
+    let databases = entries.filter(|entry| entry.path().is_dir());
     assert_eq!(databases.count(), 0);
     standby.start()?;
     assert_eq!(standby.connect()?.count_rows("items")?, ITEM_COUNT);

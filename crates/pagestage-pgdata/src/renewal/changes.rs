@@ -1,0 +1,372 @@
+//! What a range of the WAL has done to the files, and what follows for each block (W10). Nothing
+//! here does I/O.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use pagestage_proto::Page;
+
+use super::files::{Relation, SEGMENT_BLOCK_COUNT, Segment, StatusLog, parse_database_path};
+use super::record::FileChange;
+
+/// From `storage/bufpage.h`.
+const PAGE_CHECKSUM_OFFSET: usize = 8;
+const PAGE_UPPER_OFFSET: usize = 14;
+
+/// Returns the checksum of a page that is not new, at a block number.
+pub type ChecksumFunction = fn(&Page, u32) -> u16;
+
+/// The file that each database's directory has, and that maps its catalogs to files.
+const RELATION_MAP_NAME: &str = "pg_filenode.map";
+const VERSION_FILE_NAME: &str = "PG_VERSION";
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Lifecycle {
+    /// No record creates or drops the relation.
+    #[default]
+    Existing,
+    /// Its files can be removed without a record, as after a crash.
+    Uncommitted,
+    Committed,
+    Dropped,
+}
+
+#[derive(Debug, Default, Clone, Copy)]
+struct BlockChanges {
+    lsn_bound: u64,
+    is_replaced: bool,
+}
+
+#[derive(Debug, Default)]
+struct RelationChanges {
+    lifecycle: Lifecycle,
+    /// The lowest length to which the relation was truncated.
+    truncation: Option<u32>,
+    /// The blocks that were written, and not truncated afterwards.
+    blocks: BTreeMap<u32, BlockChanges>,
+}
+
+/// Where a new base copy takes a block from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BlockSource {
+    PreviousCopy,
+    /// The WAL has written it, so it must exist, and have an LSN of at least this value.
+    WrittenFile(u64),
+    /// It is new, and need not exist.
+    File,
+    UnverifiedFile,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Defect {
+    Missing,
+    WrongChecksum,
+    /// It lacks a change that the WAL has.
+    Outdated,
+}
+
+impl fmt::Display for Defect {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Missing => "is missing",
+            Self::WrongChecksum => "has a wrong checksum",
+            Self::Outdated => "lacks a change that the WAL has",
+        })
+    }
+}
+
+impl BlockSource {
+    /// `page` is `None` beyond the end of the file.
+    pub fn find_defect(
+        self,
+        page: Option<&Page>,
+        block: u32,
+        compute_checksum: Option<ChecksumFunction>,
+    ) -> Option<Defect> {
+        let (page, lsn_bound) = match (self, page) {
+            (Self::PreviousCopy | Self::UnverifiedFile, _) | (Self::File, None) => return None,
+            (Self::WrittenFile(_), None) => return Some(Defect::Missing),
+            (Self::WrittenFile(lsn_bound), Some(page)) => (page, lsn_bound),
+            (Self::File, Some(page)) => (page, 0),
+        };
+        let read_word = |index: usize| u64::from(u32::from_ne_bytes(page.as_chunks().0[index]));
+        let read_field = |offset: usize| u16::from_ne_bytes(page.as_chunks().0[offset / 2]);
+        // A new page has no checksum, and consists of zeros.
+        let is_corrupt = |compute: ChecksumFunction| match read_field(PAGE_UPPER_OFFSET) {
+            0 => page.iter().any(|&byte| byte != 0),
+            _ => compute(page, block) != read_field(PAGE_CHECKSUM_OFFSET),
+        };
+        if compute_checksum.is_some_and(is_corrupt) {
+            Some(Defect::WrongChecksum)
+        } else {
+            (read_word(0) << 32 | read_word(1) < lsn_bound).then_some(Defect::Outdated)
+        }
+    }
+}
+
+/// The sizes of the files for which [`is_size_tracked`] is true.
+pub type FileSizes = BTreeMap<PathBuf, u64>;
+
+/// Returns whether [`FileChanges::list_short_files`] needs the size of `path`.
+pub fn is_size_tracked(path: &Path) -> bool {
+    StatusLog::find_for_path(path).is_some()
+        || path.ends_with(RELATION_MAP_NAME)
+        || path.ends_with(VERSION_FILE_NAME)
+}
+
+/// The net effect of consecutive records.
+#[derive(Debug, Default)]
+pub struct FileChanges {
+    /// The tablespace whose relations are in the store.
+    ignored_tablespace: u32,
+    relations: BTreeMap<Relation, RelationChanges>,
+    /// The new relations that each running transaction has written.
+    uncommitted_relations: HashMap<u32, BTreeSet<Relation>>,
+    reset_directories: BTreeSet<(u32, Option<u32>)>,
+    /// The sizes that the files of the status logs have reached.
+    log_sizes: FileSizes,
+    truncated_logs: BTreeSet<StatusLog>,
+}
+
+impl FileChanges {
+    pub fn new(ignored_tablespace: u32) -> Self {
+        Self {
+            ignored_tablespace,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the records that name `relation` count.
+    pub fn is_tracked(&self, relation: Relation) -> bool {
+        relation.tablespace != self.ignored_tablespace
+    }
+
+    pub fn apply_change(&mut self, change: FileChange) {
+        match change {
+            FileChange::CreateRelation(relation)
+            | FileChange::TruncateRelation(relation, _)
+            | FileChange::DropRelation(relation)
+            | FileChange::WriteBlock { relation, .. }
+                if !self.is_tracked(relation) => {}
+            FileChange::CreateRelation(relation) => {
+                self.reset_relation(relation, Lifecycle::Uncommitted)
+            }
+            FileChange::DropRelation(relation) => self.reset_relation(relation, Lifecycle::Dropped),
+            FileChange::TruncateRelation(relation, block_count) => {
+                let changes = self.relations.entry(relation).or_default();
+                changes.truncation = Some(changes.truncation.unwrap_or(u32::MAX).min(block_count));
+                changes.blocks.split_off(&block_count);
+            }
+            FileChange::WriteBlock {
+                relation,
+                block,
+                xid,
+                lsn_bound,
+                replaces_page,
+            } => {
+                let changes = self.relations.entry(relation).or_default();
+                let block = changes.blocks.entry(block).or_default();
+                block.lsn_bound = block.lsn_bound.max(lsn_bound);
+                block.is_replaced |= replaces_page;
+                if changes.lifecycle == Lifecycle::Uncommitted && xid != 0 {
+                    (self.uncommitted_relations.entry(xid).or_default()).insert(relation);
+                }
+            }
+            FileChange::CommitTransaction(xid) => {
+                for relation in self.uncommitted_relations.remove(&xid).unwrap_or_default() {
+                    if let Some(changes) = self.relations.get_mut(&relation)
+                        && changes.lifecycle == Lifecycle::Uncommitted
+                    {
+                        changes.lifecycle = Lifecycle::Committed;
+                    }
+                }
+            }
+            FileChange::ResetDirectory {
+                tablespace,
+                database,
+            } => {
+                self.reset_directories.insert((tablespace, database));
+                self.relations.retain(|relation, _| {
+                    relation.tablespace != tablespace
+                        || database.is_some_and(|database| relation.database != database)
+                });
+            }
+            FileChange::ExtendLog(log, page) => {
+                let (path, end) = log.locate_page(page);
+                let size = self.log_sizes.entry(path).or_default();
+                *size = end.max(*size);
+            }
+            FileChange::TruncateLog(log) => _ = self.truncated_logs.insert(log),
+        }
+    }
+
+    fn reset_relation(&mut self, relation: Relation, lifecycle: Lifecycle) {
+        let changes = RelationChanges {
+            lifecycle,
+            ..RelationChanges::default()
+        };
+        self.relations.insert(relation, changes);
+    }
+
+    fn is_directory_reset(&self, tablespace: u32, database: u32) -> bool {
+        [Some(database), None]
+            .iter()
+            .any(|&database| self.reset_directories.contains(&(tablespace, database)))
+    }
+
+    fn get_lifecycle(&self, relation: Relation) -> Lifecycle {
+        (self.relations.get(&relation)).map_or(Lifecycle::Existing, |changes| changes.lifecycle)
+    }
+
+    /// Returns whether the files of `relation` from before these records have been removed.
+    fn is_removed(&self, relation: Relation) -> bool {
+        self.get_lifecycle(relation) != Lifecycle::Existing
+            || self.is_directory_reset(relation.tablespace, relation.database)
+    }
+
+    /// Returns how many of the relation's earlier blocks have not been removed.
+    fn count_kept_blocks(&self, relation: Relation) -> u32 {
+        let truncation = (self.relations.get(&relation)).and_then(|changes| changes.truncation);
+        match self.is_removed(relation) {
+            true => 0,
+            false => truncation.unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Returns the written blocks that must be in the files of `relation`.
+    fn get_required_blocks(&self, relation: Relation) -> Option<&BTreeMap<u32, BlockChanges>> {
+        (self.relations.get(&relation))
+            .filter(|changes| {
+                matches!(
+                    changes.lifecycle,
+                    Lifecycle::Existing | Lifecycle::Committed
+                )
+            })
+            .map(|changes| &changes.blocks)
+    }
+
+    /// Returns the length of `segment` in the new copy, or `None` if the copy omits it. The
+    /// arguments are its lengths in the previous copy and on the disk, if it exists there.
+    pub fn count_segment_blocks(
+        &self,
+        segment: Segment,
+        previous_count: Option<u32>,
+        file_count: Option<u32>,
+    ) -> Option<u32> {
+        let (relation, first_block) = (segment.relation, segment.first_block);
+        // The server keeps an empty file until the next checkpoint, and then removes it without a record.
+        if self.get_lifecycle(relation) == Lifecycle::Dropped {
+            return None;
+        }
+        let kept_count = self.count_kept_blocks(relation).saturating_sub(first_block);
+        let previous_count = previous_count
+            .filter(|_| !self.is_removed(relation) && (first_block == 0 || kept_count > 0))
+            .map(|count| count.min(kept_count));
+        let last_written_block = self.get_required_blocks(relation).and_then(|blocks| {
+            let last_block = first_block + (SEGMENT_BLOCK_COUNT - 1);
+            blocks.range(first_block..=last_block).next_back()
+        });
+        let written_count = last_written_block.map_or(0, |(block, _)| block - first_block + 1);
+        Some(previous_count.max(file_count)?.max(written_count))
+    }
+
+    /// `is_in_previous_copy` tells whether that copy has a block of this number.
+    pub fn get_block_source(
+        &self,
+        relation: Relation,
+        block: u32,
+        is_in_previous_copy: bool,
+    ) -> BlockSource {
+        if self.get_lifecycle(relation) == Lifecycle::Uncommitted {
+            return BlockSource::UnverifiedFile;
+        }
+        match (self.get_required_blocks(relation)).and_then(|blocks| blocks.get(&block)) {
+            Some(changes) => BlockSource::WrittenFile(changes.lsn_bound),
+            None if is_in_previous_copy && block < self.count_kept_blocks(relation) => {
+                BlockSource::PreviousCopy
+            }
+            None => BlockSource::File,
+        }
+    }
+
+    /// Returns the written blocks that must exist.
+    pub fn iterate_required_blocks(&self) -> impl Iterator<Item = (Relation, u32)> {
+        self.relations.keys().flat_map(|&relation| {
+            let blocks = self.get_required_blocks(relation).into_iter().flatten();
+            blocks.map(move |(&block, _)| (relation, block))
+        })
+    }
+
+    /// Returns whether the redo of these records makes the earlier contents of a block irrelevant.
+    pub fn replaces_block(&self, relation: Relation, block: u32) -> bool {
+        block >= self.count_kept_blocks(relation)
+            || (self.relations.get(&relation))
+                .and_then(|changes| changes.blocks.get(&block))
+                .is_some_and(|changes| changes.is_replaced)
+    }
+
+    /// Returns whether these records can have removed the file `path`, which is not of a relation.
+    pub fn removes_file(&self, path: &Path) -> bool {
+        StatusLog::find_for_path(path).is_some_and(|log| self.truncated_logs.contains(&log))
+            || parse_database_path(path).is_some_and(|(tablespace, database, _)| {
+                self.is_directory_reset(tablespace, database)
+            })
+    }
+
+    /// Returns the status logs' segments and the relation maps that are missing or too short in `sizes`.
+    pub fn list_short_files(&self, previous_sizes: &FileSizes, sizes: &FileSizes) -> Vec<PathBuf> {
+        // A failed creation or move of a database removes its whole directory without a record.
+        let is_required = |path: &Path| {
+            StatusLog::find_for_path(path).is_some()
+                || (path.ends_with(RELATION_MAP_NAME)
+                    && sizes.contains_key(&path.with_file_name(VERSION_FILE_NAME)))
+        };
+        (previous_sizes.iter().chain(&self.log_sizes))
+            .filter(|&(path, expected)| {
+                is_required(path)
+                    && (sizes.get(path)).map_or(!self.removes_file(path), |size| size < expected)
+            })
+            .map(|(path, _)| path.clone())
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_log_and_relation_map_disappear_only_by_a_record() {
+        let create_sizes = |files: &[(&str, u64)]| {
+            FileSizes::from_iter(files.iter().map(|&(path, size)| (path.into(), size)))
+        };
+        let previous_sizes = create_sizes(&[
+            ("base/5/pg_filenode.map", 524),
+            ("base/6/pg_filenode.map", 524),
+            ("pg_multixact/offsets/0000", 16384),
+            ("pg_xact/0000", 262_144),
+        ]);
+        let sizes = create_sizes(&[
+            ("base/5/PG_VERSION", 3),
+            ("pg_multixact/offsets/0000", 8192),
+        ]);
+        let mut changes = FileChanges::new(0);
+        changes.apply_change(FileChange::ExtendLog(StatusLog::Members, 32));
+        let expected = [
+            "base/5/pg_filenode.map",
+            "pg_multixact/offsets/0000",
+            "pg_xact/0000",
+            "pg_multixact/members/0001",
+        ]
+        .map(PathBuf::from);
+        assert_eq!(changes.list_short_files(&previous_sizes, &sizes), expected);
+
+        changes.apply_change(FileChange::TruncateLog(StatusLog::Commits));
+        changes.apply_change(FileChange::TruncateLog(StatusLog::Members));
+        assert_eq!(
+            changes.list_short_files(&previous_sizes, &sizes),
+            expected[..2]
+        );
+    }
+}

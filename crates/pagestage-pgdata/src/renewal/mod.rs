@@ -1,0 +1,260 @@
+//! Renews a base copy without trusting the local files (W10).
+//!
+//! The previous copy and the WAL since its redo position describe every block of a main fork. The new
+//! copy takes an unchanged block from the previous one, and verifies a changed one. A block that fails
+//! is harmless only if the WAL after the new redo position replaces it.
+
+mod changes;
+mod files;
+mod record;
+mod scan;
+mod segment;
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use pagestage_proto::{PAGE_SIZE, Page};
+
+pub use changes::{ChecksumFunction, FileChanges};
+use changes::{Defect, FileSizes, is_size_tracked};
+pub use files::SEGMENT_BLOCK_COUNT;
+use files::{Relation, Segment};
+pub use scan::WalScan;
+use segment::SegmentReader;
+
+use crate::archive::{Packer, TABLESPACE_DIRECTORY};
+use crate::{Error, PathContext, Result};
+
+/// The name of the previous copy in errors.
+const PREVIOUS_COPY: &str = "the previous base copy";
+
+/// The parts of the local files that are not as the previous copy and the WAL describe them.
+#[derive(Debug, Default)]
+pub struct Findings {
+    version_name: String,
+    defective_blocks: Vec<(Relation, u32, Defect)>,
+    short_files: Vec<PathBuf>,
+    /// The first block of each segment that the disk lacks, and that the previous copy has supplied.
+    supplied_blocks: Vec<(Relation, u32)>,
+}
+
+impl Findings {
+    pub fn is_empty(&self) -> bool {
+        self.defective_blocks.is_empty()
+            && self.short_files.is_empty()
+            && self.supplied_blocks.is_empty()
+    }
+
+    fn get_path(&self, relation: Relation, block: u32) -> PathBuf {
+        Segment::find_for_block(relation, block).get_path(&self.version_name)
+    }
+
+    /// Fails if the new copy is worse than the previous one. `later_changes` are those from the new
+    /// copy's redo position to after its end.
+    ///
+    /// Otherwise returns the files that are complete in the new copy, but not on the disk.
+    pub fn check_copy(&self, later_changes: &FileChanges) -> Result<Vec<PathBuf>> {
+        let is_needed = |relation, block| !later_changes.replaces_block(relation, block);
+        let mut blocks = self.defective_blocks.iter();
+        if let Some(&(relation, block, defect)) =
+            blocks.find(|&&(relation, block, _)| is_needed(relation, block))
+        {
+            return Err(Error::FileDamaged {
+                path: self.get_path(relation, block),
+                defect: format!("block {block} {defect}"),
+            });
+        }
+        if let Some(path) = (self.short_files.iter()).find(|path| !later_changes.removes_file(path))
+        {
+            return Err(Error::FileDamaged {
+                path: path.clone(),
+                defect: "it is missing or too short".into(),
+            });
+        }
+        Ok((self.supplied_blocks.iter())
+            .filter(|&&(relation, block)| is_needed(relation, block))
+            .map(|&(relation, block)| self.get_path(relation, block))
+            .collect())
+    }
+}
+
+/// Passes a [`Renewal`] to `pack`, and returns its result. `previous_copy` is the compressed archive,
+/// and `changes` are those from its redo position to that of the new copy.
+pub fn renew_copy<T>(
+    previous_copy: impl Read,
+    changes: &FileChanges,
+    compute_checksum: Option<ChecksumFunction>,
+    version_name: &str,
+    pack: impl FnOnce(&mut Renewal<'_, '_>) -> Result<T>,
+) -> Result<(T, Findings)> {
+    let mut decoder = zstd::Decoder::new(previous_copy).with_path("read", PREVIOUS_COPY)?;
+    let mut archive = tar::Archive::new(&mut decoder as &mut dyn Read);
+    let mut renewal = Renewal {
+        changes,
+        compute_checksum,
+        previous_entries: archive.entries().with_path("read", PREVIOUS_COPY)?,
+        next_previous: None,
+        tablespace_links: BTreeSet::new(),
+        segments: BTreeSet::new(),
+        previous_sizes: FileSizes::new(),
+        sizes: FileSizes::new(),
+        findings: Findings {
+            version_name: version_name.to_owned(),
+            ..Findings::default()
+        },
+    };
+    let result = pack(&mut renewal)?;
+    let mut findings = renewal.findings;
+    for (relation, block) in changes.iterate_required_blocks() {
+        if !(renewal.segments).contains(&Segment::find_for_block(relation, block)) {
+            (findings.defective_blocks).push((relation, block, Defect::Missing));
+        }
+    }
+    findings.short_files = changes.list_short_files(&renewal.previous_sizes, &renewal.sizes);
+    Ok((result, findings))
+}
+
+type PreviousEntry<'a, 'input> = tar::Entry<'a, &'input mut dyn Read>;
+
+/// Reads the previous copy in step with the walk of the directories. Both are sorted by path.
+pub struct Renewal<'a, 'input> {
+    changes: &'a FileChanges,
+    compute_checksum: Option<ChecksumFunction>,
+    previous_entries: tar::Entries<'a, &'input mut dyn Read>,
+    /// The next segment of the previous copy, if it has been read.
+    next_previous: Option<(PathBuf, PreviousEntry<'a, 'input>)>,
+    /// The entries of `pg_tblspc`, and the segments, that the new copy has.
+    tablespace_links: BTreeSet<PathBuf>,
+    segments: BTreeSet<Segment>,
+    previous_sizes: FileSizes,
+    sizes: FileSizes,
+    findings: Findings,
+}
+
+impl<'a, 'input> Renewal<'a, 'input> {
+    fn parse_segment(&self, path: &Path) -> Option<Segment> {
+        Segment::parse_path(path).filter(|segment| self.changes.is_tracked(segment.relation))
+    }
+
+    /// Returns the next segment of the previous copy if its path passes `is_selected`.
+    fn take_previous(
+        &mut self,
+        is_selected: impl Fn(&Path) -> bool,
+    ) -> Result<Option<(PathBuf, PreviousEntry<'a, 'input>)>> {
+        while self.next_previous.is_none()
+            && let Some(entry) = self.previous_entries.next()
+        {
+            let entry = entry.with_path("read", PREVIOUS_COPY)?;
+            let path = entry.path().with_path("read", PREVIOUS_COPY)?.into_owned();
+            if !entry.header().entry_type().is_file() {
+                continue;
+            } else if self.parse_segment(&path).is_some() {
+                self.next_previous = Some((path, entry));
+            } else if is_size_tracked(&path) {
+                self.previous_sizes.insert(path, entry.size());
+            }
+        }
+        Ok(self.next_previous.take_if(|(path, _)| is_selected(path)))
+    }
+
+    /// Adds the segments that only the previous copy has, up to `end_path` or else to its end.
+    pub(crate) fn add_missing_segments(
+        &mut self,
+        packer: &mut Packer<impl Write>,
+        end_path: Option<&Path>,
+    ) -> Result<()> {
+        while let Some((path, entry)) =
+            self.take_previous(|path| end_path.is_none_or(|end_path| path < end_path))?
+        {
+            // A link without a tablespace is removed without a record. The caller checks the others.
+            let lacks_link = path.starts_with(TABLESPACE_DIRECTORY)
+                && !(path.ancestors()).any(|link| self.tablespace_links.contains(link));
+            // The previous copy can have listed an unlogged relation before its init fork existed.
+            let is_unlogged =
+                Path::new(&format!("{}_init", path.with_extension("").display())).exists();
+            if !lacks_link && !is_unlogged {
+                self.add_segment(packer, &path, Some(entry), None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the addition of the entry `link` of `pg_tblspc`.
+    pub(crate) fn record_tablespace(&mut self, link: &Path) {
+        self.tablespace_links.insert(link.to_owned());
+    }
+
+    /// Adds `file`, which has `size` bytes, if it is a segment. Returns false if the caller must add it.
+    pub(crate) fn add_file(
+        &mut self,
+        packer: &mut Packer<impl Write>,
+        path: &Path,
+        file: &File,
+        size: u64,
+    ) -> Result<bool> {
+        if self.parse_segment(path).is_none() {
+            if is_size_tracked(path) {
+                self.sizes.insert(path.to_owned(), size);
+            }
+            return Ok(false);
+        }
+        let previous = self.take_previous(|other| other == path)?;
+        self.add_segment(
+            packer,
+            path,
+            previous.map(|(_, entry)| entry),
+            Some((file, size)),
+        )?;
+        Ok(true)
+    }
+
+    fn add_segment(
+        &mut self,
+        packer: &mut Packer<impl Write>,
+        path: &Path,
+        previous: Option<PreviousEntry<'_, '_>>,
+        file: Option<(&File, u64)>,
+    ) -> Result<()> {
+        let count_blocks =
+            |size: u64| (size / PAGE_SIZE as u64).min(SEGMENT_BLOCK_COUNT.into()) as u32;
+        let previous_count = previous.as_ref().map(|entry| count_blocks(entry.size()));
+        let file_count = file.map(|(_, size)| count_blocks(size));
+        let Some((segment, block_count)) = self.parse_segment(path).and_then(|segment| {
+            let block_count =
+                (self.changes).count_segment_blocks(segment, previous_count, file_count);
+            Some((segment, block_count?))
+        }) else {
+            return Ok(());
+        };
+        let read_block = |index: u32, page: &mut Page| {
+            let offset = u64::from(index) * PAGE_SIZE as u64;
+            match file.map(|(file, _)| file.read_exact_at(page, offset)) {
+                None => Ok(false),
+                Some(Err(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+                Some(result) => io::Result::map(result, |()| true),
+            }
+        };
+        let previous = previous.zip(previous_count);
+        let mut reader = SegmentReader::new(
+            self.changes,
+            self.compute_checksum,
+            segment,
+            previous,
+            read_block,
+        );
+        let size = u64::from(block_count) * PAGE_SIZE as u64;
+        packer.add_contents(path, 0o600, size, (&mut reader).take(size))?;
+        self.segments.insert(segment);
+        let (relation, file_count) = (segment.relation, file_count.unwrap_or(0));
+        let defects = reader.defects.into_iter();
+        (self.findings.defective_blocks)
+            .extend(defects.map(|(block, defect)| (relation, block, defect)));
+        if file_count < block_count {
+            (self.findings.supplied_blocks).push((relation, segment.first_block + file_count));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,215 @@
+//! A renewal never replaces the base copy with one that has a damaged local file (W10).
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::base_copies::wait_for_log_text;
+use super::*;
+
+const ROW_COUNT: i64 = 2000;
+const REFUSAL: &str = "could not renew the base copy";
+
+/// Starts a server with data checksums and the table `local`, and returns the path of its file.
+fn start_with_local_table(settings: &str) -> Result<(Testbed, Session, PathBuf)> {
+    let mut testbed = Testbed::create_with_checksums(&format!("autovacuum = off\n{settings}"))?;
+    testbed.server.enable_faults()?;
+    testbed.start_server()?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "CREATE TABLE local (id int, name text) TABLESPACE pg_default; {}; CHECKPOINT",
+        format_insert("local", 1, ROW_COUNT)
+    ))?;
+    let path: String = session.query_value("SELECT pg_relation_filepath('local')")?;
+    let path = testbed.server.get_data_directory().join(path);
+    Ok((testbed, session, path))
+}
+
+fn corrupt_page(path: &Path) -> Result<()> {
+    let file = File::options().write(true).open(path)?;
+    Ok(file.write_all_at(&[0xff; 512], 8192 + 4096)?)
+}
+
+fn delete_file(path: &Path) -> Result<()> {
+    Ok(fs::remove_file(path)?)
+}
+
+fn shorten_file(path: &Path) -> Result<()> {
+    Ok(File::options().write(true).open(path)?.set_len(8192)?)
+}
+
+/// Waits until a renewal has ended, and checks that it was refused with `message`.
+fn check_refusal(testbed: &Testbed, session: &mut Session, message: &str) -> Result<()> {
+    make_base_copy_due(session)?;
+    retry_until_ok(|| {
+        let is_renewed = session.get_statistic("restore_wal_bytes")? < 16 << 20;
+        ensure!(is_renewed || testbed.server.read_log().contains(REFUSAL));
+        Ok(())
+    })?;
+    let log = testbed.server.read_log_tail();
+    ensure!(log.contains(REFUSAL) && log.contains(message), "{log}");
+    Ok(())
+}
+
+fn check_restore(testbed: &mut Testbed, expected_count: i64) -> Result<()> {
+    testbed.destroy_and_restore()?;
+    assert_eq!(testbed.connect()?.count_rows("local")?, expected_count);
+    Ok(())
+}
+
+#[test]
+fn deleted_file_with_changed_blocks_keeps_the_previous_copy() -> Result<()> {
+    let (mut testbed, mut session, path) = start_with_local_table("")?;
+    delete_file(&path)?;
+    check_refusal(&testbed, &mut session, "block 0 is missing")?;
+    check_restore(&mut testbed, ROW_COUNT)
+}
+
+#[test]
+fn corrupt_changed_page_keeps_the_previous_copy() -> Result<()> {
+    let (mut testbed, mut session, path) = start_with_local_table("")?;
+    corrupt_page(&path)?;
+    check_refusal(&testbed, &mut session, "block 1 has a wrong checksum")?;
+    check_restore(&mut testbed, ROW_COUNT)
+}
+
+#[test]
+fn older_file_keeps_the_previous_copy() -> Result<()> {
+    let (mut testbed, mut session, path) = start_with_local_table("")?;
+    renew_base_copy(&mut session)?;
+    let older_contents = fs::read(&path)?;
+    session.run_script("DELETE FROM local WHERE id = 1; CHECKPOINT")?;
+    fs::write(path, older_contents)?;
+    check_refusal(&testbed, &mut session, "block 0 lacks a change")?;
+    check_restore(&mut testbed, ROW_COUNT - 1)
+}
+
+#[test]
+fn deleted_segment_of_a_status_log_keeps_the_previous_copy() -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("")?;
+    session.run_script(
+        "BEGIN; SELECT FROM local FOR SHARE; SAVEPOINT other; SELECT FROM local FOR UPDATE; COMMIT;
+         CHECKPOINT",
+    )?;
+    renew_base_copy(&mut session)?;
+    let name = "pg_multixact/members/0000";
+    delete_file(&testbed.server.get_data_directory().join(name))?;
+    check_refusal(&testbed, &mut session, name)?;
+    check_restore(&mut testbed, ROW_COUNT)
+}
+
+#[test]
+fn unchanged_blocks_of_a_damaged_file_come_from_the_previous_copy() -> Result<()> {
+    let (mut testbed, _, path) = start_with_local_table("")?;
+    for damage_file in [corrupt_page, shorten_file, delete_file] {
+        let mut session = testbed.connect()?;
+        session.run_script("VACUUM FREEZE local")?;
+        renew_base_copy(&mut session)?;
+        damage_file(&path)?;
+        renew_base_copy(&mut session)?;
+        check_restore(&mut testbed, ROW_COUNT)?;
+    }
+    wait_for_log_text(&testbed.server, "the base copy keeps its blocks")
+}
+
+#[test]
+fn server_is_not_ready_until_the_damaged_table_is_dropped() -> Result<()> {
+    // No other test listens on this loopback address, so the port stays free.
+    let address = std::net::TcpListener::bind("127.0.0.38:0")?.local_addr()?;
+    let settings = format!("pagestage.monitoring_address = '{address}'");
+    let (testbed, mut session, path) = start_with_local_table(&settings)?;
+    corrupt_page(&path)?;
+    check_refusal(&testbed, &mut session, "wrong checksum")?;
+    assert!(!pagestage_cluster::fetch_health(address)?.ready);
+    session.run_statement("DROP TABLE local")?;
+    wait_for_base_copy(&mut session)?;
+    assert!(pagestage_cluster::fetch_health(address)?.ready);
+    Ok(())
+}
+
+#[test]
+fn deleted_file_of_a_crashed_transaction_stops_no_renewal() -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("")?;
+    session.run_script("BEGIN; CREATE TABLE orphan TABLESPACE pg_default AS TABLE local")?;
+    let path: String = session.query_value("SELECT pg_relation_filepath('orphan')")?;
+    (testbed.connect()?).run_statement("CREATE ROLE flushed")?;
+    testbed.server.kill_and_restart()?;
+    delete_file(&testbed.server.get_data_directory().join(path))?;
+    renew_base_copy(&mut testbed.connect()?)
+}
+
+/// Changes local relations with the records of each index type, and with each way to remove files.
+const WORKLOAD: &str = "
+    INSERT INTO mixed SELECT id, md5(random()::text), point(random(), random()), ARRAY[id % 97, id % 89]
+        FROM generate_series(1, 6000) AS id;
+    UPDATE mixed SET name = md5(name) WHERE id % 7 = 0; SELECT FROM mixed WHERE id % 11 = 0 FOR SHARE;
+    DELETE FROM mixed WHERE id > 3000 OR id % 5 = 0; VACUUM mixed; SELECT nextval('counter');
+    BEGIN; CREATE TABLE aborted AS TABLE mixed; SAVEPOINT other; TRUNCATE aborted; ROLLBACK;
+    BEGIN; CREATE TABLE prepared AS TABLE mixed; PREPARE TRANSACTION 'creation'; COMMIT PREPARED 'creation';
+    BEGIN; DROP TABLE prepared; PREPARE TRANSACTION 'drop'; COMMIT PREPARED 'drop';
+    CREATE TABLE moved AS TABLE mixed; ALTER TABLE moved SET TABLESPACE pagestage; DROP TABLE moved;
+    ALTER TABLE switched SET UNLOGGED; INSERT INTO switched VALUES (1); ALTER TABLE switched SET LOGGED;
+    VACUUM FULL local; VACUUM FULL pg_class; REINDEX TABLE rebuilt; ANALYZE mixed";
+
+fn check_concurrent_renewals(mut testbed: Testbed) -> Result<()> {
+    testbed.start_server()?;
+    let mut session = testbed.connect()?;
+    session.run_script(&format!(
+        "SET default_tablespace = pg_default; CREATE SEQUENCE counter; CREATE TABLE switched (id int);
+         CREATE TABLE local (id int, name text); {};
+         CREATE TABLE mixed (id int, name text, position point, tags int[]);
+         CREATE INDEX mixed_name ON mixed (name); CREATE INDEX ON mixed USING hash (name);
+         CREATE INDEX ON mixed USING gist (position); CREATE INDEX ON mixed USING spgist (position);
+         CREATE INDEX ON mixed USING gin (tags); CREATE INDEX ON mixed USING brin (id);
+         CREATE TABLE rebuilt (LIKE mixed INCLUDING INDEXES);
+         INSERT INTO rebuilt SELECT id, name, point(id, id), ARRAY[id] FROM local",
+        format_insert("local", 1, ROW_COUNT)
+    ))?;
+    let mut other_session = testbed.connect()?;
+    for strategy in ["wal_log", "file_copy", "wal_log", "file_copy"] {
+        let script = format!(
+            "SET default_tablespace = pg_default; {WORKLOAD}; DROP DATABASE IF EXISTS other;
+             CREATE DATABASE other OID 20000 STRATEGY {strategy}; {WORKLOAD}"
+        );
+        let workload = BackgroundScript::start(&testbed, &script)?;
+        let start_position = other_session.get_wal_position()?;
+        retry_until_ok(|| {
+            make_base_copy_due(&mut other_session)?;
+            let position = other_session.get_wal_position()?;
+            let redo_position = position - other_session.get_statistic("restore_wal_bytes")?;
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            ensure!(
+                redo_position > start_position,
+                testbed.server.read_log_tail()
+            );
+            Ok(())
+        })?;
+        workload.join()?;
+    }
+    renew_base_copy(&mut other_session)?;
+    let log = testbed.server.read_log();
+    assert!(
+        !log.contains(REFUSAL) && !log.contains("keeps its blocks"),
+        "{log}"
+    );
+    let query = "SELECT md5(string_agg(mixed::text, '' ORDER BY ctid)) FROM mixed";
+    let expected: String = session.query_value(query)?;
+    check_restore(&mut testbed, ROW_COUNT)?;
+    let mut session = testbed.connect()?;
+    assert_eq!(session.query_value::<String>(query)?, expected);
+    session.compare_scans("mixed_name", "mixed WHERE name > ''")?;
+    assert!(testbed.server.connect_to("other")?.count_rows("pg_class")? > 0);
+    testbed.check_consistency()
+}
+
+#[test]
+fn renewals_accept_intact_files_under_load_with_checksums() -> Result<()> {
+    check_concurrent_renewals(Testbed::create_with_checksums(
+        "shared_buffers = 2MB\nwal_compression = on",
+    )?)
+}
+
+#[test]
+fn renewals_accept_intact_files_under_load_without_checksums() -> Result<()> {
+    check_concurrent_renewals(Testbed::create("shared_buffers = 2MB")?)
+}
