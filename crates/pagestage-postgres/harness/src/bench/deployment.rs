@@ -59,7 +59,7 @@ pub fn start_deployments(options: &BenchOptions) -> Result<Vec<Deployment>> {
         };
         let settings = format!("{settings}\n{store_settings}");
         let Some(cluster) = &options.cluster else {
-            let mut testbed = Testbed::create(&settings)?;
+            let mut testbed = Testbed::create_with_checksums(&settings)?;
             testbed.start_server()?;
             let (server, directory) = (testbed.server, testbed.directory);
             return Ok(Deployment { server, directory });
@@ -84,7 +84,7 @@ pub fn start_deployments(options: &BenchOptions) -> Result<Vec<Deployment>> {
 impl Deployment {
     fn create(settings: &str) -> Result<Self> {
         let directory = RunDirectory::create()?;
-        let server = Server::initialize(directory.get_path().join("server"))?;
+        let server = Server::initialize_with_checksums(directory.get_path().join("server"))?;
         server.append_settings(settings)?;
         Ok(Self { server, directory })
     }
