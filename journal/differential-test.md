@@ -73,7 +73,7 @@ outlived their directory, and the checkpointer panicked.
 - An HNSW scan found none of the live rows when the coordinates formed two clusters, or when 2 rows were among 300 dead ones. The reference did the same
   without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
   Seed 600100 can still fail that minimum: a `VACUUM` removes the aborted rows between old dead entries and new live ones. With its statements,
-  a server without the extension returned at most 2 of 1,502 rows in 13 of 36 runs. The check is unchanged.
+  a server without the extension returned at most 2 of 1,502 rows in 13 of 36 runs. [The check now reads the pages](hnsw-minimum-failed-at-random.md).
 - amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
 - The reference crashed once in the redo of BRIN with `full_page_writes = off`. That was [a fault of PostgreSQL](brin-redo-of-dropped-index.md).
 - Database commands inspect directories, whose orphaned files differed: the reference lacked a checkpoint, or a restore lacked the record that removes the source of a move.

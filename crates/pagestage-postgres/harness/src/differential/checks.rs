@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pagestage_cluster::LocalCluster;
 use pagestage_proto::{DatabaseId, Lsn, PAGE_SIZE, ReadPoint};
 
+use super::hnsw::Graph;
 use super::index_method::{self, Scan};
 use super::instance::{Instance, STORE_TABLESPACE, TABLESPACES};
 use super::script::SessionName;
@@ -227,9 +228,9 @@ fn check_relations(session: &mut Session, relations: &[Relation]) -> Result<()> 
     Ok(())
 }
 
-fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<()> {
-    let (method, number) = index_method::parse_index_name(index)
-        .with_context(|| format!("expected an index named METHOD_NUMBER, found {index}"))?;
+fn check_index_scan(session: &mut Session, name: &str, table: &str) -> Result<()> {
+    let (method, number) = index_method::parse_index_name(name)
+        .with_context(|| format!("expected an index named METHOD_NUMBER, found {name}"))?;
     // A rebuild makes the leftover of a failed `REINDEX CONCURRENTLY` valid. It has this prefix and the
     // same definition as the original, so the planner can choose either.
     let index = &format!("{}_{number}", method.name);
@@ -252,7 +253,7 @@ fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<(
         Scan::Predicate(_) => {
             session.compare_scans(index, &format!("{table} WHERE {predicate}"))?;
         }
-        Scan::Distance(min_percentage) => {
+        Scan::Distance | Scan::GraphDistance => {
             session.run_script(
                 "SET ivfflat.probes = 100; SET hnsw.ef_search = 1000;
                  SET hnsw.iterative_scan = relaxed_order",
@@ -263,9 +264,20 @@ fn check_index_scan(session: &mut Session, index: &str, table: &str) -> Result<(
                 query_and_count_entries(session, index, &format!("{query} ORDER BY {distance}"))?;
             let mut missing = BTreeSet::<String>::from_iter(session.query_without_index(&query)?);
             let row_count = missing.len();
+            let mut min_count = row_count;
+            if let Scan::GraphDistance = method.scan {
+                let graph = Graph::read(session, name)?;
+                (graph.check_rows(session, table, &missing))
+                    .with_context(|| format!("in {name}"))?;
+                min_count = if graph.has_removed_element {
+                    0
+                } else {
+                    row_count / 100
+                };
+            }
             ensure!(
                 actual.iter().all(|tuple| missing.remove(tuple))
-                    && actual.len() >= row_count * min_percentage / 100
+                    && actual.len() >= min_count
                     && (entry_count > 0 || row_count == 0),
                 "{index} returns {} rows for {entry_count} entries, and misses {} of the {row_count} of {table}",
                 actual.len(),

@@ -40,7 +40,8 @@ const STORE_SETTINGS: &str = "
     replication.writer_lease = '1s'";
 
 const EXTENSIONS: &str = "
-    CREATE EXTENSION amcheck; CREATE EXTENSION bloom; CREATE EXTENSION vector;
+    CREATE EXTENSION amcheck; CREATE EXTENSION bloom; CREATE EXTENSION pageinspect;
+    CREATE EXTENSION vector;
     CREATE EXTENSION postgis; TRUNCATE spatial_ref_sys; VACUUM FULL; VACUUM (FREEZE, ANALYZE)";
 
 /// Two data directories of stopped servers, without and with data checksums.

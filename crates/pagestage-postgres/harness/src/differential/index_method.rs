@@ -7,8 +7,11 @@
 pub enum Scan {
     /// Both return the same rows for this predicate.
     Predicate(&'static str),
-    /// An ordering by distance that returns at least this percentage of the rows, and no others.
-    Distance(usize),
+    /// An ordering by distance that returns all rows, and no others.
+    Distance,
+    /// Like [`Self::Distance`], but some elements of the HNSW graph can be unreachable. Its pages must
+    /// have all rows, and the scan must return 1% of them unless VACUUM has removed an element.
+    GraphDistance,
     /// The planner can choose any index on `id`, and then needs no other column.
     Ambiguous,
 }
@@ -18,7 +21,7 @@ impl Scan {
     pub fn get_predicate(&self, number: &str) -> Option<String> {
         match self {
             Self::Predicate(predicate) => Some(predicate.replace("{number}", number)),
-            Self::Distance(_) => None,
+            Self::Distance | Self::GraphDistance => None,
             Self::Ambiguous => Some("id >= 0".into()),
         }
     }
@@ -112,15 +115,14 @@ pub const INDEX_METHODS: &[IndexMethod] = &[
         name: "hnsw",
         definition: "hnsw ((ARRAY[key + {number}, id * 389 % 1009, id / 7]::vector(3)) vector_l2_ops) \
                      WITH (m = 8, ef_construction = 16)",
-        // Some elements of the graph can be unreachable.
-        scan: Scan::Distance(1),
+        scan: Scan::GraphDistance,
         maintenance: VACUUM,
     },
     IndexMethod {
         name: "ivfflat",
         definition: "ivfflat ((ARRAY[key + {number}, id * 389 % 1009, id / 7]::vector(3)) vector_l2_ops) \
                      WITH (lists = 4)",
-        scan: Scan::Distance(100),
+        scan: Scan::Distance,
         maintenance: VACUUM,
     },
 ];
