@@ -19,6 +19,6 @@ same fault. `gzip` writes 32 KiB at a time, so its partial output is always whol
 **Fix.** The page count is fixed before the build begins: from the sizes of regular files, standard input included, or from `--page-count`. The build commits only
 with exactly that count. The count is also the declared size now, so an import from a pipe reserves its staging space like any other.
 
-**Test.** `stream_commits_only_with_its_declared_page_count`. With the previous program, its first case commits two of four pages.
+**Test.** `stream_commits_only_with_its_declared_page_count`. Without the two checks, its first case commits.
 
 **Limit.** A producer that writes the declared number of wrong pages is not detected, as a file with wrong contents is not.
