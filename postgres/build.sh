@@ -75,16 +75,18 @@ get_target_directory() {
     cargo metadata --format-version 1 --no-deps | sed 's/.*"target_directory":"\([^"]*\)".*/\1/'
 }
 
+# Usage: build_programs PREFIX [CARGO_OPTION...]
 # One Cargo command builds all programs, so that they share their compiled dependencies.
 build_programs() {
     local output_directory
     print_step "Building pagestage and the extension"
     cd "$repository"
-    cargo build --quiet --release --workspace
+    cargo build --quiet --release --workspace "${@:2}"
     output_directory=$(get_target_directory)/release
-    install "$output_directory"/pagestage{,-postgres-harness,-scenario-host} "$prefix/bin"
-    install "$output_directory/libpagestage_postgres.so" "$("$prefix/bin/pg_config" --pkglibdir)/pagestage.so"
-    install -m 644 crates/pagestage-postgres/sql/* "$("$prefix/bin/pg_config" --sharedir)/extension"
+    # An unchanged file stays in place, because another test suite may be running it.
+    install --compare "$output_directory"/pagestage{,-postgres-harness,-scenario-host} "$1/bin"
+    install --compare "$output_directory/libpagestage_postgres.so" "$("$1/bin/pg_config" --pkglibdir)/pagestage.so"
+    install --compare --mode=644 crates/pagestage-postgres/sql/* "$("$1/bin/pg_config" --sharedir)/extension"
 }
 
 build_dependencies() {
@@ -98,21 +100,28 @@ build_dependencies() {
     run_step "$build_directory" link_extensions "$(stat --format=%y "$build_directory/build_server.stamp")" "Adding PostGIS and pgvector"
 }
 
-# Usage: run_with_build_lock FUNCTION
+# Usage: run_with_build_lock FUNCTION [ARGUMENT...]
 run_with_build_lock() (
     check_tools
     umask 022
     mkdir -p "$build_directory"
-    exec {lock}>"$build_directory/lock"
+    exec {lock}>"$build_directory/$1.lock"
     flock "$lock"
-    "$1"
+    "$@"
 )
 
 build_postgres() { run_with_build_lock build_dependencies; }
 
+# Installs the programs for tests, which have fault points.
 build_all() {
     build_postgres
-    run_with_build_lock build_programs
+    run_with_build_lock build_programs "$prefix" --features fault-injection
+}
+
+# Installs the programs as they are shipped, in place of those for tests.
+build_shipped_programs() {
+    build_postgres
+    run_with_build_lock build_programs "$prefix"
 }
 
 export PAGESTAGE_POSTGRES_BUILD_DIR=$build_directory

@@ -67,6 +67,7 @@ enum Command {
     #[command(subcommand)]
     Bench(pagestage_bench::BenchCommand),
     /// Inject faults under load, and check the recorded history against the promises
+    #[cfg(feature = "fault-injection")]
     #[command(subcommand)]
     Fault(pagestage_audit::FaultCommand),
     /// Print a shell completion script
@@ -113,6 +114,7 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
     let report = match command {
         Command::Demo(arguments) => return pagestage_demo::run_command(arguments, json_output),
         Command::Bench(command) => return pagestage_bench::run_command(command, json_output),
+        #[cfg(feature = "fault-injection")]
         Command::Fault(command) => return pagestage_audit::run_command(command, json_output),
         Command::Cluster(command) => cluster::run_command(command)?,
         Command::Build(command) => build::run_command(command, json_output)?,

@@ -2,7 +2,10 @@
 //!
 //! A process takes part when [`DIRECTORY_VARIABLE`] names a directory. A test arms a named fault
 //! point there with a [`FaultController`], and any process that reaches the point runs the
-//! [`Action`]. Without the variable a fault point costs one load and one branch.
+//! [`Action`].
+//!
+//! This needs the `injection` feature. Without it, a process never reads the variable, and the
+//! compiler removes its fault points.
 
 mod controller;
 mod durable_file;
@@ -20,11 +23,17 @@ pub use point::{Action, Rule, check_io, hit, is_triggered};
 /// Environment variable that names the fault directory of a process.
 pub const DIRECTORY_VARIABLE: &str = "PAGESTAGE_FAULT_DIR";
 
+/// Whether this build has the `injection` feature.
+pub const HAS_INJECTION: bool = cfg!(feature = "injection");
+
 static DIRECTORY: OnceLock<Option<PathBuf>> = OnceLock::new();
 
 /// Returns this process's fault directory, if fault injection is enabled.
 #[inline]
 pub fn get_directory() -> Option<&'static Path> {
+    if !HAS_INJECTION {
+        return None;
+    }
     DIRECTORY
         .get_or_init(|| std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from))
         .as_deref()
@@ -34,6 +43,7 @@ pub fn get_directory() -> Option<&'static Path> {
 ///
 /// # Panics
 /// If the process has already reached a fault point or set a directory.
+#[cfg(feature = "injection")]
 pub fn set_directory(directory: PathBuf) {
     DIRECTORY
         .set(Some(directory))

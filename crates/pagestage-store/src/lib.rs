@@ -37,6 +37,7 @@ mod placement;
 mod reader_lease;
 mod rewriter;
 mod service;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod versioned_file;
 mod writer_lease;

@@ -1,4 +1,4 @@
-//! Injected network partitions.
+//! Injected network partitions. They need the `injection` feature of `pagestage-fault`.
 
 use std::io;
 
@@ -46,7 +46,7 @@ impl PartitionFilter {
     /// Returns whether to drop the next bytes. A stream that lost bytes is reset when the
     /// partition ends, because TCP never delivers a stream with a gap.
     pub(crate) fn should_drop(&mut self, direction: Direction) -> io::Result<bool> {
-        let Some(points) = &self.points else {
+        let (true, Some(points)) = (pagestage_fault::HAS_INJECTION, &self.points) else {
             return Ok(false);
         };
         let has_dropped_data = &mut self.has_dropped_data[direction as usize];

@@ -124,17 +124,21 @@ fn start_temporary_cluster(
     workload: &Workload,
     arguments: &TargetArguments,
 ) -> Result<LocalCluster> {
+    // Enabled fault points slow the nodes, and signals do not need them.
+    let fault_injection = (workload.faults.iter())
+        .any(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::FullDisk));
+    ensure!(
+        !fault_injection || pagestage_fault::HAS_INJECTION,
+        "the faults `partition` and `full_disk` need a pagestage program that is built with \
+         `--features fault-injection`"
+    );
     let cluster = LocalCluster::create_temporary(ClusterOptions {
         store_node_count: workload.topology.store_nodes as usize,
         compute_node_count: workload.topology.compute_nodes as usize,
         tls: workload.topology.tls,
         store_overrides: workload.store.clone(),
         compute_overrides: workload.compute.clone(),
-        // Enabled fault points slow the nodes, and signals do not need them.
-        fault_injection: workload
-            .faults
-            .iter()
-            .any(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::FullDisk)),
+        fault_injection,
         temporary_parent: arguments.parent_directory.clone(),
         ..ClusterOptions::new(std::env::current_exe()?)
     })?;
