@@ -8,17 +8,17 @@
 //! compiler removes its fault points.
 
 mod controller;
-mod durable_file;
 mod mutation;
 mod point;
+mod power_loss;
 
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 pub use controller::{ArmedFault, FaultController};
-pub use durable_file::{DurableFile, PowerLoss, discard_unsynced_writes};
 pub use mutation::{MUTATION_VARIABLE, Mutation, is_mutated};
 pub use point::{Action, Rule, check_io, hit, is_triggered};
+pub use power_loss::{PowerLoss, WriteTracker, discard_unsynced_writes};
 
 /// Environment variable that names the fault directory of a process.
 pub const DIRECTORY_VARIABLE: &str = "PAGESTAGE_FAULT_DIR";

@@ -1,7 +1,5 @@
-//! Fault points and simulated power loss in one process.
+//! Fault points in one process.
 
-use std::fs::{self, File};
-use std::path::Path;
 use std::time::Duration;
 
 use pagestage_fault::*;
@@ -14,7 +12,6 @@ fn faults_are_injected() {
     set_directory(controller.directory().to_owned());
     check_rule_selection(&controller);
     check_pause(&controller);
-    check_power_loss(&controller, directory.path());
 }
 
 fn check_rule_selection(controller: &FaultController) {
@@ -50,31 +47,4 @@ fn check_pause(controller: &FaultController) {
     assert!(!thread.is_finished());
     drop(armed);
     thread.join().unwrap();
-}
-
-fn check_power_loss(controller: &FaultController, data_directory: &Path) {
-    let path = data_directory.join("data");
-    let file = DurableFile::open(&path, File::options().write(true).create(true)).unwrap();
-    let synced = vec![1; 64 * 4096];
-    file.write_all_at(&synced, 0).unwrap();
-    file.sync_data().unwrap();
-    file.write_all_at(&[2; 10_000], 100).unwrap();
-    file.write_all_at(&vec![3; synced.len()], 5000).unwrap();
-    discard_unsynced_writes(
-        controller.directory(),
-        data_directory,
-        PowerLoss::DiscardAll,
-    )
-    .unwrap();
-    assert_eq!(fs::read(&path).unwrap(), synced);
-
-    file.write_all_at(&vec![4; synced.len()], 0).unwrap();
-    discard_unsynced_writes(
-        controller.directory(),
-        data_directory,
-        PowerLoss::Tear { seed: 1 },
-    )
-    .unwrap();
-    let torn = fs::read(&path).unwrap();
-    assert!(torn.contains(&1) && torn.contains(&4));
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 use pagestage_proto::encode;
 use serde::Serialize;
 

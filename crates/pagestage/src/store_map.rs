@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{fmt, fs, io};
 
 use pagestage_client::{ClientError, NameResolver, StoreClient};
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 use pagestage_proto::{ClusterId, StoreAddress, decode, encode};
 use pagestage_shmem::{Shared, SharedBytes};
 use serde::Serialize;

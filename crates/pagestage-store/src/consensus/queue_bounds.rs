@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 use pagestage_proto::{decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

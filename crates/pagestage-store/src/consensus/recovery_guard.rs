@@ -8,7 +8,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pagestage_fault::{DurableFile, Mutation, is_mutated};
+use pagestage_disk::DurableFile;
+use pagestage_fault::{Mutation, is_mutated};
 
 /// The extension of the append queue's files. Each of their batches is synced before the next is written.
 pub(super) const APPEND_EXTENSION: &str = "raftlog";

@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use pagestage_fault::{DurableFile, check_io, hit};
+use pagestage_disk::DurableFile;
+use pagestage_fault::{check_io, hit};
 use pagestage_proto::{DatabaseId, Lsn};
 
 use super::error::{IoContext, StorageError, StorageResult};

@@ -12,7 +12,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use pagestage_fault::{DurableFile, check_io};
+use pagestage_disk::DurableFile;
+use pagestage_fault::check_io;
 use pagestage_proto::{PAGE_SIZE, PageHash, PageImage};
 use pagestage_scheduler::{Truncation, truncate_step};
 use parking_lot::Mutex;

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 
 pub(crate) use self::pending_writes::{PendingWrites, check_write_duration};
 pub(crate) use self::truncation::free_deleted_file;

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pagestage_fault::{DurableFile, Mutation, check_io, is_mutated};
+use pagestage_disk::DurableFile;
+use pagestage_fault::{Mutation, check_io, is_mutated};
 use pagestage_proto::BuildId;
 use pagestage_scheduler::{Scheduler, Truncation, truncate_step};
 use rustix::fs::{Advice, FallocateFlags, OFlags};

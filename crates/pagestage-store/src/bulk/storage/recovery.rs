@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
-use pagestage_fault::DurableFile;
+use pagestage_disk::DurableFile;
 use pagestage_proto::BuildId;
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentFormatError, ExtentIndex};
 use rustix::fs::SeekFrom;
