@@ -183,6 +183,11 @@ fn checker_detects_a_commit_before_extents_are_durable() {
 }
 
 #[test]
+fn checker_detects_a_missing_directory_sync() {
+    assert_detected(Mutation::SkipExtentDirectorySync, &[Property::P5]);
+}
+
+#[test]
 fn checker_detects_a_missing_epoch_check() {
     assert_detected(
         Mutation::SkipEpochCheck,

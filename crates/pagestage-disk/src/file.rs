@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use pagestage_fault::WriteTracker;
+use pagestage_fault::{EntryChange, WriteTracker, track_entry_change};
 
 /// A file that holds durable data. Write and sync it only through these methods.
 #[derive(Debug)]
@@ -15,9 +15,15 @@ pub struct DurableFile {
 }
 
 impl DurableFile {
-    /// Opens `path` with `options`, which may include `O_DIRECT`. A new file has mode 0600.
+    /// Opens `path` with `options`, which may include `O_DIRECT`. A new file has mode 0600, and its
+    /// name is durable only after a sync of its directory.
     pub fn open(path: impl AsRef<Path>, options: &OpenOptions) -> io::Result<Self> {
-        Self::from_file(options.clone().mode(0o600).open(path)?)
+        let open = || options.clone().mode(0o600).open(&path);
+        Self::from_file(track_entry_change(
+            path.as_ref(),
+            EntryChange::Create,
+            open,
+        )?)
     }
 
     /// Wraps an open file.

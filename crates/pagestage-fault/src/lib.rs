@@ -18,7 +18,10 @@ use std::sync::OnceLock;
 pub use controller::{ArmedFault, FaultController};
 pub use mutation::{MUTATION_VARIABLE, Mutation, is_mutated};
 pub use point::{Action, Rule, check_io, hit, is_triggered};
-pub use power_loss::{PowerLoss, WriteTracker, discard_unsynced_writes};
+pub use power_loss::{
+    EntryChange, PowerLoss, WriteTracker, discard_unsynced_writes, track_directory_sync,
+    track_entry_change,
+};
 
 /// Environment variable that names the fault directory of a process.
 pub const DIRECTORY_VARIABLE: &str = "PAGESTAGE_FAULT_DIR";

@@ -11,6 +11,7 @@ pub enum Mutation {
     SkipFence,
     AcknowledgeBeforeFsync,
     CommitBeforeExtentsDurable,
+    SkipExtentDirectorySync,
     SkipEpochCheck,
     VoteFromOldDisk,
     SkipWriteInvalidation,

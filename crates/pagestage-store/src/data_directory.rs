@@ -1,8 +1,7 @@
 //! The layout of the node's directories.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -40,7 +39,7 @@ impl DataDirectory {
         let marker_path = data_volume.path.join(SEPARATE_LOG_FILE_NAME);
         match (&config.log_directory, check_existence(&marker_path)?) {
             (Some(_), false) => write_versioned_file(&marker_path, &())?,
-            (None, true) => fs::remove_file(&marker_path)
+            (None, true) => pagestage_disk::remove_file(&marker_path)
                 .map_err(NodeError::for_file("remove", &marker_path))?,
             _ => {}
         }
@@ -151,8 +150,8 @@ impl DataDirectory {
                 let is_due =
                     |time| time + min_age < get_unix_time() && is_replaced(parse_owner(&path));
                 match parse_rename_time(&path).map(is_due) {
-                    Some(true) if path.is_dir() => fs::remove_dir_all(path)?,
-                    Some(true) => fs::remove_file(path)?,
+                    Some(true) if path.is_dir() => pagestage_disk::remove_tree(&path)?,
+                    Some(true) => pagestage_disk::remove_file(path)?,
                     _ => {}
                 }
             }
@@ -195,17 +194,14 @@ fn get_unix_time() -> Duration {
 
 /// Creates a private directory. The sync keeps a power loss from detaching the files in it.
 pub(crate) fn create_directory(path: &Path) -> Result<(), NodeError> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
+    pagestage_disk::create_directory(path)
         .and_then(|()| sync_parent(path))
         .map_err(NodeError::for_file("create", path))
 }
 
 /// Removes a directory tree, if it exists.
 pub(crate) fn remove_directory(path: &Path) -> Result<(), NodeError> {
-    match fs::remove_dir_all(path) {
+    match pagestage_disk::remove_tree(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.map_err(NodeError::for_file("remove", path)),
     }
@@ -215,7 +211,7 @@ pub(crate) fn remove_directory(path: &Path) -> Result<(), NodeError> {
 pub(crate) fn set_aside(path: &Path) -> Result<PathBuf, NodeError> {
     let saved_path = path.with_extension(format!("corrupt-{}", get_unix_time().as_millis()));
     // Without the sync, a power loss could bring the data back under a later history's stamp.
-    fs::rename(path, &saved_path)
+    pagestage_disk::rename_entry(path, &saved_path)
         .and_then(|()| sync_parent(path))
         .map_err(NodeError::for_file("rename", path))?;
     Ok(saved_path)

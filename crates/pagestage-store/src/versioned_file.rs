@@ -35,7 +35,7 @@ pub(crate) fn write_versioned_file(path: &Path, value: &impl Serialize) -> Resul
         file.write_all_at(&contents, 0)?;
         // Without this sync, a power loss could leave the new name on an empty file.
         file.sync_data()?;
-        fs::rename(&temporary_path, path)?;
+        pagestage_disk::rename_entry(&temporary_path, path)?;
         // Without this sync, the old file could return after the log behind it was compacted.
         sync_parent(path)
     };

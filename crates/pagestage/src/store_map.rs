@@ -50,8 +50,8 @@ impl NodeConfig {
         file.write_all_at(&encode(&(self.store.cluster_id, members)), 0)?;
         // After a power loss, an empty or older list may name no member that still runs.
         file.sync_data()?;
-        fs::rename(temporary_path, path)?;
-        fs::File::open(&self.data_directory)?.sync_all()
+        pagestage_disk::rename_entry(temporary_path, path)?;
+        pagestage_disk::sync_directory(&self.data_directory)
     }
 
     fn get_store_members_path(&self) -> PathBuf {

@@ -1,5 +1,6 @@
 //! Simulated power loss: a process records how to undo each change until it is synced.
 
+mod entries;
 mod writes;
 
 use std::fs::{self, File, Metadata};
@@ -7,6 +8,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use entries::revert_entry_changes;
+pub use entries::{EntryChange, track_directory_sync, track_entry_change};
+use serde::Deserialize;
 pub use writes::WriteTracker;
 use writes::revert_writes;
 
@@ -25,22 +29,33 @@ fn get_undo_path(fault_directory: &Path, metadata: &Metadata) -> PathBuf {
     fault_directory.join(UNDO_DIRECTORY).join(name)
 }
 
-/// Which unsynced writes a simulated power loss discards.
+fn decode_records<'a, T: Deserialize<'a>>(mut undo_log: &'a [u8]) -> Vec<T> {
+    let mut records = Vec::new();
+    // SIGKILL can cut the last record short.
+    while let Ok((record, remainder)) = postcard::take_from_bytes(undo_log) {
+        records.push(record);
+        undo_log = remainder;
+    }
+    records
+}
+
+/// Which unsynced changes a simulated power loss discards.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PowerLoss {
     /// All of them.
     DiscardAll,
-    /// A random half of their 4 KiB sectors.
+    /// A random half of the written 4 KiB sectors, and of the changes of directory entries.
     Tear { seed: u64 },
 }
 
-/// Reverts unsynced writes to the files under `data_directory`, and returns the number of reverted
-/// bytes. Every process that writes there must be dead.
+/// Reverts the unsynced writes, creations, renames and removals under `data_directory`, and returns
+/// the number of reverted bytes of writes. Every process that writes there must be dead.
 pub fn discard_unsynced_writes(
     fault_directory: &Path,
     data_directory: &Path,
     loss: PowerLoss,
 ) -> io::Result<u64> {
+    revert_entry_changes(fault_directory, data_directory, loss)?;
     let mut reverted_bytes = 0;
     for entry in fs::read_dir(data_directory)? {
         let entry = entry?;

@@ -110,13 +110,8 @@ fn append_undo_record(
     undo_log.write_all(&encoded)
 }
 
-pub(super) fn revert_writes(file: &File, mut undo_log: &[u8], loss: PowerLoss) -> io::Result<u64> {
-    let mut records = Vec::new();
-    // A record that SIGKILL cut short belongs to a write that never started.
-    while let Ok((record, remainder)) = postcard::take_from_bytes::<UndoRecord>(undo_log) {
-        records.push(record);
-        undo_log = remainder;
-    }
+pub(super) fn revert_writes(file: &File, undo_log: &[u8], loss: PowerLoss) -> io::Result<u64> {
+    let records = super::decode_records::<UndoRecord>(undo_log);
     let is_sector_lost = |sector: u64| match loss {
         PowerLoss::DiscardAll => true,
         PowerLoss::Tear { seed } => StdRng::seed_from_u64(seed.rotate_left(32) ^ sector).random(),

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use pagestage_disk::DurableFile;
+use pagestage_disk::{Directory, DurableFile};
 use pagestage_fault::check_io;
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
@@ -177,9 +177,9 @@ impl FileSystem for LogFileSystem {
         let path = path.as_ref();
         self.release_file(path)?;
         let file = File::options().write(true).open(path);
-        fs::remove_file(path)?;
+        pagestage_disk::remove_file(path)?;
         // Without descriptors for this, the blocks are freed at once.
-        if let (Ok(file), Ok(directory)) = (file, File::open(self.directory.get_log_path())) {
+        if let (Ok(file), Ok(directory)) = (file, Directory::open(self.directory.get_log_path())) {
             directory
                 .sync_all()
                 .inspect_err(|error| self.record_sync_failure(error))?;
@@ -194,7 +194,7 @@ impl FileSystem for LogFileSystem {
 
     fn rename<P: AsRef<Path>>(&self, source: P, destination: P) -> io::Result<()> {
         self.release_file(source.as_ref())?;
-        fs::rename(source, destination)
+        pagestage_disk::rename_entry(source, destination)
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<LogCursor> {

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pagestage_disk::DurableFile;
+use pagestage_disk::{Directory, DurableFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ struct Bounds {
 pub(super) struct QueueBounds {
     extension: &'static str,
     directory_path: PathBuf,
-    directory: File,
+    directory: Directory,
     record: RecordFile,
     /// The record is synced after each batch, and not only for a new file.
     syncs_each_batch: bool,
@@ -56,7 +56,7 @@ impl QueueBounds {
             Ok(Self {
                 extension,
                 directory_path: directory_path.to_owned(),
-                directory: File::open(directory_path)?,
+                directory: Directory::open(directory_path)?,
                 bounds: Mutex::new(record.read_record()?),
                 record,
                 syncs_each_batch: !has_peers || extension == REWRITE_EXTENSION,
@@ -138,7 +138,7 @@ impl QueueBounds {
             return Ok(());
         };
         for (_, path) in files.range(..first_sequence) {
-            fs::remove_file(path)?;
+            pagestage_disk::remove_file(path)?;
         }
         // The engine syncs neither the header nor the name of a file that it creates while it opens.
         let last_file = DurableFile::open(last_path, File::options().read(true))?;

@@ -5,15 +5,14 @@
 //! it and deletes everything newer, which the log then recreates.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use pagestage_disk::DurableFile;
+use pagestage_disk::{Directory, DurableFile};
 use pagestage_fault::{check_io, hit};
 use pagestage_proto::{DatabaseId, Lsn};
 
@@ -79,11 +78,7 @@ pub(crate) fn read_checkpoint_lsn(directory: &Path, database: DatabaseId) -> Sto
 
 /// Loads the checkpoint in `directory`, or an empty database if there is none.
 pub(super) fn recover_version(directory: &Path, database: DatabaseId) -> StorageResult<Version> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
-        .with_path("create", directory)?;
+    pagestage_disk::create_directory(directory).with_path("create", directory)?;
     let state = read_checkpoint(directory, database)?;
     let mut file_sizes = BTreeMap::<FileId, u64>::new();
     for image in state.iter_stored_images() {
@@ -123,7 +118,7 @@ pub(super) fn remove_unreferenced_files(directory: &Path, version: &Version) -> 
         if is_unreferenced || name == TEMPORARY_FILE_NAME {
             hit("database.recovery.unlink");
             let path = directory.join(name);
-            fs::remove_file(&path).with_path("delete", &path)?;
+            pagestage_disk::remove_file(&path).with_path("delete", &path)?;
         }
     }
     Ok(())
@@ -192,9 +187,9 @@ impl Storage {
     ) -> StorageResult<()> {
         let (start_time, appended_page_bytes) = (Instant::now(), self.get_appended_page_bytes());
         // Both are opened first, so that a lack of descriptors is not taken for a failed fsync.
-        let directory = File::open(&self.directory).with_path("open", &self.directory)?;
+        let directory = Directory::open(&self.directory).with_path("open", &self.directory)?;
         let parent_path = self.directory.join("..");
-        let parent = File::open(&parent_path).with_path("open", &parent_path)?;
+        let parent = Directory::open(&parent_path).with_path("open", &parent_path)?;
 
         // A power loss must not leave a checkpoint whose images, or their directory entries, are lost.
         self.sync_images(version)?;
@@ -202,7 +197,7 @@ impl Storage {
         // A partial file would keep the last free space from the log, which needs it for drops (R5).
         let file_bytes = self
             .write_synced_file(&temporary_path, &version.state)
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+            .inspect_err(|_| drop(pagestage_disk::remove_file(&temporary_path)))?;
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;
         if history.file_bytes == 0 {
             // The replica's directory may be new; losing it would lose the compacted log entries.
@@ -212,7 +207,7 @@ impl Storage {
         hit("database.checkpoint.rename");
         let path = self.directory.join(CHECKPOINT_FILE_NAME);
         let previous_file = File::options().write(true).open(&path);
-        fs::rename(&temporary_path, path).with_path("rename", &temporary_path)?;
+        pagestage_disk::rename_entry(&temporary_path, path).with_path("rename", &temporary_path)?;
         // Log entries and image files that this checkpoint replaces are deleted, so a power
         // loss must not bring back the previous one.
         self.run_sync(|| directory.sync_all().with_path("sync", &self.directory))?;

@@ -5,7 +5,7 @@
 //! so a lost or misdirected write is detected like any other corruption. That also covers the old
 //! images in a reused file.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -191,7 +191,7 @@ impl ImageFile {
     /// its disk blocks. The next checkpoint makes the new name durable.
     pub fn reuse(self, directory: &Path, id: FileId) -> StorageResult<Self> {
         let path = id.to_path(directory);
-        match fs::rename(&self.path, &path) {
+        match pagestage_disk::rename_entry(&self.path, &path) {
             Ok(()) => Self::initialize(id, path, self.file),
             // A snapshot installation has deleted it, or the directory cannot grow.
             Err(_) => self.delete().and_then(|()| Self::create(directory, id)),
@@ -200,7 +200,7 @@ impl ImageFile {
 
     /// Unlinks a released file. Views that still reference it read through its open descriptor.
     pub fn delete(&self) -> StorageResult<()> {
-        match fs::remove_file(&self.path) {
+        match pagestage_disk::remove_file(&self.path) {
             // A snapshot installation has deleted it.
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.with_path("delete", &self.path),

@@ -324,7 +324,7 @@ impl Storage {
             match draft.files.get(&id) {
                 Some(file) => drop(received.files.insert(id, file.clone())),
                 // Its first write failed. Recovery deletes a file that remains.
-                None => drop(std::fs::remove_file(id.to_path(&self.directory))),
+                None => drop(pagestage_disk::remove_file(id.to_path(&self.directory))),
             }
         }
         self.discard_received_images(appender, error.is_disk_full());

@@ -4,11 +4,11 @@ mod pending_writes;
 mod truncation;
 mod volume;
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 
 use pagestage_disk::DurableFile;
+pub(crate) use pagestage_disk::{sync_directory, sync_parent};
 
 pub(crate) use self::pending_writes::{PendingWrites, check_write_duration};
 pub(crate) use self::truncation::free_deleted_file;
@@ -40,13 +40,4 @@ pub(crate) fn write_in_small_folios(
         .chunks(MAX_FOLIO_BYTES)
         .zip((offset..).step_by(MAX_FOLIO_BYTES)))
     .try_for_each(|(chunk, offset)| file.write_all_at(chunk, offset))
-}
-
-pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    sync_directory(path.parent().unwrap_or(&path))
 }

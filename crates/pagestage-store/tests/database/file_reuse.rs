@@ -30,8 +30,10 @@ fn write_to_reused_file(replica: &mut Replica, relation: RelationId, fill: u8) {
             Vec::from_iter(replica.list_image_files().into_iter().filter_map(open_file));
         replace_images(replica, relation, 2);
         replica.append_records([make_write(relation, 0, &[fill])]);
+        let get_inode = |path: PathBuf| Some(path.metadata().ok()?.ino());
+        let inodes = Vec::from_iter(replica.list_image_files().into_iter().filter_map(get_inode));
         (old_files.iter())
-            .any(|(file, path)| !path.exists() && file.metadata().unwrap().nlink() == 1)
+            .any(|(file, path)| !path.exists() && inodes.contains(&file.metadata().unwrap().ino()))
             .then_some(())
             .ok_or("no image file was renamed")
     });

@@ -57,7 +57,9 @@ pub fn run_mutation_schedule(
                 delay_late_write(testbed, "manager.write.state_rechecked", is_active)
             }),
             Mutation::SkipCachePin => repeat_fault(testbed, miss_cache_during_build),
-            Mutation::AcknowledgeBeforeFsync | Mutation::CommitBeforeExtentsDurable => {
+            Mutation::AcknowledgeBeforeFsync
+            | Mutation::CommitBeforeExtentsDurable
+            | Mutation::SkipExtentDirectorySync => {
                 testbed.wait_for_commits(12)?;
                 testbed.cut_all_power(false).map(drop)
             }

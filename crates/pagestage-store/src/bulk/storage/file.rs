@@ -1,6 +1,6 @@
 //! Extent files: append-only sequences of extents of one build.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -89,7 +89,7 @@ pub(super) fn shrink_file(path: &Path) -> io::Result<Option<Truncation>> {
         truncate_step(&file, 0).map(Some)
     } else {
         check_io("bulk.reclaim.unlink")?;
-        fs::remove_file(path).map(|()| None)
+        pagestage_disk::remove_file(path).map(|()| None)
     }
 }
 
@@ -110,7 +110,9 @@ impl FileAppender {
         )?;
         enable_direct_io(file.as_file())?;
         // Without this, a power loss could remove the name of a file with acknowledged extents.
-        sync_directory(directory)?;
+        if !is_mutated(Mutation::SkipExtentDirectorySync) {
+            sync_directory(directory)?;
+        }
         Ok(Self {
             id,
             length: 0,

@@ -1,9 +1,9 @@
 //! Finds the extents in the files of an earlier run. The files are the only record of them.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use pagestage_disk::DurableFile;
@@ -31,10 +31,7 @@ pub(super) type BuildListing = Vec<UnscannedFile>;
 
 /// Creates `directory` if needed and lists its extent files. Fails on an unknown format version.
 pub(super) fn list_files(directory: &Path) -> io::Result<HashMap<BuildId, BuildListing>> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)?;
+    pagestage_disk::create_directory(directory)?;
     // Without these, a power loss could remove the directory, or the name of a file that the last
     // run created just before it was killed.
     sync_directory(&directory.join(".."))?;
