@@ -285,7 +285,7 @@ impl<'a> Call<'a> {
         let error = match verified {
             Ok(response) => {
                 if let Route::Leader(database) = self.route {
-                    self.pool.routing.leaders.insert(database, node);
+                    self.pool.record_leader(database, node);
                 }
                 return Some(Ok(response));
             }
@@ -298,7 +298,7 @@ impl<'a> Call<'a> {
                 },
                 Route::Leader(database) | Route::Replica(database),
             ) => {
-                self.pool.routing.leaders.insert(database, *leader);
+                self.pool.record_leader(database, *leader);
                 self.redirect_target = Some(*leader);
                 if self.pool.record_redirect(*leader) {
                     let request = Request::TakeOverLeadership {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{Request, Response, ResponseResult, StoreError, StoreNodeId};
+use pagestage_proto::{DatabaseId, Request, Response, ResponseResult, StoreError, StoreNodeId};
 use pagestage_transport::{Channel, Connection, Connector, TransportError, wait_readable};
 
 use crate::call::LeaderLatency;
@@ -277,6 +277,16 @@ impl ConnectionPool {
 
     pub(crate) fn penalize_node(&mut self, node: StoreNodeId) {
         self.failure_times.insert(node, Instant::now());
+    }
+
+    /// Records that `leader` leads `database`. This ends the failed redirects to its predecessor,
+    /// which would otherwise count against that node as soon as it leads again.
+    pub(crate) fn record_leader(&mut self, database: DatabaseId, leader: StoreNodeId) {
+        if let Some(previous) = self.routing.leaders.insert(database, leader)
+            && previous != leader
+        {
+            self.failed_redirects.remove(&previous);
+        }
     }
 
     /// Records a redirect to `leader`, and returns whether this client has been unable to connect

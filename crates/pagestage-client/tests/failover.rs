@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -584,4 +584,51 @@ fn read_asks_another_replica_while_a_slow_response_is_arriving() {
     check_read(&mut client, 0, BLOCK_COUNT).unwrap();
     let byte_count = forwarded_bytes.load(SeqCst);
     assert!(byte_count < BLOCK_COUNT * PAGE_SIZE as u32, "{byte_count}");
+}
+
+#[test]
+fn redirects_to_a_node_before_and_after_another_leader_cause_no_takeover() {
+    let (has_restarted, takeover_count) = (
+        Arc::new(AtomicBool::new(false)),
+        Arc::new(AtomicU32::new(0)),
+    );
+    let (restart_flag, takeovers) = (has_restarted.clone(), takeover_count.clone());
+    let lookup_count = AtomicU32::new(0);
+    // Node 2 leads and dies, node 1 replaces it, and node 2 leads again after its restart.
+    let (_servers, mut client) = start_nodes(move |node, _, connection| {
+        if node == 2 && !restart_flag.load(SeqCst) {
+            return;
+        }
+        serve_requests(connection, |request| {
+            if let Request::TakeOverLeadership { .. } = request {
+                takeovers.fetch_add(1, SeqCst);
+                return Ok(Response::Done);
+            }
+            let is_first_lookup = lookup_count.fetch_add(1, SeqCst) == 0;
+            let leader = if is_first_lookup || restart_flag.load(SeqCst) {
+                2
+            } else {
+                1
+            };
+            if node == leader {
+                return Ok(Response::Relation {
+                    lsn: Lsn(0),
+                    info: None,
+                });
+            }
+            Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(leader)),
+            })
+        });
+    });
+    client.set_leader_hint(DATABASE, StoreNodeId(1));
+    assert_eq!(client.find_leader(DATABASE).unwrap(), StoreNodeId(1));
+    // This exceeds the client's takeover delay.
+    thread::sleep(Duration::from_millis(2100));
+    has_restarted.store(true, SeqCst);
+    assert_eq!(client.find_leader(DATABASE).unwrap(), StoreNodeId(2));
+    // Node 1 answers in order, so it has then received any request for a takeover.
+    let route = pagestage_client::Route::Nodes(&[StoreNodeId(1)]);
+    client.send_request(route, &Request::GetClusterMap).unwrap();
+    assert_eq!(takeover_count.load(SeqCst), 0);
 }
