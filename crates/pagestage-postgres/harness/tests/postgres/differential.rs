@@ -9,7 +9,7 @@ fn seeded_schedules_agree_with_a_server_without_the_extension() -> Result<()> {
     run_schedules(&ScheduleOptions {
         schedules: 20,
         seed: 1,
-        jobs: 2,
+        jobs: 5,
     })
 }
 
