@@ -353,3 +353,13 @@ fn micro_benchmark_measures_every_operation() {
         );
     }
 }
+
+#[test]
+fn queries_read_the_indexes_of_other_nodes_over_tls() {
+    let directory = TempDir::new().unwrap();
+    let overrides = [
+        "topology.tls=true",
+        "foreground.mix={point_read = 50, foreign_index_read = 50}",
+    ];
+    run_successfully(&mut create_smoke_command(&directory, &overrides));
+}

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{ClusterError, ConfigFile, Node};
+use crate::{ClusterError, ConfigFile, Node, Role};
 
 /// Settings of a [`LocalCluster`](crate::LocalCluster).
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct ClusterOptions {
     pub store_zones: Vec<String>,
     /// Whether all connections use mutual TLS.
     pub tls: bool,
+    /// Roles that a new compute node's certificate has besides that of its database's writer.
+    pub added_compute_roles: Vec<Role>,
     /// Keys that are merged into the configuration file of every store node.
     pub store_overrides: toml::Table,
     /// Keys that are merged into the configuration file of every compute node.
@@ -47,6 +49,7 @@ impl ClusterOptions {
             compute_node_count: 2,
             store_zones: Vec::new(),
             tls: false,
+            added_compute_roles: Vec::new(),
             store_overrides: toml::Table::new(),
             compute_overrides: toml::Table::new(),
             fault_injection: false,

@@ -86,7 +86,10 @@ fn write_config_files(layout: &ClusterLayout, options: &ClusterOptions) -> Resul
         .manifest
         .tls
         .then(|| layout.get_authority_directory());
-    let writer = ConfigWriter::new(directory, store_addresses, authority_directory.as_deref())?;
+    let mut writer = ConfigWriter::new(directory, store_addresses, authority_directory.as_deref())?;
+    writer
+        .added_compute_roles
+        .clone_from(&options.added_compute_roles);
     writer.write_client_files(directory, Role::Admin, None)?;
     for node in layout.list_nodes() {
         let config_path = layout.get_config_path(node);

@@ -37,6 +37,7 @@ pub(crate) struct ConfigWriter {
     initial_member_count: usize,
     authority: Option<CertificateAuthority>,
     pub(crate) renew_certificates: bool,
+    pub(crate) added_compute_roles: Vec<Role>,
 }
 
 impl ConfigWriter {
@@ -83,6 +84,7 @@ impl ConfigWriter {
                 .map(|directory| CertificateAuthority::open_or_create(directory, cluster_id))
                 .transpose()?,
             renew_certificates: false,
+            added_compute_roles: Vec::new(),
         })
     }
 
@@ -181,7 +183,11 @@ impl ConfigWriter {
             && (self.renew_certificates || !path.exists())
         {
             // A renewal keeps the roles that the operator has added.
-            let identity = Identity::new(role, read_roles(&path));
+            let mut added_roles = read_roles(&path);
+            if let Role::Writer(_) = role {
+                added_roles.extend(&self.added_compute_roles);
+            }
+            let identity = Identity::new(role, added_roles);
             authority.issue_certificate(identity, host, directory)?;
         }
         Ok(())
@@ -218,6 +224,7 @@ pub fn issue_client_files(
         store_nodes: config.store_nodes,
         authority: Some(authority),
         renew_certificates: false,
+        added_compute_roles: Vec::new(),
     };
     writer.write_client_files(output_directory, role, None)?;
     Ok(paths)

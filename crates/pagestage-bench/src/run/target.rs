@@ -136,6 +136,8 @@ fn start_temporary_cluster(
         store_node_count: workload.topology.store_nodes as usize,
         compute_node_count: workload.topology.compute_nodes as usize,
         tls: workload.topology.tls,
+        // Queries read the indexes of other nodes.
+        added_compute_roles: vec![pagestage_cluster::Role::Reader],
         store_overrides: workload.store.clone(),
         compute_overrides: workload.compute.clone(),
         fault_injection,

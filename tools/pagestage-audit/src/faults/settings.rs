@@ -83,6 +83,8 @@ impl ClusterSettings {
                 .collect(),
             compute_node_count: DATABASE_COUNT + 1,
             tls: self.tls,
+            // The evictors read the other database through their node.
+            added_compute_roles: vec![pagestage_cluster::Role::Reader],
             fault_injection: true,
             store_overrides: self.to_store_overrides(),
             compute_overrides: self.to_compute_overrides(),
