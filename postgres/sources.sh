@@ -54,6 +54,7 @@ download_source() (
     local checksum=${SOURCE_CHECKSUMS[$1]} file_name=${SOURCE_FILE_NAMES[$1]} url=${SOURCE_PERMANENT_URLS[$1]}
     local archive=${download_directory:?}/$file_name
     has_checksum "$archive" "$checksum" && return
+    umask 022
     mkdir -p "$download_directory"
     cd "$(mktemp --directory --tmpdir="$download_directory")" || exit
     trap 'rm -rf "$PWD"' EXIT
