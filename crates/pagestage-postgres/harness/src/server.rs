@@ -128,6 +128,11 @@ impl Server {
             .arg(self.get_data_directory())
             .arg("-k")
             .arg(&self.directory);
+        // A connection of dblink or postgres_fdw that names no host goes to this server.
+        command.envs([
+            ("PGHOST", self.directory.as_os_str()),
+            ("PGUSER", "postgres".as_ref()),
+        ]);
         if self.directory.join("faults").exists() {
             command.env(
                 pagestage_fault::DIRECTORY_VARIABLE,
