@@ -18,7 +18,9 @@ mod snapshot;
 pub mod stamps;
 pub mod state_file;
 mod tablespace_mapping;
+mod timeline_owner;
 mod unarchived_wal;
+mod versioned_page;
 mod wal_reader;
 
 pub use configuration::{Configuration, normalize_path};
@@ -35,5 +37,6 @@ pub use snapshot::{Attachment, Snapshot};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };
+pub use timeline_owner::TimelineOwner;
 pub use unarchived_wal::UnarchivedWal;
 pub use wal_reader::{read_control, receive_wal};

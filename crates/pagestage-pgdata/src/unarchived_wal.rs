@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use pagestage_proto::{PAGE_SIZE, Page};
+use pagestage_proto::Page;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Result, versioned_page};
 
 const FORMAT_VERSION: u64 = 1;
 
@@ -64,22 +64,14 @@ impl UnarchivedWal {
         }
     }
 
-    /// Returns the format version as a little-endian `u64`, the postcard encoding, and zeros.
     pub fn encode(&self) -> Page {
-        let mut page = [0; PAGE_SIZE];
-        let (version, body) = page.split_at_mut(size_of::<u64>());
-        version.copy_from_slice(&FORMAT_VERSION.to_le_bytes());
-        postcard::to_slice(self, body).expect("MAX_RANGE_COUNT ranges fit in a page");
-        page
+        versioned_page::encode_page(FORMAT_VERSION, self)
     }
 
     /// A page of zeros, which no server has written, is the empty set.
     pub fn decode(page: &Page) -> Result<Self> {
-        match u64::from_le_bytes(page.as_chunks().0[0]) {
-            0 | FORMAT_VERSION => postcard::from_bytes(&page[size_of::<u64>()..]).ok(),
-            _ => None,
-        }
-        .ok_or_else(|| Error::UnknownFormat("the list of unarchived WAL in the store".into()))
+        versioned_page::decode_page(FORMAT_VERSION, page, "the list of unarchived WAL")
+            .map(Option::unwrap_or_default)
     }
 }
 
@@ -87,6 +79,7 @@ impl UnarchivedWal {
 mod tests {
     use std::collections::BTreeSet;
 
+    use pagestage_proto::PAGE_SIZE;
     use proptest::prelude::*;
 
     use super::*;

@@ -55,6 +55,11 @@ extern "C-unwind" fn end_backup(_exit_code: i32, _argument: pg_sys::Datum) {
     }
 }
 
+/// Returns whether this process has begun a backup.
+pub fn has_begun_backup() -> bool {
+    HAS_BEGUN_BACKUP.get()
+}
+
 pub extern "C-unwind" fn is_backup_running() -> bool {
     node::get_node().header.backup_count.load(SeqCst) > 0
 }

@@ -95,6 +95,7 @@ unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument
 /// or less if the service has stopped for a shutdown.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
+    crate::wal_fork::check_export().or_raise();
     let node = node::get_node();
     // SAFETY: reads process-local state.
     let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;

@@ -132,6 +132,14 @@ pub enum Error {
          extension, and stop it cleanly"
     )]
     TimelineSwitch(u32),
+    #[error(
+        "timeline {0} is neither archived nor streamed, because the server was restored or promoted \
+         after an override of the store's quarantine, and an archive may have lost WAL at the same \
+         positions; stop the server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start \
+         it, and take a new base backup",
+        next = .0 + 1
+    )]
+    TimelineForked(u32),
     #[error("the configuration needs {0:?}, which is missing or unreadable")]
     ConfigurationMissing(std::path::PathBuf),
     #[error(
@@ -221,6 +229,7 @@ impl Error {
             | Self::DatabaseMissing(_)
             | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)
+            | Self::TimelineForked(_)
             | Self::ConfigurationMissing(_)
             | Self::RecoverySkipped
             | Self::LocalPages(_)

@@ -19,6 +19,12 @@ unsafe extern "C-unwind" {
     ) -> TransactionId;
     pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
+    pub fn writeTimeLineHistory(
+        timeline: u32,
+        parent: u32,
+        start: u64,
+        reason: *mut std::ffi::c_char,
+    );
     pub fn XLogArchiveCheckDone(name: *const std::ffi::c_char) -> bool;
     pub fn XLogArchiveForceDone(name: *const std::ffi::c_char);
     pub fn XLogArchiveIsInherited(name: *const std::ffi::c_char) -> bool;

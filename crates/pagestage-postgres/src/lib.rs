@@ -12,7 +12,7 @@
 //! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
 //! | `disks` | an older or replaced disk stops the server |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
-//! | `backup`, `wal_archive`, `unpatched_redo` | base backups and archived WAL for a server without the extension |
+//! | `backup`, `wal_archive`, `wal_fork`, `unpatched_redo` | base backups and archived WAL for a server without the extension |
 //! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
 //! | `interrupt`, `admission` | waits for the store stay cancellable |
 //! | `read_lease` | a replaced primary answers no query |
@@ -64,6 +64,7 @@ mod views;
 mod wal;
 mod wal_archive;
 mod wal_files;
+mod wal_fork;
 mod wal_scan;
 mod wal_shipper;
 

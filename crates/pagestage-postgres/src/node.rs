@@ -42,6 +42,8 @@ pub enum Flag {
     SettingsLowered = 2048,
     /// This start has found a tablespace that was moved by its link.
     TablespaceMoved = 4096,
+    /// An archive may have other WAL at the positions that this run writes.
+    TimelineForked = 1 << 16,
     /// A drop could not create the file that reserves its file number.
     ReservationFailed = 1 << 20,
     /// The startup process of a standby waits for the service to reset the server.

@@ -174,6 +174,7 @@ fn start_service(
     thread::spawn(move || copier.run());
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
     let mut threads = vec![thread::spawn(move || wal_shipper::ship_wal(node, files))];
+    threads.push(thread::spawn(move || crate::wal_fork::follow_history(node)));
     threads.extend(follower.map(|follower| thread::spawn(move || follower.drain_overlay(node))));
     Ok((service, threads))
 }

@@ -6,7 +6,6 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use pagestage::RelationDescriptor;
@@ -50,7 +49,7 @@ pub fn find_wal_consumer() -> Option<&'static str> {
         Some("archive_mode is enabled")
     } else if has_physical_slot() {
         Some("a physical replication slot exists")
-    } else if node::get_node().header.backup_count.load(SeqCst) > 0 {
+    } else if backup::is_backup_running() {
         Some("a base backup is running")
     } else {
         None

@@ -1,6 +1,7 @@
 //! A base backup and the WAL archive restore every commit on an unpatched server (W6, W7).
 
 mod barman;
+mod forks;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -76,9 +77,11 @@ fn hash_segments(directory: &Path, first: &str, last: &str) -> Result<BTreeMap<S
     let mut command = std::process::Command::new("sh");
     let output = run_command(command.args(["-c", "cksum 0*"]).current_dir(directory))?;
     let entries = output.lines().filter_map(|line| line.rsplit_once(' '));
-    Ok((entries.filter(|(_, name)| (first..=last).contains(name)))
-        .map(|(checksum, name)| (name.to_owned(), checksum.to_owned()))
-        .collect())
+    Ok(
+        (entries.filter(|(_, name)| name.len() == 24 && (first..=last).contains(name)))
+            .map(|(checksum, name)| (name.to_owned(), checksum.to_owned()))
+            .collect(),
+    )
 }
 
 fn count_wal_relations(testbed: &Testbed) -> Result<usize> {

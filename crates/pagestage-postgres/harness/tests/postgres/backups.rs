@@ -11,7 +11,7 @@ use super::standbys::CHECKSUM;
 use super::*;
 
 /// Returns a stopped, unpatched server and the command that backs up `source` as that server.
-fn prepare_backup(testbed: &Testbed, source: &Server, name: &str) -> Result<(Server, Command)> {
+pub fn prepare_backup(testbed: &Testbed, source: &Server, name: &str) -> Result<(Server, Command)> {
     let mut backup = Server::new(testbed.directory.get_path().join(name))?;
     backup.use_unpatched_program();
     let mut command = source.create_client_command("pg_basebackup");

@@ -20,7 +20,7 @@ fn start_without_third_node() -> Result<(Testbed, Session)> {
 }
 
 /// Creates the tables of [`MOVE_ROWS`] first.
-fn stop_third_node(testbed: &Testbed, session: &mut Session) -> Result<()> {
+pub fn stop_third_node(testbed: &Testbed, session: &mut Session) -> Result<()> {
     session.run_script(
         "CREATE TABLE pending TABLESPACE pg_default AS SELECT generate_series(1, 1000) id;
          CREATE TABLE completed (id int); CHECKPOINT; SELECT pg_logical_emit_message(true, '', '')",
@@ -35,7 +35,7 @@ fn stop_third_node(testbed: &Testbed, session: &mut Session) -> Result<()> {
 }
 
 /// Replaces the disks of the two running store nodes, and recovers from that of the third.
-fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
+pub fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
     let (cluster, nodes) = (&testbed.cluster, testbed.cluster.list_store_nodes());
     cluster.kill_all_nodes()?;
     for &node in &nodes[..2] {

@@ -63,6 +63,7 @@ fn read_lease(standby: &Server) -> Result<ReaderLease> {
 
 fn check_rows(standby: &Server, expected: &[String]) -> Result<()> {
     let mut session = standby.connect()?;
+    assert_eq!(session.query_text(CHECKSUM)?, expected);
     let condition = "backend_type = 'startup'";
     crate::outages::wait_for_event(&mut session, condition, "RecoveryApplyDelay")?;
     assert_eq!(session.query_text(CHECKSUM)?, expected);
