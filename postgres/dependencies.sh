@@ -84,3 +84,21 @@ dependency_directory=$cache_directory/$({
     declare -f install_packages use_packages install_server build_{reference,extensions} compile_{server,postgis,pgvector}
 } | sha256sum | cut -c1-12)
 packages=$dependency_directory/packages
+
+# Barman comes from PyPI, and what it needs from conda-forge, so that the servers' user can run it.
+install_barman() {
+    local installer
+    installer=$(command -v micromamba || command -v mamba || command -v conda)
+    umask 022
+    rm -rf "${cache_directory:?}/barman"
+    CONDA_PKGS_DIRS=$cache_directory/barman-packages "$installer" create --yes \
+        --prefix "$cache_directory/barman" --override-channels --channel conda-forge python=3.13 pip psycopg2 rsync
+    rm -rf "$cache_directory/barman-packages"
+    "$cache_directory/barman/bin/pip" install barman==3.20.1
+}
+
+# Only the tests need it. It follows build_all.
+add_barman() {
+    run_step "$cache_directory" install_barman "$(declare -f install_barman)" "Installing Barman"
+    ln --symbolic --force "$cache_directory/barman" "${build_directory:?}"
+}
