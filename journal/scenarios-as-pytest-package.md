@@ -48,7 +48,7 @@ At a92209c the new suite has the outcomes of the old one, and all 140 controls p
 
 ## Variants that only had a flag
 
-Some scripts had flags that no CI run passed. Twelve of those variants are now tests. `full-store-cannot-restart --shared-disk` is not: with
+Some scripts had flags that no CI run passed. Eleven of those variants are now tests. `full-store-cannot-restart --shared-disk` is not: with
 the log on the full disk, the old and the new scenario both fail at a92209c, because the metadata replicas do not catch up and the drop
 gets no answer. The other dropped flags were aids for diagnosis (`--stock`, `--numeric`, `--no-drop`), or further triggers of one bug (`--load`,
 and `--no-partition` and `--three-nodes` of the removal).
