@@ -53,7 +53,10 @@ the log on the full disk, the old and the new scenario both fail at a92209c, bec
 gets no answer. The other dropped flags were aids for diagnosis (`--stock`, `--numeric`, `--no-drop`), or further triggers of one bug (`--load`,
 and `--no-partition` and `--three-nodes` of the removal).
 
-## A setup that depends on timing
+## A setup that depended on timing
 
-`base_copy_fills_store_at_start` failed its setup in the one run of the old suite, with "the base copy was not replaced". The likely cause is that a
-checkpoint during its 100 MB load renews the base copy, after which six WAL segments are too few to make the next copy due. The workload is unchanged.
+`base_copy_fills_store_at_start` failed its setup in the one run of the old suite and in one of two runs of the new one: no new base copy
+appeared. A copy is due once the WAL since the last one exceeds that copy's files. With `max_wal_size = 96MB`, checkpoints ran during the
+100 MB load. The log of the failure has one at 0/708C798 and the last at 0/D000110, 100 MB later. A copy at the first has the whole table and
+the catalogs, so no further one is due. The primary now has `max_wal_size = 1GB`, which leaves only the explicit checkpoint. The data, the
+free space, the timeout and the check are unchanged.

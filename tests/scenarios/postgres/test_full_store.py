@@ -42,7 +42,8 @@ def test_base_copy_fills_store_at_start(testbed, is_control):
     volume = testbed.create_tmpfs("store-0", 2048)
     settings = {"replication.min_free_space": f"{min_free_mib} MiB", "bulk.min_free_space": f"{min_free_mib} MiB"}
     store = testbed.create_store(1, settings).start_cluster()
-    primary = testbed.start_primary(store, DISK_PROFILE, {"autovacuum": "off"})
+    # A checkpoint during the load could store a base copy so large that the remaining WAL makes no further one due.
+    primary = testbed.start_primary(store, DISK_PROFILE, {"autovacuum": "off", "max_wal_size": "1GB"})
     primary.run_sql("CREATE EXTENSION pagestage")
     # The rows stay in local files, so each base copy has them.
     create_random_rows(primary, 100000, 1000)
