@@ -153,6 +153,30 @@ impl Snapshot {
         Ok(end.min(self.wal_limit))
     }
 
+    /// Returns the first of `positions` at which the store has other WAL than `read_local` returns.
+    /// It skips the padding after a segment switch, which a local segment can lack after a power loss.
+    pub fn find_wal_difference(
+        &self,
+        client: &mut StoreClient,
+        positions: Range<u64>,
+        mut read_local: impl FnMut(u64, &mut Page) -> Result<()>,
+    ) -> Result<Option<u64>> {
+        let (mut difference, mut local) = (None, [0; PAGE_SIZE]);
+        self.read_wal(client, positions.clone(), |start, bytes| {
+            for (position, stored) in (start..).step_by(PAGE_SIZE).zip(bytes.as_chunks().0) {
+                let start = positions.start.saturating_sub(position) as usize;
+                let end = measure_page(stored).min((positions.end - position) as usize);
+                if difference.is_none() && start < end {
+                    read_local(position, &mut local)?;
+                    let offset = (start..end).find(|&offset| local[offset] != stored[offset]);
+                    difference = offset.map(|offset| position + offset as u64);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(difference)
+    }
+
     /// Adds the records that have arrived since the last call with `history`.
     pub(crate) fn read_tablespace_changes(
         &self,

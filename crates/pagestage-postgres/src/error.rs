@@ -91,6 +91,12 @@ pub enum Error {
     )]
     RunMismatch(DatabaseId),
     #[error(
+        "the WAL at {} differs from that of store database {database}: a clone of the running \
+         server has written it; `pagestage postgres restore` creates a data directory from the store",
+        format_wal_position(*position)
+    )]
+    WalDiverged { database: DatabaseId, position: u64 },
+    #[error(
         "the WAL ends at {}, but store database {database} depends on the WAL up to {}; the data \
          directory is an outdated copy, or has lost WAL; `pagestage postgres restore` creates a \
          current one",
@@ -224,6 +230,7 @@ impl Error {
             | Self::ServicePanicked
             | Self::ForeignDatabase(_)
             | Self::WalTooShort { .. }
+            | Self::WalDiverged { .. }
             | Self::MissingChecksums
             | Self::CheckpointMissing(_)
             | Self::DatabaseMissing(_)

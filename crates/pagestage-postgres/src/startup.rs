@@ -211,6 +211,7 @@ impl<'a> DataDirectory<'a> {
         }
         disks::check_stamps()?;
         self.check_checkpoint()?;
+        self.compare_wal(client, snapshot, store_wal_end)?;
         // After a shutdown, all files precede the checkpoint, which `pg_resetwal` may have moved.
         if self.control_file.state != DBState::DB_SHUTDOWNED {
             required_wal::check_wal_end(self.wal.end.max(store_wal_end))?;
@@ -242,6 +243,36 @@ impl<'a> DataDirectory<'a> {
     /// Returns whether no local file depends on WAL that the store lacks.
     fn has_only_stored_wal(&self) -> bool {
         self.state.is_restored || self.state.is_standby
+    }
+
+    /// Fails unless the local WAL and the store's are equal where the shorter one ends (W5). A machine
+    /// and its clone with memory have one run identifier, and only one of them has written the store.
+    fn compare_wal(
+        &self,
+        client: &mut StoreClient,
+        snapshot: &Snapshot,
+        store_wal_end: u64,
+    ) -> Result<()> {
+        let StoredControl::Current(control) = snapshot.control else {
+            return Ok(());
+        };
+        let end = self.wal.last_record_end.min(store_wal_end);
+        // Two histories do not converge again. This range has records even if it ends with padding.
+        let length = u64::from(self.control_file.xlog_seg_size) + PAGE_SIZE as u64;
+        let start = (end.saturating_sub(length))
+            .max(self.control_file.checkPointCopy.redo)
+            .max(control.wal_start);
+        if start >= end {
+            return Ok(());
+        }
+        let mut files = open_wal_files(self.control_file);
+        let difference = snapshot.find_wal_difference(client, start..end, |position, page| {
+            (files.read_at(position, page)).with_path("read a segment in", wal_files::DIRECTORY)
+        })?;
+        let database = snapshot.database;
+        difference.map_or(Ok(()), |position| {
+            Err(Error::WalDiverged { database, position })
+        })
     }
 
     /// Fails unless the local WAL continues the last checkpoint on its timeline.

@@ -93,6 +93,61 @@ fn copy_from_before_the_retained_wal_is_refused_and_changes_nothing() -> Result<
     testbed.check_consistency()
 }
 
+/// Inverts the stored WAL byte at `position`, and leaves the control page with its run identifier.
+fn invert_stored_wal_byte(testbed: &Testbed, position: u64) -> Result<()> {
+    use pagestage_proto::*;
+    let mut client = testbed.cluster.create_client()?;
+    let (writer, last_lsn) = client.attach_writer(DATABASE, WriterId(1), true)?;
+    let (number, first_block) = pagestage_pgdata::layout::locate_wal(position);
+    let at = ReadPoint::ProvisionalAt(last_lsn);
+    let (_, info) = client.lookup_relation(DATABASE, number, at)?;
+    let (relation, fork) = (info.expect("the store has the WAL").relation, Fork::MAIN);
+    let range = PageRange {
+        database: DATABASE,
+        relation,
+        fork,
+        first_block,
+        block_count: 1,
+    };
+    let mut page = vec![0; PAGE_SIZE];
+    client.read_pages(range, at, &mut page)?;
+    page[position as usize % PAGE_SIZE] ^= 0xff;
+    let images = vec![PageImage::new(page.into())];
+    let record = Record::WritePages {
+        relation,
+        fork,
+        first_block,
+        images,
+    };
+    pagestage_client::LogAppender::new(&client, writer, last_lsn)
+        .append_records(vec![record], TIMEOUT)?;
+    Ok(())
+}
+
+/// Such a directory is that of a machine that was cloned with its memory, and has lost to its clone.
+#[test]
+fn directory_whose_wal_differs_from_the_store_in_the_same_run_is_refused() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    session.run_script("CHECKPOINT; DELETE FROM items WHERE id > 1000")?;
+    let position: i64 =
+        session.query_value("SELECT (pg_current_wal_flush_lsn() - '0/1')::bigint")?;
+    // Only padding follows in this segment.
+    session.run_script("SELECT pg_switch_wal()")?;
+    testbed.server.kill()?;
+    invert_stored_wal_byte(&testbed, position as u64)?;
+    let epoch = testbed.cluster.create_client()?.get_epoch(DATABASE)?;
+    assert_fails_with(
+        testbed.server.start(),
+        "differs from that of store database",
+    );
+    assert_eq!(testbed.cluster.create_client()?.get_epoch(DATABASE)?, epoch);
+
+    invert_stored_wal_byte(&testbed, position as u64)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("items")?, 1000);
+    testbed.check_consistency()
+}
+
 #[test]
 fn lost_wal_directory_is_refused_and_a_restore_has_all_commits() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
