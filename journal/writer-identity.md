@@ -55,3 +55,4 @@ An append grows by about 20 bytes, and an acknowledgement by 10. The extra reque
 
 **Tests.** `paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log`, `a_clone_is_acknowledged_only_if_the_log_is_a_prefix_of_its_own`,
 `an_idle_clone_neither_gets_nor_releases_the_read_lease` and `append_that_does_not_continue_the_log_changes_nothing`.
+Each failed with a constant digest and without the comparison of tokens.
