@@ -37,7 +37,7 @@ a quarter of them for the scenarios. On 32 cores the sums above predict 7 minute
 
 ## What the load exposed
 
-- A client requested [a takeover from a healthy leader](spurious-takeover-after-restart.md). That is fixed.
+- A client requested [a takeover from a healthy leader](bugs/spurious-takeover-after-restart.md). That is fixed.
 - At a load of 390, the schedule with seed 0 once could not add a removed store node again within 120 s. The node had been removed twice, and all six nodes
   were killed one second after the second removal. The databases kept committing. The cause is not known.
 

@@ -1,7 +1,7 @@
 # What the fixes since d935cb3 cost
 
 `workloads/measure-targets rate overlapped calls failure fence` ran alternately on d935cb3 and 6de83dd, three times each, on an otherwise idle 32-core VM.
-[benchmarks.md](../docs/benchmarks.md#one-machine) has each value.
+[benchmarks.md](../docs/reference/benchmarks.md#one-machine) has each value.
 
 - The publish rates, the staged calls and the stalls at a node's failure are inside the release's range or overlap it.
 - A persistence cache hit takes about 12 ns longer, and the fence's p99 hold about 0.05 ms. Neither was profiled; each checked call now reads the clock for the read lease.
@@ -42,7 +42,7 @@ otherwise idle 32-core VM. Each value is the median, with the range in parenthes
 | `pagestage postgres restore` right after a crash, s | 0.44 (0.38 to 0.52) | **10.20 (10.11 to 10.21)** |
 | The restored server's start, with the redo of one `INSERT`, s | 6.74 (5.76 to 9.68) | 5.92 (5.76 to 9.10) |
 
-- A restore right after a crash takes about 10 s longer. That matches its wait for the crashed primary's [read lease](../docs/store.md#read-lease).
+- A restore right after a crash takes about 10 s longer. That matches its wait for the crashed primary's [read lease](../docs/internals/store.md#read-lease).
 - Every other range overlaps the release's, but the host delayed the VM's CPUs by 38 s in total in the release's second run, which has the worst value in most rows. It delayed
   them by 0.3 s in the release's other runs, and by 11, 3 and 1 s in those of cc3cb95.
 - The median commit is 9% slower and the median publish rate 9% lower. In both measures, every run of cc3cb95 is worse than the release's two undisturbed runs, so the cost may be real.
@@ -53,7 +53,7 @@ Each run used `tests/scenarios/postgres_harness.py` to start a new local store w
 
 1. `pgbench` inserts single rows for 5 s per client count. Then the first `INSERT` is timed.
 2. After `VACUUM` and a checkpoint, a standby is restored. Each server counts the keys three times with `enable_seqscan = off`; the times include the connection.
-   The standby's plan had no heap fetches. A scan whose snapshot is older than the visibility map [reads the table](../docs/standbys.md), and was not measured.
+   The standby's plan had no heap fetches. A scan whose snapshot is older than the visibility map [reads the table](../docs/guide/standbys.md), and was not measured.
 3. The standby's replay is paused during the second `INSERT`, and timed from its resumption until it has caught up. The standby then stops.
 4. A checkpoint, an `INSERT` and `SIGKILL` precede the crash recovery, and again the restore. Both starts are timed until the server answers as a primary. Every restored table had the expected row count.
 5. `pagestage bench run workloads/idle-publish.toml` runs with `builds.0.size=2GiB`, `builds.0.content=spatial`, `roofline.probe_size=8MiB` and `run.post_commit=0s`.

@@ -23,7 +23,7 @@ Each fix was reverted by itself, by a temporary change to redo.
 | Redo repeats the drop of a database whose OID is reused | 5 of 38 | Missing relations, and an index without pages |
 | Redo recreates a dropped relation | 2 of 249 | The startup process crashes, with BRIN and `full_page_writes = off`. The check of the store was off; with it, 5 of 38 fail on leaked relations. |
 
-The snapshots of a standby were checked on a server without [the conflicts for omitted row versions and newer indexes](standby-snapshots-missed-rows.md), patches 70 and 71.
+The snapshots of a standby were checked on a server without [the conflicts for omitted row versions and newer indexes](bugs/standby-snapshots-missed-rows.md), patches 70 and 71.
 Of the seeds 1 to 40, nine failed, all in an old snapshot. The planner hook was not reverted.
 
 | Seeds | Symptom |
@@ -73,9 +73,9 @@ outlived their directory, and the checkpointer panicked.
 - An HNSW scan found none of the live rows when the coordinates formed two clusters, or when 2 rows were among 300 dead ones. The reference did the same
   without any crash. The coordinates are now mixed, and the minimum of 1% is rounded down.
   Seed 600100 can still fail that minimum: a `VACUUM` removes the aborted rows between old dead entries and new live ones. With its statements,
-  a server without the extension returned at most 2 of 1,502 rows in 13 of 36 runs. [The check now reads the pages](hnsw-minimum-failed-at-random.md).
+  a server without the extension returned at most 2 of 1,502 rows in 13 of 36 runs. [The check now reads the pages](bugs/hnsw-minimum-failed-at-random.md).
 - amcheck missed TOAST values of dead rows, on the reference too, after a concurrent rebuild while a transaction was prepared. That check is now skipped while an old transaction is open.
-- The reference crashed once in the redo of BRIN with `full_page_writes = off`. That was [a fault of PostgreSQL](brin-redo-of-dropped-index.md).
+- The reference crashed once in the redo of BRIN with `full_page_writes = off`. That was [a fault of PostgreSQL](bugs/brin-redo-of-dropped-index.md).
 - Database commands inspect directories, whose orphaned files differed: the reference lacked a checkpoint, or a restore lacked the record that removes the source of a move.
 - A rebuild made the leftover of a failed `REINDEX CONCURRENTLY` valid, and the planner chose its original, on the reference too. The scan now accepts either, so one of such a pair has only amcheck, if it is a B-tree.
 - Killed servers whose directories were deleted leaked System V segments, until no server on the machine could start.

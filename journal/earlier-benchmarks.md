@@ -1,7 +1,7 @@
 # Benchmarks of earlier commits
 
 Figures of earlier commits, by the first method for the foreground bound. Some commands and keys no longer exist.
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+[docs/reference/benchmarks.md](../docs/reference/benchmarks.md) has the current figures.
 
 ```sh
 pagestage bench run workloads/smoke.toml                        # seconds, on any machine
@@ -10,7 +10,7 @@ pagestage bench run workloads/nightly.toml --report night.html  # 32 cores, 60 G
 
 `bench run` starts a temporary cluster under `--dir` (default `$TMPDIR`, which should be on the disk to
 measure), drives it with real query and builder processes, verifies every page, and removes the cluster.
-It exits non-zero if the run fails. [workloads.md](../docs/workloads.md) is the reference for the workload file.
+It exits non-zero if the run fails. [workloads.md](../docs/reference/workloads.md) is the reference for the workload file.
 
 | Workload | Measures |
 |---|---|
@@ -174,7 +174,7 @@ compress by 2. The first verify reads the store's disk, and the second its page 
 
 Figures of commit 07369d2 against the previous release, b8b6a62, built with the same benchmark driver. Those marked † are of its
 ancestor 0d7ffb6. Nodes have default settings except where stated. Every completed run verified every page and had no violation.
-[workloads.md](../docs/workloads.md#method) defines the publish time, the roofline and [the foreground bound](../docs/workloads.md#the-foreground-bound).
+[workloads.md](../docs/reference/workloads.md#method) defines the publish time, the roofline and [the foreground bound](../docs/reference/workloads.md#the-foreground-bound).
 
 ### One machine
 
@@ -184,7 +184,7 @@ A VM with 32 AMD EPYC cores and one ext4 disk for three store nodes, without TLS
 |---|---|---|---|---|
 | Idle publish of 4 GiB, spatial pages, MB/s | 90% of the roofline | 1752, 1440, 958 | 1884, 1610, 1529 | **Missed**; see below |
 | The same, vector pages | | 1069, 1173, 860 | 1350, 1312, 1075 | |
-| Publish time of an appending 4 GiB build in [overlapped mode](../docs/design.md#overlapped-mode), two runs | Under 1 s | 0.10, 0.10 s | | Met |
+| Publish time of an appending 4 GiB build in [overlapped mode](../docs/internals/design.md#overlapped-mode), two runs | Under 1 s | 0.10, 0.10 s | | Met |
 | Slowest request while a store node is killed; paused, at 30,000 requests/s, ms | Under 200 | 63, 84, 169; 69, 61, 125 | Not run | Met |
 | Fence hold of 100 builds under 64 evictors: p99; maximum, ms † | 1; 5 | 0.30, 0.26, 0.33; 0.47 | 0.29, 0.23, 0.23; 0.30 | Met |
 | Staged write; read, over bare calls † | 1.25 | 1.08, 1.04, 1.11; 1.04, 1.03, 1.05 | 1.09, 1.11, 1.07; 1.07, 1.05, 1.06 | Met |

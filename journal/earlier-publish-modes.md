@@ -1,10 +1,10 @@
 # Publish modes of earlier commits
 
 Figures of earlier commits, by the first method for the foreground bound. Some commands and keys no longer exist.
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+[docs/reference/benchmarks.md](../docs/reference/benchmarks.md) has the current figures.
 
 `workloads/one-node.toml` builds one 1 GiB spatial index on one compute node, while 64 query processes use
-50,000 relations. [workloads.md](../docs/workloads.md#method) defines the measurements and the foreground bound.
+50,000 relations. [workloads.md](../docs/reference/workloads.md#method) defines the measurements and the foreground bound.
 
 ```sh
 run_variant() { pagestage bench run workloads/one-node.toml --dir /var/tmp --json "$@"; }

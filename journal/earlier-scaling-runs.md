@@ -1,7 +1,7 @@
 # Scaling of earlier commits
 
 Figures of earlier commits, by the first method for the foreground bound. Some commands and keys no longer exist.
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+[docs/reference/benchmarks.md](../docs/reference/benchmarks.md) has the current figures.
 
 Except for [the largest indexes](#on-one-machine), these are measurements of up to 40 compute nodes and 24 store
 nodes on separate machines, with mutual TLS. Every reported run verified every page and had no violation.
@@ -30,7 +30,7 @@ nodes on separate machines, with mutual TLS. Every reported run verified every p
 
 The roofline is the number of store nodes x 100 MiB/s x 1.98 / 3 copies.
 
-[Deploy a cluster](../docs/operations.md), run the first command on every compute machine with the same
+[Deploy a cluster](../docs/guide/operations.md), run the first command on every compute machine with the same
 times, and combine the reports with the second:
 
 ```sh
@@ -131,7 +131,7 @@ In the first run of each size, the leader's machine also averaged 6 to 9% steal 
 The last 2 GiB run exceeded the bound with a write p99 of 18.5 ms during the publish.
 
 Some virtual machines stall their network while they return freed memory to their host. A plain `rm` of a
-512 MiB file causes stalls of 42 to 64 ms. [Deletion at the full adaptive rate](../docs/pacing.md) causes them too.
+512 MiB file causes stalls of 42 to 64 ms. [Deletion at the full adaptive rate](../docs/internals/pacing.md) causes them too.
 
 ## One publish on a limited link
 
@@ -158,7 +158,7 @@ Three runs of `workloads/extent-reads.toml` with 12 store nodes, with the staged
 | Logged, in the store's page cache | 2.2, 2.4, 2.4 | 4.9, 5.1, 6.0 |
 | In an extent, during the first 8 s after the commit | 2.8, 5.8, 3.0 | 11, 26, 12 |
 
-The first read of an extent's page goes to the disk, unless [the leader has cached it](../docs/pacing.md), and a process's first read from a holder includes a TLS
+The first read of an extent's page goes to the disk, unless [the leader has cached it](../docs/internals/pacing.md), and a process's first read from a holder includes a TLS
 handshake. The p99 after a commit was the same for 512 MiB and 2 GiB.
 
 On a virtual machine, deleting the staged files can [stall the network](#one-publish-into-a-slow-store).
@@ -221,7 +221,7 @@ measured at 1 Gbit/s, that takes 1.1 minutes for spatial pages and 1.8 for vecto
 
 These runs used 4 store machines and 2 compute machines without a disk cap, under `pagestage fault load`.
 A power loss kills the machine's processes and discards its unsynced writes.
-[guarantees.md](../docs/guarantees.md#on-separate-machines) has the commands.
+[guarantees.md](../docs/internals/testing.md#on-separate-machines) has the commands.
 
 | Fault in a run of 4.5 minutes, commit 64e8bf0 | Count |
 |---|---|

@@ -33,4 +33,4 @@ were reasoned about, and none was built.
 | The follower deletes its replica and takes a snapshot | A node would destroy a copy of acknowledged data on `ENOSPC`, which another program can cause, and would repeat that forever if the live data does not fit. |
 | Move its replicas to other members | On a store that is filling evenly, this fills the next disk. |
 
-It now [frees dropped relations on its leader's evidence](full-follower-cannot-reach-drop.md) instead.
+It now [frees dropped relations on its leader's evidence](bugs/full-follower-cannot-reach-drop.md) instead.

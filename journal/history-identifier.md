@@ -2,7 +2,7 @@
 
 An override of the quarantine can lose the end of a log. The group then used the lost terms, indexes, LSNs and epochs again, and each component that kept one of these numbers took the new entry for the lost one.
 Each case had its own check: a list of runs in the control page, a list of WAL record types in two server patches, a comparison of the log's end after a silence, and a rule for operators.
-[Three](returning-node-mixes-histories.md) [more](override-kept-lost-checkpoint.md) [cases](standby-kept-lost-tablespace.md) were then reproduced. This design replaces those checks.
+[Three](bugs/returning-node-mixes-histories.md) [more](bugs/override-kept-lost-checkpoint.md) [cases](standby-kept-lost-tablespace.md) were then reproduced. This design replaces those checks.
 
 ## The rule for replicas
 
@@ -11,7 +11,7 @@ A replica of another history is turned into either an old disk or an empty disk 
 
 | Question | Options | Choice |
 |---|---|---|
-| How to tell entries apart | A large step of the term, or an identifier | The step [was tried](returning-node-mixes-histories.md), and `raft` does not compare terms below the commit index. An identifier in each message needs no help from `raft`. |
+| How to tell entries apart | A large step of the term, or an identifier | The step [was tried](bugs/returning-node-mixes-histories.md), and `raft` does not compare terms below the commit index. An identifier in each message needs no help from `raft`. |
 | What a replica beyond the fork keeps | Truncate its uncommitted entries, or discard the log | Discard. `raft-engine` can bring overwritten entries back after a purge, and a truncation would need the same care. The cost is a snapshot for a former leader with one entry more. Its checkpoint stays if it is before the fork, so that snapshot is a difference. |
 | Whether every returning replica is rebuilt | Always, or only beyond the fork | Only beyond it. Otherwise an override without a loss would leave one copy of the log during a snapshot. |
 | Where the state machine's history is | In the checkpoint, or in a file beside it | A file. The checkpoint gets the history with the first entry of the new leader. Until then, a participant's checkpoint would look like one of the lost history, also on the source. |

@@ -19,7 +19,7 @@ of an attach: the repeated attach also keeps the fenced writer from attaching ag
 5,000 single-row commits was 0.98 to 1.28 ms (1.04 to 1.13 ms).
 The protocol has one more request and one more error.
 
-[A later fix](answers-without-read-lease.md) extended the check in PostgreSQL to logins, errors and all catalog reads.
+[A later fix](bugs/answers-without-read-lease.md) extended the check in PostgreSQL to logins, errors and all catalog reads.
 
-**Assumption.** A virtual machine whose clock stops while it is suspended is outside the [fault model](../docs/guarantees.md). Nothing in such a guest shows the lost time,
+**Assumption.** A virtual machine whose clock stops while it is suspended is outside the [fault model](../docs/internals/testing.md). Nothing in such a guest shows the lost time,
 so only a round trip to the store for each read could cover it.

@@ -56,5 +56,5 @@ returned no stale linearizable read.
 restart from a backup of any age. No acknowledged entry is lost and some voter stays electable, with 2 terms
 and 3 restarts (11.3 million states), 3 terms and 1 restart (5.0 million), and a learner, 1 term and 3
 restarts (0.8 million). The checker finds each of seven seeded departures from the rules. The model has no
-snapshots or new-database exemption; [forgotten-vote.md](forgotten-vote.md) describes the one with membership changes. [store-review.md](store-review.md) has two bugs
+snapshots or new-database exemption; [forgotten-vote.md](bugs/forgotten-vote.md) describes the one with membership changes. [store-review.md](store-review.md) has two bugs
 that the first version had, with a learner's position and with a sole voter.

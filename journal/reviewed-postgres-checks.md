@@ -15,7 +15,7 @@ A model that had not written these exceptions compared each with the code. It re
 | No failing concurrent build on an unlogged table | **Restored.** The bug that it avoided is fixed. |
 | No prepared statements on standbys | No longer true: the old snapshots run them. |
 | Errors are compared only by their code | **Restored** for the names of the table, the column and the constraint. Messages and schemas contain OIDs, paths and process numbers. |
-| The reference always writes full pages | **Restored.** The exception hid [a crash in redo](brin-redo-of-dropped-index.md) that servers with the extension had too. |
+| The reference always writes full pages | **Restored.** The exception hid [a crash in redo](bugs/brin-redo-of-dropped-index.md) that servers with the extension had too. |
 
 ## The kill run's log check
 

@@ -12,7 +12,7 @@ rows. Patch 0154 makes the check skip such a page until recovery is consistent.
 
 ## Effects outside the server that precede the store's copy of their WAL
 
-These were reviewed by reading. A subscriber's changes of slots were a [real fault](subscriber-changed-slots-early.md).
+These were reviewed by reading. A subscriber's changes of slots were a [real fault](bugs/subscriber-changed-slots-early.md).
 
 | Effect | Why it is no fault |
 |---|---|

@@ -31,7 +31,7 @@ The changes that are not listed are as strict as before, or stricter.
 | `lost-transaction-reported-committed` passed if its second client failed | **Restored.** That client must have its id, or wait for the store. |
 | Tests of an outage ignore the read lease (`Testbed::begin_outage`) | Kept. Their assertions are unchanged, and cover the seconds before the lease expires. Other tests let it expire. |
 | `full-follower-cannot-reach-drop` has a disk of 200 MiB instead of 140 | Kept, because `small-follower-stays-full` has the smaller disk, as a known issue. |
-| A promoted standby skipped the check of a new tablespace's location | [A bug](promotion-refused-new-tablespace.md), now fixed. |
+| A promoted standby skipped the check of a new tablespace's location | [A bug](bugs/promotion-refused-new-tablespace.md), now fixed. |
 
 ## Fixes whose test had not been seen to fail
 

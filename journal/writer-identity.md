@@ -7,7 +7,7 @@
 | A primary is paused, and an override loses its attach. Its successor gets the same epoch number, and writes past its LSN. | The heartbeats of the old primary succeed, so it keeps the read lease and returns lost rows. |
 | Two appenders continue one epoch from one LSN, as a machine and its clone with memory do. | The store takes the second one's record for a duplicate, acknowledges it and discards it. |
 
-**Cause.** The store compared the epoch number and the LSN, and never the contents. The [earlier fix](writer-ahead-of-store.md) compared only the length of the log,
+**Cause.** The store compared the epoch number and the LSN, and never the contents. The [earlier fix](bugs/writer-ahead-of-store.md) compared only the length of the log,
 only after a silence of 1 s, and after it had renewed the lease.
 
 **Fix.** Both sides chain a digest over the records of an epoch, starting from the attach token. Every acknowledgement and every answer to a heartbeat names the end of

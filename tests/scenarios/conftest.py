@@ -1,4 +1,4 @@
-"""The options, markers and fixtures of the scenarios. docs/guarantees.md describes how to run and write one."""
+"""The options, markers and fixtures of the scenarios. docs/internals/testing.md describes how to run and write one."""
 
 import os
 import shutil

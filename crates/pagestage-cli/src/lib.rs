@@ -1,4 +1,4 @@
-//! The `pagestage` command. `docs/cli.md` describes its stable interface.
+//! The `pagestage` command. `docs/reference/commands.md` describes its stable interface.
 
 // `eprintln!` panics if the write fails.
 #![warn(clippy::print_stderr)]

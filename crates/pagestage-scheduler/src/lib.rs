@@ -10,7 +10,7 @@
 //! | `scheduler` | Combines both, and spaces the chunks of large transfers |
 //! | `priority`, `truncation` | Keep single steps from delaying a request |
 //!
-//! docs/pacing.md describes the behavior, and journal/one-scheduler.md the measurements.
+//! docs/internals/pacing.md describes the behavior, and journal/one-scheduler.md the measurements.
 
 mod config;
 mod controller;

@@ -1,6 +1,6 @@
 //! A node of the pagestage page store.
 //!
-//! [`StoreNode::start`] runs one node in the calling process. `docs/store.md` describes its
+//! [`StoreNode::start`] runs one node in the calling process. `docs/internals/store.md` describes its
 //! behaviour.
 //!
 //! | Module | Job |

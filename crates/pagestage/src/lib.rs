@@ -32,7 +32,7 @@
 //! ```
 //!
 //! The protocol is in three files: `state.rs` (the state machine), `fence.rs` and `finish.rs`.
-//! Comments cite the invariants of `docs/design.md` by number.
+//! Comments cite the invariants of `docs/internals/design.md` by number.
 
 mod backoff;
 mod cache;

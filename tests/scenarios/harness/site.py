@@ -63,7 +63,7 @@ class Site(Cluster):
         require_setup(self.poll_until_ready("compute-0"), "compute-0 is not ready")
 
     def add_store_node(self) -> None:
-        """Follows "Add a store node" of docs/operations.md."""
+        """Follows "Add a store node" of docs/guide/operations.md."""
         name, address = f"store-{self.store_count}", self.get_store_address(self.store_count)
         self.store_count += 1
         self.run_init()

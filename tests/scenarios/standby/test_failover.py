@@ -131,7 +131,7 @@ def test_promotion_hangs_after_retirement(testbed, local_cluster, is_control, ac
     )
     standby = testbed.start_standby(primary)
 
-    # These commands also update client.toml, as docs/operations.md requires.
+    # These commands also update client.toml, as docs/guide/operations.md requires.
     local_cluster.start_nodes("--store-nodes", 6)
     for index in range(2 if is_control else 3):
         for command in ("drain-node", "remove-node"):
@@ -162,7 +162,7 @@ def retire_first_followers(site):
             site.run_cli("cluster", command, f"store-{node}", timeout_s=120, check=True)
         site.stop_node(f"store-{node}")
         time.sleep(10)
-    # docs/operations.md: "Update the list when you retire a node."
+    # docs/guide/operations.md: "Update the list when you retire a node."
     entries = "".join(
         f'\n[[store_nodes]]\nid = {index}\naddress = "{site.get_store_address(index)}"\n' for index in (3, 4, 5)
     )

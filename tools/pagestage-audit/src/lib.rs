@@ -1,4 +1,4 @@
-//! Evidence for the promises P1 to P5. `docs/guarantees.md` describes the commands.
+//! Evidence for the promises P1 to P5. `docs/internals/testing.md` describes the commands.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! The workload file format. `docs/workloads.md` is its reference.
+//! The workload file format. `docs/reference/workloads.md` is its reference.
 
 mod load;
 mod validate;

@@ -172,7 +172,7 @@ fn collect_defaults(key: &str, value: &Value, defaults: &mut BTreeMap<String, St
 
 #[test]
 fn manual_lists_every_key_with_its_default() {
-    let manual = fs::read_to_string("../../docs/configuration.md").unwrap();
+    let manual = fs::read_to_string("../../docs/reference/configuration.md").unwrap();
     let client = ClientConfig::new(ClusterId(1), Vec::new());
     let mut mismatches = Vec::new();
     for (heading, mut config) in [
@@ -223,6 +223,6 @@ fn manual_lists_every_key_with_its_default() {
     }
     assert!(
         mismatches.is_empty(),
-        "docs/configuration.md is outdated: {mismatches:#?}"
+        "docs/reference/configuration.md is outdated: {mismatches:#?}"
     );
 }

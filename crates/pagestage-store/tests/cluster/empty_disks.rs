@@ -336,7 +336,7 @@ fn old_disks_wait_for_a_node_that_only_a_peer_lists() {
     writer.verify_replicas([0, 2, 3]);
 }
 
-/// A known issue: see `journal/unlisted-member-lost-commits.md`.
+/// A known issue: see `journal/bugs/unlisted-member-lost-commits.md`.
 #[test]
 #[should_panic(expected = "node 0: ReplicaStatus")]
 fn known_issue_old_disks_do_not_wait_for_a_removed_node_that_was_added_again() {

@@ -36,7 +36,7 @@ fn the_abort_of_a_build_that_the_store_lacks_admits_no_refused_page() {
     assert_eq!(node.read_published(table.number, MAIN), None);
 }
 
-/// A known issue: see `journal/overlapped-build-doubles-timeout.md`.
+/// A known issue: see `journal/bugs/overlapped-build-doubles-timeout.md`.
 #[test]
 #[should_panic(expected = "finish waited longer than store_full_timeout")]
 fn known_issue_overlapped_build_doubles_its_timeout() {

@@ -7,7 +7,7 @@ use serde::Serialize;
 /// How long an injection waits for a build to reach its phase, or for a process to appear.
 pub const TARGET_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// `docs/guarantees.md` describes each kind. Those from `KillLeader` on target the store.
+/// `docs/internals/testing.md` describes each kind. Those from `KillLeader` on target the store.
 #[derive(
     Debug,
     Clone,

@@ -3,7 +3,7 @@
 **Symptom.** `postgres/run-tests --schedules 1 --seed 600100` failed in 5 of 9 runs: a scan returned at most 2 of 1,502 live rows, from about 1,733 entries. The check required 1% of the rows.
 
 **Cause.** It is a fault of the test. A `VACUUM` removes the elements between old dead entries and new live ones, and pgvector's repair can leave the graph disconnected.
-[A server without the extension](differential-test.md#faults-of-the-test) did the same in 13 of 36 runs.
+[A server without the extension](../differential-test.md#faults-of-the-test) did the same in 13 of 36 runs.
 
 **Options.**
 

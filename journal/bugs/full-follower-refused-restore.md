@@ -12,4 +12,4 @@ the restore reported that the store had no space, while the primary committed no
 **Cost.** None.
 
 **Limit.** The first report's script can still get the refusal. A node that has not heard from the paused leader counts the full follower in the quorum, and that is
-[a full store](../docs/store.md#a-full-store) until the leader returns. This explanation is from the code. The refusal precedes the fence, so the command can be repeated.
+[a full store](../../docs/internals/store.md#a-full-store) until the leader returns. This explanation is from the code. The refusal precedes the fence, so the command can be repeated.

@@ -5,7 +5,7 @@ Found by independent tests by models. With a stalled log, a repeated `relation d
 
 **Cause.** The node's catalog changes when a record enters the node's log, and both commands answered from it.
 
-**Fix.** They flush the log before they report an absence, a refusal or a build's id. The [read lease](read-lease.md) shows that the node is still the writer.
+**Fix.** They flush the log before they report an absence, a refusal or a build's id. The [read lease](../read-lease.md) shows that the node is still the writer.
 Making `lookup_relation` wait for durability was rejected: PostgreSQL calls it in critical sections, and in the WAL shipper.
 `pagestage_builds` had the same fault. It now waits up to 2 s for a build's begin record, and shows a null `build_id` until the store has it.
 

@@ -45,7 +45,7 @@ fixes only that case.
 The transaction that created the relation committed, so its intent exposed the relation, correctly.
 Only a drop removes a relation, and a drop needs the catalog row. Unpatched PostgreSQL leaves the file
 behind in the same way. Dropping every relation that `pg_class` lacks would have turned this fault
-into a loss of the pages as well (see [postgres-visibility.md](postgres-visibility.md)).
+into a loss of the pages as well (see [postgres-visibility.md](../postgres-visibility.md)).
 
 ## Options
 

@@ -10,7 +10,7 @@ and skipped the new entries up to that index. Nothing in the checkpoint said whi
 
 - Discard every checkpoint that has no log. That misses a data device that is restored under a current log, and costs a full snapshot after each damaged log.
 - Recover from that checkpoint, which has the newest data. It has no term and no configuration, so it cannot be compared with a log. It stays on the disk for 24 hours instead.
-- Record the history beside the checkpoint. This was chosen; see [history-identifier.md](history-identifier.md).
+- Record the history beside the checkpoint. This was chosen; see [history-identifier.md](../history-identifier.md).
 
 **A second path.** With the identifier, the reproduction still showed the bug in one of two runs. If the emptied node counts as an old disk, as a founder of a new database does, the group needs no override, so nothing forks.
 A checkpoint beyond every log proves such a loss, so the group now waits for an override then.

@@ -10,7 +10,7 @@ their images. Its catalog stays, so a read of them fails its hash instead of ret
 That alone left 5 of 32 runs stalled: the Raft log took the freed space, and the checkpoint that would shrink it no longer fitted. So for 5 s after
 each such step, the node accepts appends only while `disk_reserve` would stay free. Then 44 of 44 runs recovered.
 
-Stopping a follower's appends before it is full was rejected: it gives up a working copy. [Other options](full-store.md#a-completely-full-follower) lost earlier.
+Stopping a follower's appends before it is full was rejected: it gives up a working copy. [Other options](../full-store.md#a-completely-full-follower) lost earlier.
 
 **Tests.** `lagging_replica_frees_only_the_relations_that_its_leader_has_released`, and the scenario `full-follower-cannot-reach-drop`.
 

@@ -4,7 +4,7 @@ A model that wrote none of the code listed the promises, and found 21 contradict
 
 | Subject | Outcome |
 |---|---|
-| A replaced node's stale pages, and a standby's missed rows | The system was fixed: the [read lease](read-lease.md) and recovery conflicts. |
+| A replaced node's stale pages, and a standby's missed rows | The system was fixed: the [read lease](../read-lease.md) and recovery conflicts. |
 | A read at the commit LSN, against later writes and reclaimed history | Both are true. A later write is a new version, and a live built relation stays readable at its commit LSN. |
 | No eviction fails, against a stopped node and an interrupt | `guarantees.md` names both. A stopped node has aborted the build, and the host requests the interrupt. |
 | Pages stay local, against extents and overlapped mode | Both are true of the default mode: evictions write only local files, and the publish uploads. Overlapped mode is optional. |

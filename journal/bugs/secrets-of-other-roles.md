@@ -15,4 +15,4 @@ Rejected: reserved relation numbers, which other hosts use for public relations;
 **Cost.** Up to 10 more bytes in `ReadExtent`, and 8 in each cached extent location. A standby needs the reader's or its own database's certificate.
 
 Two things stay as promised. The reader's role covers all databases. Every committed relation in the store is public, which includes the catalogs of a
-database whose default tablespace is the store; `docs/postgres.md` says so where it offers that setup.
+database whose default tablespace is the store; `docs/guide/postgres.md` says so where it offers that setup.

@@ -3,7 +3,7 @@
 Found by an independent test by a model. A primary that was cut off reported its successor's new table and prepared transaction as missing, accepted a dropped role,
 and listed dropped tables in `pg_stat_user_tables`.
 
-**Cause.** The check of the [read lease](read-lease.md) listed what must wait, and ran only when a statement's execution began. Errors of parse analysis came
+**Cause.** The check of the [read lease](../read-lease.md) listed what must wait, and ran only when a statement's execution began. Errors of parse analysis came
 earlier, and logins were not checked.
 
 **Fix.** Everything waits unless `read_lease/exemptions.rs` lists it. Without the lease, the analyzed query is checked node by node, and a cached query is analyzed
