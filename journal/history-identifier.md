@@ -1,8 +1,8 @@
 # A history has a name
 
 An override of the quarantine can lose the end of a log. The group then used the lost terms, indexes, LSNs and epochs again, and each component that kept one of these numbers took the new entry for the lost one.
-Each case had its own check: a list of runs in the control page, a list of WAL record types in two server patches, a comparison of the log's end after a silence, and a rule for operators.
-[Three](bugs/returning-node-mixes-histories.md) [more](bugs/override-kept-lost-checkpoint.md) [cases](standby-kept-lost-tablespace.md) were then reproduced. This design replaces those checks.
+Each case had its own check: a list of WAL record types in two server patches, a comparison of the log's end after a silence, and a rule for operators.
+[Three](bugs/returning-node-mixes-histories.md) [more](bugs/override-kept-lost-checkpoint.md) [cases](bugs/standby-kept-lost-tablespace.md) were then reproduced. This design replaces those checks.
 
 ## The rule for replicas
 

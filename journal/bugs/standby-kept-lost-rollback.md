@@ -14,3 +14,5 @@ A refresh of every crashed standby whose run has ended was rejected, because a f
 **Cost.** One sync of `pg_control` for each of these records. `COMMIT PREPARED` needs one only if the transaction has outlived a restartpoint.
 
 A standby's logical slot had [the same defect](standby-slot-kept-lost-position.md).
+
+**Later.** The patch is deleted. A crashed standby now [continues from the base copy](standby-kept-lost-tablespace.md) after any override.

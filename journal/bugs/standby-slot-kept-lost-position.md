@@ -14,3 +14,5 @@ The start then notices the loss and continues from the base copy, which removes 
 
 **Limit.** By reading, a synchronized slot can be saved with a position that the standby has received but not replayed. That position is in lost WAL only if the primary's subscriber
 confirmed that WAL. The procedure for an override already creates such a subscriber again, and the next synchronization drops a slot that the restored primary lacks.
+
+**Later.** The patch is deleted. A crashed standby now [continues from the base copy](standby-kept-lost-tablespace.md) after any override.

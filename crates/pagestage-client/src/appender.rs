@@ -26,30 +26,6 @@ const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const FULL_STORE_DELAY: Duration = Duration::from_millis(100);
 
-impl StoreClient {
-    /// A store cannot lose acknowledged writes during a shorter silence, because that takes restarts,
-    /// an override and an election. After a longer one, a reader calls [`Self::check_log_end`].
-    pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
-
-    /// Fails with [`ClientError::LogLost`] if the log of `database` ends before `durable_lsn`, which
-    /// the store has returned before this call.
-    pub fn check_log_end(
-        &mut self,
-        database: DatabaseId,
-        durable_lsn: Lsn,
-    ) -> Result<(), ClientError> {
-        let last_lsn = self.get_latest_lsn(database)?;
-        if last_lsn < durable_lsn {
-            return Err(ClientError::LogLost {
-                database,
-                last_lsn,
-                durable_lsn,
-            });
-        }
-        Ok(())
-    }
-}
-
 struct Batch {
     request: AppendRequest,
     last_lsn: Lsn,

@@ -60,10 +60,11 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 17] = [
+const OMITTED_PATHS: [&str; 18] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/delay-lease",
+    "pagestage/followed-history",
     "pagestage/followed-run",
     "pagestage/foreign-base-copy",
     "pagestage/overlay",

@@ -1,11 +1,10 @@
-//! Identifies the history of a standby's files, which an override of the quarantine can lose.
+//! Identifies the WAL of a standby by its run. Unlike [`crate::FollowedHistory`], this also shows a
+//! store whose disks have all returned to a backup, which takes no override.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::wal_reader::includes_position;
-use crate::{Control, EndedRun, PathContext, Result, RunId, state_file};
+use crate::{Control, EndedRun, Result, RunId, state_file};
 
 const FILE_NAME: &str = "followed-run";
 
@@ -28,19 +27,9 @@ impl FollowedRun {
         }))
     }
 
-    /// The length is fixed, so an update overwrites a part of one sector, and needs no space.
     pub fn write(&self, data_directory: &Path) -> Result<()> {
         let path = state_file::get_path(data_directory, FILE_NAME);
-        let text = format!("v1 {:020} {:020}\n", self.run_id.0, self.min_position);
-        if state_file::read_file(&path)?.is_none_or(|bytes| bytes.len() != text.len()) {
-            return state_file::replace_file(&path, text.as_bytes());
-        }
-        let write_and_sync = || {
-            let file = File::options().write(true).open(&path)?;
-            file.write_all_at(text.as_bytes(), 0)?;
-            file.sync_data()
-        };
-        write_and_sync().with_path("write", &path)
+        state_file::overwrite_numbers(&path, &[self.run_id.0, self.min_position])
     }
 
     /// Returns whether the run of `control`, whose WAL ends at `wal_end`, has inherited this run's

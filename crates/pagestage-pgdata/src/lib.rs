@@ -8,6 +8,7 @@ mod configuration;
 mod configuration_syntax;
 mod control;
 mod error;
+mod followed_history;
 mod followed_run;
 mod key_files;
 pub mod layout;
@@ -28,6 +29,7 @@ pub use control::{
     Archive, BaseCopy, Control, EndedRun, Fallback, LegacyControl, RunId, StoredControl,
 };
 pub use error::{Error, PathContext, Result};
+pub use followed_history::FollowedHistory;
 pub use followed_run::FollowedRun;
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{

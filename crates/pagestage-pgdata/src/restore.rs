@@ -23,8 +23,8 @@ use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
 use crate::wal_reader::TablespaceHistory;
 use crate::{
-    Archive, Attachment, BaseCopy, Control, Error, FollowedRun, PathContext, Result, RunId,
-    Snapshot, StoredControl, TablespaceMapping,
+    Archive, Attachment, BaseCopy, Control, Error, FollowedHistory, FollowedRun, PathContext,
+    Result, RunId, Snapshot, StoredControl, TablespaceMapping,
 };
 
 /// The server refuses a directory without it, so it is written last.
@@ -329,6 +329,13 @@ fn write_files(
             min_position: snapshot.find_wal_end(client)?,
         };
         run.write(directory)?;
+        let history = FollowedHistory {
+            id: client
+                .confirm_lsn(snapshot.database, snapshot.lsn)?
+                .get_id(),
+            last_lsn: Some(snapshot.lsn),
+        };
+        history.write(directory)?;
     }
     state.write(directory)?;
     Ok(((base_copy, configuration), locations, lacks_key_files))

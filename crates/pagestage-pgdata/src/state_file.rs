@@ -115,6 +115,22 @@ pub fn write_numbers(path: &Path, numbers: &[u64]) -> Result<()> {
     )
 }
 
+/// Like [`write_numbers`], with a fixed length. An update overwrites a part of one sector, and needs
+/// no space.
+pub fn overwrite_numbers(path: &Path, numbers: &[u64]) -> Result<()> {
+    let fields = Vec::from_iter(numbers.iter().map(|number| format!("{number:020}")));
+    let text = format!("{VERSION_PREFIX}{}\n", fields.join(" "));
+    if read_file(path)?.is_none_or(|bytes| bytes.len() != text.len()) {
+        return replace_file(path, text.as_bytes());
+    }
+    let write_and_sync = || {
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_data()
+    };
+    write_and_sync().with_path("write", path)
+}
+
 /// Returns the contents of `path`, or `None` if it does not exist.
 pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {

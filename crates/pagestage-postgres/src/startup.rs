@@ -193,7 +193,11 @@ impl<'a> DataDirectory<'a> {
             return Err(Error::NotPromoted);
         }
         // Redo can repeat every other change that the store has lost, but not a publication.
-        if !is_same_run || snapshot.lsn < state.checkpoint_lsn.max(self.wal.required_lsn) {
+        let required_lsn = state.checkpoint_lsn.max(self.wal.required_lsn);
+        let mut is_skipped = || -> Result<bool> {
+            Ok(client.get_history(database)?.round_down(required_lsn) != required_lsn)
+        };
+        if !is_same_run || snapshot.lsn < required_lsn || (required_lsn.0 > 0 && is_skipped()?) {
             return Err(Error::RunMismatch(database));
         }
         let store_wal_end = snapshot.find_wal_end(client)?;

@@ -21,14 +21,19 @@ def sync_table(standby):
     run_tool("sync", standby.data / standby.query_value("SELECT pg_relation_filepath('items')"))
 
 
-def lose_wal(testbed, primary, standby, volume, is_control):
-    """Cuts the standby's power, unless `is_control`, and recovers the store from node 0. Returns the new primary."""
+def crash_and_override(primary, standby, volume, is_control):
+    """Cuts the standby's power, unless `is_control`, and recovers the store from node 0."""
     if not is_control:
         volume.cut_power()
     standby.kill_server()
     volume.remount_image()
     primary.kill_server()
     lose_recent_writes(primary.cluster)
+
+
+def lose_wal(testbed, primary, standby, volume, is_control):
+    """Returns the new primary."""
+    crash_and_override(primary, standby, volume, is_control)
     return testbed.start_successor(primary)
 
 
@@ -214,3 +219,31 @@ def test_standby_power_loss_keeps_slot_position(testbed, small_store, is_control
     assert_correct(
         row_count == "2", f"the slot was at {lost_position}, restarted at {positions}, and has {row_count} of 2 rows"
     )
+
+
+def test_standby_keeps_lost_tablespace_oid(testbed, small_store, is_control):
+    """A standby replays a failed CREATE TABLESPACE of the store's tablespace, and a power loss removes that WAL from
+    its pg_wal. The restored primary gives the same OID to a local tablespace, whose table the standby must read. In the
+    control it is killed without the power loss.
+    """
+    primary = testbed.create_server("primary", small_store, IDLE_PROFILE).run_initdb().start_server()
+    volume = testbed.create_disk("standby-disk", "ext4", 300)
+    standby = testbed.create_peer("standby", primary, volume.path / "data")
+    successor = testbed.create_peer("successor", primary)
+    standby.run_restore("--standby", *standby.map_tablespaces(successor, "local"))
+    standby.start_server().wait_for_replay(primary)
+    volume.sync_files()
+
+    small_store.stop_node(0)
+    log_step(primary.try_sql(f"CREATE TABLESPACE pagestage LOCATION '{primary.directory}/missing'"))
+    standby.flush_and_replay(primary)
+    crash_and_override(primary, standby, volume, is_control)
+    successor.run_restore()
+    successor.start_server()
+    standby.start_server(30)
+    successor.create_local_tablespace()
+    successor.run_sql("CREATE TABLE items TABLESPACE local AS SELECT 'committed' AS name", "CHECKPOINT")
+    assert_equal_rows(successor, standby)
+    standby.promote_server()
+    names = standby.try_sql(READ_NAMES)
+    assert_correct(names == "{committed}", f"the promoted standby has {names}")

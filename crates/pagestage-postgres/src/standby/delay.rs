@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::{Snapshot, state_file};
 use pagestage_proto::{
-    DatabaseId, Lsn, MAX_READER_LEASE_TIMEOUT, ReaderLease, ReaderLeaseId, StoreError,
+    DatabaseHistory, DatabaseId, Lsn, MAX_READER_LEASE_TIMEOUT, ReaderLease, ReaderLeaseId,
+    StoreError,
 };
 use pgrx::pg_sys;
 
@@ -101,7 +102,7 @@ impl DelayLease {
         let control_file = base_copy::read_control_file()?.1;
         let replayed_end = control_file.minRecoveryPoint.max(control_file.checkPoint);
         let lsns = leased_lsn..=client.get_latest_lsn(self.database)?;
-        find_last_lsn(lsns, |lsn| {
+        find_last_lsn(&client.get_history(self.database)?, lsns, |lsn| {
             Ok(read_snapshot(client, self.database, lsn)?.find_wal_end(client)? <= replayed_end)
         })
         .map(Some)
@@ -148,17 +149,19 @@ pub fn read_snapshot(client: &mut StoreClient, database: DatabaseId, lsn: Lsn) -
 }
 
 /// Returns the last of `lsns` that is accepted, or else the first. The accepted ones must come first.
+/// It omits the LSNs that `history` has skipped (R14).
 pub fn find_last_lsn(
+    history: &DatabaseHistory,
     lsns: RangeInclusive<Lsn>,
     mut is_accepted: impl FnMut(Lsn) -> Result<bool>,
 ) -> Result<Lsn> {
     let (mut low, mut high) = (lsns.start().0, lsns.end().0);
     while low < high {
         let middle = low + (high - low).div_ceil(2);
-        match is_accepted(Lsn(middle))? {
+        match is_accepted(history.round_down(Lsn(middle)))? {
             true => low = middle,
             false => high = middle - 1,
         }
     }
-    Ok(Lsn(low))
+    Ok(history.round_down(Lsn(low)))
 }

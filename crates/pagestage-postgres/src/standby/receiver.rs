@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use pagestage::{ReadOnlyNode, ReadOnlyService, StorageManager};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::WAL_RELATION_BYTES;
-use pagestage_pgdata::{Control, FollowedRun};
-use pagestage_proto::Lsn;
+use pagestage_pgdata::{Control, FollowedHistory, FollowedRun};
+use pagestage_proto::{DatabaseId, Lsn, StoreError};
 use prometheus_client::registry::Registry;
 
 use super::delay::{DelayLease, StartingBase};
@@ -84,15 +84,19 @@ impl Follower {
         client.set_timeout(Some(REQUEST_TIMEOUT));
         client.set_follower_preference(true);
         let mut lsn = Lsn(0);
-        let mut tracker = RunTracker::default();
+        let (mut tracker, mut history) = (RunTracker::default(), None);
         while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {
             self.service.check_health()?;
             let start_time = Instant::now();
             if node.has_flag(Flag::WalFetched) {
                 lsn = lsn.max(Lsn(node.header.receiver.fetched_lsn.load(SeqCst)));
+                let history = match &mut history {
+                    Some(history) => history,
+                    None => history.insert(HistoryTracker::read(lsn)?),
+                };
                 let base_lsn = self.attachment.get_statistics().base_lsn;
                 let result = (self.delay_lease.update(&mut client, base_lsn)).and_then(|()| {
-                    receive_round(node, &mut client, &mut tracker, lsn, segment_bytes)
+                    receive_round(node, &mut client, &mut tracker, history, lsn, segment_bytes)
                 });
                 match result {
                     Ok(received_lsn) => lsn = received_lsn,
@@ -108,6 +112,8 @@ impl Follower {
         }
         if node.has_flag(Flag::DirectoryAccepted) {
             self.delay_lease.release(&mut client)?;
+        } else if let Some(history) = history {
+            history.record_stop()?;
         }
         self.service.prepare_promotion();
         Ok(())
@@ -122,6 +128,58 @@ impl Follower {
         self.attachment.drain_overlay()?;
         node.set_flag(Flag::OverlayDrained);
         Ok(())
+    }
+}
+
+/// Keeps the [`FollowedHistory`] current.
+struct HistoryTracker {
+    followed: FollowedHistory,
+    /// The greatest LSN whose WAL may be in `pg_wal`, also from a round that has failed.
+    last_lsn: Lsn,
+}
+
+impl HistoryTracker {
+    /// The startup process has written the file, and has fetched the WAL up to `last_lsn`.
+    fn read(last_lsn: Lsn) -> Result<Self> {
+        let followed = FollowedHistory::read(Path::new(""))?;
+        Ok(Self { followed, last_lsn })
+    }
+
+    /// Waits for the log to pass `known_lsn`. Fails if the store has lost an LSN that this returned.
+    fn wait_for_lsn(
+        &mut self,
+        client: &mut StoreClient,
+        database: DatabaseId,
+        known_lsn: Lsn,
+    ) -> Result<Lsn> {
+        match client.wait_for_lsn_in_history(
+            database,
+            Some(self.followed.id),
+            known_lsn,
+            POLL_TIMEOUT,
+        ) {
+            Err(ClientError::Store(StoreError::HistoryChanged {
+                history, fork_lsn, ..
+            })) if self.last_lsn <= fork_lsn => {
+                self.followed.id = history;
+                self.followed.write(Path::new(""))?;
+                Ok(known_lsn)
+            }
+            Err(ClientError::Store(
+                StoreError::HistoryChanged { .. } | StoreError::LsnInFuture { .. },
+            )) => Err(Error::HistoryDiverged(database)),
+            result => {
+                let lsn = result?;
+                self.last_lsn = self.last_lsn.max(lsn);
+                Ok(lsn)
+            }
+        }
+    }
+
+    /// Lets the next start prove that an override has lost nothing that the standby has.
+    fn record_stop(mut self) -> Result<()> {
+        self.followed.last_lsn = Some(self.last_lsn);
+        Ok(self.followed.write(Path::new(""))?)
     }
 }
 
@@ -161,19 +219,12 @@ fn receive_round(
     node: &Node,
     client: &mut StoreClient,
     tracker: &mut RunTracker,
+    history: &mut HistoryTracker,
     known_lsn: Lsn,
     segment_bytes: u64,
 ) -> Result<Lsn> {
     let (database, progress) = (node.config.database, &node.header.receiver);
-    let lsn = client
-        .wait_for_lsn(database, known_lsn, POLL_TIMEOUT)
-        .map_err(pagestage_pgdata::Error::from)?;
-    let silence_ms = super::get_time_ms().abs_diff(progress.contact_time_ms.load(SeqCst));
-    if Duration::from_millis(silence_ms) >= StoreClient::MIN_OUTAGE_DURATION {
-        client
-            .check_log_end(database, known_lsn)
-            .map_err(pagestage_pgdata::Error::from)?;
-    }
+    let lsn = history.wait_for_lsn(client, database, known_lsn)?;
     progress.contact_time_ms.store(super::get_time_ms(), SeqCst);
     if lsn <= known_lsn || lsn < tracker.lsn {
         return Ok(known_lsn);

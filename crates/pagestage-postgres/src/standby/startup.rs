@@ -9,8 +9,10 @@ use std::time::Duration;
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Control, FollowedRun, Snapshot, StoredControl, layout};
-use pagestage_proto::{Lsn, PAGE_SIZE};
+use pagestage_pgdata::{
+    Control, FollowedHistory, FollowedRun, Snapshot, StoredControl, layout,
+};
+use pagestage_proto::{DatabaseHistory, Lsn, PAGE_SIZE};
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
 
@@ -27,7 +29,7 @@ const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     let node = node::get_node();
-    let state = RunState::read(Path::new(""))?;
+    let mut state = RunState::read(Path::new(""))?;
     if !state.is_standby {
         return Err(Error::NotStandby);
     }
@@ -51,7 +53,9 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if is_delayed && starting_base == StartingBase::Expired {
         return Err(Error::DelayLost("its lease in the store has expired"));
     }
-    if snapshot.lsn < state.checkpoint_lsn {
+    let history = retry_on_timeout(|| Ok(client.confirm_lsn(database, snapshot.lsn)?))?;
+    let has_lost_history = !FollowedHistory::read(Path::new(""))?.is_continued_by(&history);
+    if snapshot.lsn < state.checkpoint_lsn && !has_lost_history {
         return Err(Error::RunMismatch(snapshot.database));
     }
 
@@ -68,20 +72,31 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     let stored_positions = control.wal_start..store_wal_end;
     let mut followed_run = FollowedRun::read(Path::new(""))?;
     let required_position = get_required_position(control_file, &wal);
-    let has_diverged = followed_run
-        .is_some_and(|run| !run.is_continued_by(&control, store_wal_end, required_position));
+    let has_diverged = has_lost_history
+        || followed_run
+            .is_some_and(|run| !run.is_continued_by(&control, store_wal_end, required_position));
     if has_diverged {
         log!(
-            "pagestage: the store has lost WAL that the standby has received, or no longer lists its run"
+            "pagestage: the store has lost WAL that the standby may have received, or no longer lists its run"
         );
     }
     let current_run = FollowedRun {
         run_id: control.run_id,
         min_position: store_wal_end,
     };
+    let current_history = FollowedHistory {
+        id: history.get_id(),
+        last_lsn: None,
+    };
     if is_delayed && !has_diverged && !has_mixed_files && wal.end < control.wal_start {
         current_run.write(Path::new(""))?;
-        wal = fetch_reclaimed_wal(control_file, base_lsn..=snapshot.lsn, control.wal_start)?;
+        current_history.write(Path::new(""))?;
+        wal = fetch_reclaimed_wal(
+            control_file,
+            &history,
+            base_lsn..=snapshot.lsn,
+            control.wal_start,
+        )?;
     }
     if has_mixed_files
         || has_diverged
@@ -122,7 +137,10 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
         followed_run = None;
+        state.checkpoint_lsn = snapshot.lsn;
+        state.write(Path::new(""))?;
     }
+    current_history.write(Path::new(""))?;
     if followed_run.is_none_or(|run| run.run_id != control.run_id) {
         current_run.write(Path::new(""))?;
     }
@@ -180,6 +198,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
 /// Fetches the WAL before `wal_start` from the states in `lsns`, which a lease keeps readable.
 fn fetch_reclaimed_wal(
     control_file: &ControlFileData,
+    history: &DatabaseHistory,
     lsns: RangeInclusive<Lsn>,
     wal_start: u64,
 ) -> Result<WalSummary> {
@@ -187,7 +206,7 @@ fn fetch_reclaimed_wal(
     let database = node::get_node().config.database;
     while directory.wal.end < wal_start {
         let (snapshot, wal_end) = retry_on_timeout(|| {
-            let lsn = delay::find_last_lsn(lsns.clone(), |lsn| {
+            let lsn = delay::find_last_lsn(history, lsns.clone(), |lsn| {
                 let control = pagestage_pgdata::read_control(&mut client, database, lsn)?;
                 Ok(control.is_some_and(|control| control.wal_start <= directory.wal.end))
             })?;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::StoreClient;
+use pagestage_client::{Route, StoreClient};
+use pagestage_proto::StoreNodeId;
+use pagestage_proto::admin::AdminRequest;
 use pagestage_shmem::testing::ProcessTest;
 use tempfile::TempDir;
 
@@ -1024,6 +1026,37 @@ fn promotion_repeats_no_truncation_before_a_checkpoint_in_the_base() {
     standby.node.get_manager().flush_log().unwrap();
     // If the node ended before its drain, no recovery would replay this page.
     assert_eq!(writer.read_published(NUMBER, MAIN), Some(vec![2]));
+}
+
+#[test]
+fn node_stops_after_an_override_has_lost_its_base() {
+    let (mut writer, _) = start_writer();
+    // Node 2 must have a log, which it acknowledges while node 0 is down.
+    writer.cluster.stop_node(0);
+    create_logged_relation(&writer.manager, RelationNumber(8), RelationKind::Permanent);
+    writer.cluster.start_node(0);
+    writer.cluster.wait_until_ready();
+    writer.cluster.stop_node(2);
+    create_logged_relation(&writer.manager, RelationNumber(9), RelationKind::Permanent);
+    let standby = Standby::start(&writer, 16);
+    for node in [0, 1] {
+        writer.cluster.stop_node(node);
+        std::fs::remove_dir_all(&writer.cluster.get_config_mut(node).data_directory).unwrap();
+    }
+    (0..3).for_each(|node| writer.cluster.start_node(node));
+    let mut client = StoreClient::new(&writer.config.store).unwrap();
+    let error = wait_until(|| {
+        for node in [0, 1, 2].map(StoreNodeId) {
+            // It is refused on a node that has not yet heard from all voters.
+            let _ =
+                client.send_admin_request(Route::Nodes(&[node]), AdminRequest::OverrideQuarantine);
+        }
+        standby.service.check_health().err().ok_or("the node runs")
+    });
+    assert!(
+        error.to_string().contains("past the end of the log"),
+        "{error}"
+    );
 }
 
 #[test]

@@ -230,6 +230,13 @@ fn follow_base(
     while !signal.wait(CHECK_INTERVAL) {
         let lsn = node.get_statistics().base_lsn;
         lease.advance_to(lsn);
+        if let Err(error @ (StoreError::LsnInFuture { .. } | StoreError::HistoryChanged { .. })) =
+            lease.check_status()
+            && !node.is_promoted()
+        {
+            // An override has lost the base, whose pages the caches still have (R14).
+            return Err(error.into());
+        }
         // An outage can outlast the lease without the store reclaiming anything.
         if let Err(StoreError::ReaderLeaseExpired { .. }) = lease.check_status() {
             match LeaseKeeper::acquire(&client, shared.config.database, Some(lsn), name) {

@@ -2,9 +2,9 @@
 
 use nix::sys::signal::Signal;
 use pagestage_fault::Rule;
-use pagestage_postgres_harness::send_signal;
-use pagestage_proto::StoreNodeId;
+use pagestage_postgres_harness::{DATABASE, send_signal};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{StoreNodeId, WriterId};
 
 use super::base_copies::wait_for_log_text;
 use super::*;
@@ -44,10 +44,25 @@ pub fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
     for &node in &nodes {
         cluster.spawn_node(node, &[])?;
     }
-    let mut client = cluster.create_client()?;
+    override_quarantines(testbed, &[0, 1, 2])
+}
+
+/// Crashes a store node beside a dead one, which returns after the override.
+pub fn override_without_loss(testbed: &Testbed) -> Result<()> {
+    let (cluster, nodes) = (&testbed.cluster, testbed.cluster.list_store_nodes());
+    cluster.kill_node(nodes[2])?;
+    cluster.kill_node(nodes[1])?;
+    cluster.spawn_node(nodes[1], &[])?;
+    override_quarantines(testbed, &[0, 1])?;
+    Ok(cluster.start_node(nodes[2])?)
+}
+
+/// Returns once `nodes` are ready.
+fn override_quarantines(testbed: &Testbed, nodes: &[u32]) -> Result<()> {
+    let mut client = testbed.cluster.create_client()?;
     retry_until_ok(|| {
         let mut reasons = Vec::new();
-        for node in [0, 1, 2].map(StoreNodeId) {
+        for node in nodes.iter().copied().map(StoreNodeId) {
             let route = Route::Nodes(&[node]);
             // It is refused on a node that has not yet heard from all voters.
             let _ = client.send_admin_request(route, AdminRequest::OverrideQuarantine);
@@ -216,6 +231,47 @@ fn primary_whose_publication_is_lost_is_refused() -> Result<()> {
     testbed.server.start()?;
     assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
     testbed.check_consistency()
+}
+
+#[test]
+fn primary_whose_publication_is_lost_is_refused_after_the_log_has_passed_it() -> Result<()> {
+    let (mut testbed, mut session) = start_without_third_node()?;
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+    // Like a restore that fails before it writes the control page.
+    (testbed.cluster.create_client()?).attach_writer(DATABASE, WriterId(1), true)?;
+    assert_fails_with(testbed.server.start(), "from different points in time");
+    Ok(())
+}
+
+#[test]
+fn standbys_keep_their_slots_after_an_override_without_a_loss() -> Result<()> {
+    let (mut testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    let mut stopped = testbed.start_standby("stopped", "")?;
+    let mut running = testbed.start_standby("running", "")?;
+    for standby in [&stopped, &running] {
+        let mut session = standby.wait_for_replay(&mut primary)?;
+        session.run_statement("SELECT pg_create_physical_replication_slot('consumer')")?;
+    }
+    stopped.stop()?;
+    override_without_loss(&testbed)?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    assert_eq!(testbed.server.count_resets(), 0);
+    // This start skips LSNs.
+    testbed.server.kill_and_restart()?;
+    let mut primary = testbed.connect()?;
+    running.wait_for_replay(&mut primary)?;
+    assert_eq!(running.count_resets(), 0);
+    // It has saved the new history.
+    running.kill_and_restart()?;
+    stopped.start()?;
+    for standby in [&stopped, &running] {
+        let mut session = standby.wait_for_replay(&mut primary)?;
+        assert_eq!(session.count_rows("items")?, 10);
+        assert_eq!(session.count_rows("pg_replication_slots")?, 1);
+    }
+    Ok(())
 }
 
 #[test]

@@ -82,6 +82,19 @@ fn wait_for_reclamation(testbed: &Testbed, lsn: Lsn) -> Result<()> {
 }
 
 #[test]
+fn restart_keeps_the_delay_across_the_lsns_that_an_override_skips() -> Result<()> {
+    let (mut testbed, mut standby) = start_delayed_standby()?;
+    let mut primary = testbed.connect()?;
+    let expected = primary.query_text(CHECKSUM)?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    standby.stop()?;
+    crate::restores::lost_writes::override_without_loss(&testbed)?;
+    testbed.server.kill_and_restart()?;
+    standby.start()?;
+    check_rows(&standby, &expected)
+}
+
+#[test]
 fn restart_keeps_the_delay_although_the_store_has_dropped_the_pages_and_the_wal() -> Result<()> {
     let (mut testbed, mut standby) = start_delayed_standby()?;
     let mut primary = testbed.connect()?;
