@@ -32,10 +32,17 @@ Ending the writer's epoch at each fork was simpler, and was rejected. The common
 
 Two more faults were found by reading. A holder took `Reclaimable` from any one replica, so a returning replica could have deleted a live build. And a replica read its local copy of an extent by identifier alone, without the digest.
 
+## What the fault runs found
+
+- A cut-off replica of the lost history answered `HistoryReclaimed` for an LSN that the new history retained, because its own horizon had passed it. A refusal that depends on later records now needs a read index, also on a follower. A successful read needs none, because the state at an inherited LSN is the same in both.
+- The first lossy fault restored every node but one, also in clusters of five. A group without that node then returned to the backup as a whole, needed no override, and used its LSNs again. No replica can detect that, so the fault runs in clusters of three only.
+- Two checks were wrong: they expected a returning node to refuse at once, and a lost LSN to be below the end of the new log.
+
 ## Limits
 
 - A surviving writer continues without a skip. If the lost records include the attach of its successor, and it never learned of that attach, it uses the successor's LSNs again. Standbys compare the identifier, and are not affected.
   A client that reads at such an LSN gets the surviving writer's state.
+- A group whose replicas all return to older disks needs no override, so it keeps its history.
 - A cluster that `bootstrap` founds a second time has the same original history as the first.
 - The source trusts that its checkpoint is a prefix of its log. A crash between a snapshot's installation and its log write can break that, if the same replica then has the newest log in a lossy override.
 - A node that has missed an override counts as an empty disk until it returns. If a second disk is lost meanwhile, the group waits for another override, although the third node has all data.

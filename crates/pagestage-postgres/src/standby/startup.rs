@@ -9,9 +9,7 @@ use std::time::Duration;
 use pagestage::Replayer;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{
-    Control, FollowedHistory, FollowedRun, Snapshot, StoredControl, layout,
-};
+use pagestage_pgdata::{Control, FollowedHistory, FollowedRun, Snapshot, StoredControl, layout};
 use pagestage_proto::{DatabaseHistory, Lsn, PAGE_SIZE};
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;

@@ -214,11 +214,22 @@ impl Group {
         &self,
         deadline: Instant,
         condition_name: &str,
+        condition: impl FnMut(&mut Replica) -> bool,
+    ) -> Result<MutexGuard<'_, Replica>, StoreError> {
+        let needs_leadership = self.id != GroupId::Metadata;
+        self.wait_for_progress(needs_leadership, deadline, condition_name, condition)
+    }
+
+    fn wait_for_progress(
+        &self,
+        needs_leadership: bool,
+        deadline: Instant,
+        condition_name: &str,
         mut condition: impl FnMut(&mut Replica) -> bool,
     ) -> Result<MutexGuard<'_, Replica>, StoreError> {
         let mut replica = self.replica.lock();
         loop {
-            if replica.is_closed() || !(replica.is_leader() || self.id == GroupId::Metadata) {
+            if replica.is_closed() || (needs_leadership && !replica.is_leader()) {
                 return Err(replica.build_redirect());
             }
             if condition(&mut replica) {
@@ -306,22 +317,35 @@ impl Group {
         let mut first_sequence = None;
         let mut read_index = None;
         let replica = self.wait_until(deadline, "a quorum", |replica| {
-            let first_sequence = *first_sequence.get_or_insert(replica.last_sequence + 1);
-            let is_idle = replica
-                .reads
-                .in_flight
-                .is_none_or(|(_, start)| start.elapsed() >= READ_RETRY_INTERVAL);
-            if replica.reads.confirmed_sequence < first_sequence
-                && is_idle
-                && replica.can_request_read_index()
-            {
-                self.run_event(replica, Replica::request_read_index);
-            }
-            replica.reads.confirmed_sequence >= first_sequence
+            self.poll_read_index(replica, &mut first_sequence)
                 && replica.get_applied_index()
                     >= *read_index.get_or_insert(replica.reads.confirmed_index)
         });
         replica.map(drop)
+    }
+
+    /// Waits until a quorum has confirmed a leader of this replica's history (R13), also on a follower.
+    pub(crate) fn confirm_history(&self, deadline: Instant) -> Result<(), StoreError> {
+        let mut first_sequence = None;
+        let is_confirmed =
+            |replica: &mut Replica| self.poll_read_index(replica, &mut first_sequence);
+        (self.wait_for_progress(false, deadline, "a quorum", is_confirmed)).map(drop)
+    }
+
+    /// Returns whether a read index request since the first call with `first_sequence` is confirmed.
+    fn poll_read_index(&self, replica: &mut Replica, first_sequence: &mut Option<u64>) -> bool {
+        let first_sequence = *first_sequence.get_or_insert(replica.last_sequence + 1);
+        let is_idle = replica
+            .reads
+            .in_flight
+            .is_none_or(|(_, start)| start.elapsed() >= READ_RETRY_INTERVAL);
+        if replica.reads.confirmed_sequence < first_sequence
+            && is_idle
+            && replica.can_request_read_index()
+        {
+            self.run_event(replica, Replica::request_read_index);
+        }
+        replica.reads.confirmed_sequence >= first_sequence
     }
 
     pub(crate) fn handle_message(&self, sender: StoreNodeId, message: GroupMessage) {

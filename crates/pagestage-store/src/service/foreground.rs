@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request, Response,
-    ResponseResult, StoreError,
+    BuildId, DatabaseId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request,
+    Response, ResponseResult, StoreError,
 };
 use pagestage_scheduler::{RequestKind, Scheduler, Work};
 use pagestage_transport::{Connection, Identity, Peer, Permission, TransportError};
@@ -37,6 +37,17 @@ fn is_urgent(request: &Request) -> bool {
             | Request::RenewReaderLease(_)
             | Request::TakeOverLeadership { .. }
     )
+}
+
+/// Returns the database of a read that any replica may answer.
+fn get_read_database(request: &Request) -> Option<DatabaseId> {
+    match request {
+        Request::ReadPages { range, .. } => Some(range.database),
+        Request::LookupRelation { database, .. } | Request::ListRelations { database, .. } => {
+            Some(*database)
+        }
+        _ => None,
+    }
 }
 
 /// Paced reads take credit in steps of this size. A single page would otherwise wait for a whole extent.
@@ -87,8 +98,10 @@ impl Service {
                 )));
             }
             let is_refused = request.is_err();
+            let read_database = request.as_ref().ok().and_then(get_read_database);
             let response = request
-                .and_then(|request| self.handle_request(request, &peer.identity, &mut pacing));
+                .and_then(|request| self.handle_request(request, &peer.identity, &mut pacing))
+                .map_err(|error| self.confirm_refusal(read_database, error));
             if pagestage_fault::is_triggered("store.request.reply") {
                 return Ok(());
             }
@@ -98,6 +111,24 @@ impl Service {
             }
             pacing.wait_for_credit(self.groups.context.directory.get_scheduler());
         }
+    }
+
+    /// Returns `error`, or a retryable one if it comes from later records than the read has asked for and
+    /// this replica cannot confirm its history. An override may have lost those records (R13).
+    fn confirm_refusal(&self, read_database: Option<DatabaseId>, error: StoreError) -> StoreError {
+        let (
+            Some(database),
+            StoreError::HistoryReclaimed { .. }
+            | StoreError::HistoryChanged { .. }
+            | StoreError::EpochEnded { .. },
+        ) = (read_database, &error)
+        else {
+            return error;
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let result = (self.groups.route_request(database, deadline))
+            .and_then(|replica| replica.group.confirm_history(deadline));
+        result.err().unwrap_or(error)
     }
 
     fn handle_request(

@@ -9,10 +9,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pagestage_client::{ClientError, Route};
+use pagestage_client::{ClientError, Route, StoreClient};
 use pagestage_cluster::Node;
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{DatabaseId, ReadPoint, RelationNumber, Request, StoreError};
+use pagestage_proto::{DatabaseId, Lsn, ReadPoint, RelationNumber, Request, StoreError};
 use rand::RngExt;
 
 use super::catalog::Fault;
@@ -24,6 +24,8 @@ use crate::files::copy_directory;
 
 const REPLICA_COUNT: usize = 3;
 const OVERRIDE_INTERVAL: Duration = Duration::from_millis(100);
+/// A follower waits a second for an LSN beyond its log.
+const LOST_READ_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The database whose commits [`Testbed::wait_for_commits`] counts.
 const LOSING_DATABASE: DatabaseId = DatabaseId(0);
@@ -35,6 +37,40 @@ pub(super) enum Absence {
     Paused,
     /// It keeps serving clients from the lost history.
     Partitioned,
+}
+
+/// Returns the number of replicas, if each of them refuses a read at the lost `lsn`.
+fn count_refusals(client: &mut StoreClient, lsn: Lsn) -> Result<usize> {
+    let request = Request::LookupRelation {
+        database: LOSING_DATABASE,
+        number: RelationNumber(0),
+        at: ReadPoint::At(lsn),
+    };
+    let replicas = (client
+        .get_cluster_map()?
+        .placements
+        .remove(&LOSING_DATABASE))
+    .unwrap_or_default();
+    for node in &replicas {
+        let answer = client.send_request(Route::Nodes(&[*node]), &request);
+        let error = match &answer {
+            Err(ClientError::Timeout { last_error, .. }) => last_error.as_deref(),
+            answer => answer.as_ref().err(),
+        };
+        // A lost history can have skipped more LSNs than the current one.
+        ensure!(
+            matches!(
+                error,
+                Some(ClientError::Store(
+                    StoreError::HistoryChanged { .. }
+                        | StoreError::LsnInFuture { .. }
+                        | StoreError::Lagging { .. }
+                ))
+            ),
+            "store node {node} answers at the lost LSN {lsn}: {answer:?}"
+        );
+    }
+    Ok(replicas.len())
 }
 
 impl Testbed {
@@ -177,45 +213,25 @@ impl Testbed {
         Ok(fault)
     }
 
-    /// Requires that each replica comes to refuse each lost LSN. The writers must have attached since the loss.
+    /// Requires that each replica comes to refuse each lost LSN. The writers must have attached since
+    /// the loss.
     pub(super) fn check_lost_lsns(&mut self) -> Result<()> {
         if self.operator.is_none() {
             return Ok(());
         }
         let mut client = self.create_client()?;
+        client.set_timeout(Some(LOST_READ_TIMEOUT));
         for lsn in self.lost_lsns.clone() {
-            let request = Request::LookupRelation {
-                database: LOSING_DATABASE,
-                number: RelationNumber(0),
-                at: ReadPoint::At(lsn),
-            };
-            let mut read_replicas = || -> Result<Vec<_>, ClientError> {
-                let replicas = client
-                    .get_cluster_map()?
-                    .placements
-                    .remove(&LOSING_DATABASE);
-                let read_replica = |node| match client.send_request(Route::Nodes(&[node]), &request)
-                {
-                    Err(error @ ClientError::Timeout { .. }) => Err(error),
-                    result => Ok((node, result)),
-                };
-                replicas.into_iter().flatten().map(read_replica).collect()
-            };
-            let mut answers = Ok(Vec::new());
+            let mut result = Ok(0);
+            // A node that has just returned serves its old state until a leader admits it.
             self.run_until(self.timeout, |_| {
-                answers = read_replicas();
-                // A node that has just returned serves its old state until a leader admits it.
-                (answers.iter()).any(|answers| answers.iter().all(|(_, answer)| answer.is_err()))
+                result = count_refusals(&mut client, lsn);
+                result.is_ok()
             })?;
-            for (node, answer) in answers.context("cannot read at a lost LSN")? {
-                self.report.check.add_count("lost_lsns_checked", 1);
-                if !matches!(
-                    answer,
-                    Err(ClientError::Store(StoreError::HistoryChanged { .. }))
-                ) {
-                    let detail =
-                        format!("store node {node} answers at the lost LSN {lsn}: {answer:?}");
-                    self.report.check.add_violation(Property::History, detail);
+            match result {
+                Ok(count) => self.report.check.add_count("lost_lsns_checked", count),
+                Err(error) => {
+                    (self.report.check).add_violation(Property::History, format!("{error:#}"))
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::time::Duration;
 
-use pagestage_client::{LogAppender, Route};
+use pagestage_client::{ClientError, LogAppender, Route};
 use pagestage_proto::admin::ReplicaRole;
 use pagestage_proto::{
     DatabaseId, Epoch, Generation, HistoryId, Lsn, ReadPoint, Record, RelationId, RelationNumber,
@@ -244,6 +244,35 @@ fn a_database_that_is_created_again_does_not_continue_the_lost_one() {
     cluster.start_node(0);
     assert_relations(&cluster, LOST_DATABASE, &[0, 1, 2], &[NEW_NUMBERS]);
     assert!(epoch > lost_epoch);
+}
+
+#[test]
+fn a_replica_without_a_quorum_gives_no_final_refusal() {
+    let mut cluster = TestCluster::start_with_config(3, |config| {
+        config.database.retention = Duration::ZERO;
+    });
+    let (_, lsn) = create_relations(&cluster, DATABASE, KEPT_NUMBERS);
+    create_relations(&cluster, DATABASE, LOST_NUMBERS);
+    let request = Request::ListRelations {
+        database: DATABASE,
+        after: None,
+        at: ReadPoint::At(lsn),
+    };
+    let mut client = create_client(&cluster);
+    client.set_timeout(Some(STALL_DURATION));
+    let mut read_replica = || client.send_request(Route::Nodes(&[StoreNodeId(1)]), &request);
+    wait_until(|| match read_replica() {
+        Err(ClientError::Store(StoreError::HistoryReclaimed { .. })) => Ok(()),
+        result => Err(result),
+    });
+    // The other two could have lost the records that moved the horizon.
+    cluster.stop_node(0);
+    cluster.stop_node(2);
+    let result = read_replica();
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "{result:?}"
+    );
 }
 
 #[test]
