@@ -64,11 +64,16 @@ pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
 
 /// Removes the directory `path` and its contents, without following symbolic links.
 pub fn remove_tree(path: &Path) -> io::Result<()> {
-    if !fs::symlink_metadata(path)?.is_dir() {
+    if fs::symlink_metadata(path)?.is_symlink() {
         return remove_file(path);
     }
     for entry in fs::read_dir(path)? {
-        match remove_tree(&entry?.path()) {
+        let entry = entry?;
+        let remove_entry = || match entry.file_type()?.is_dir() {
+            true => remove_tree(&entry.path()),
+            false => remove_file(entry.path()),
+        };
+        match remove_entry() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result?,
         }
