@@ -40,9 +40,9 @@ pub enum AdminRequest {
     DrainNode(StoreNodeId),
     /// Removes a member that is drained or unreachable. Its copies are rebuilt on other members.
     RemoveNode(StoreNodeId),
-    /// Lets the receiving node's quarantined replicas vote without hearing from their missing
-    /// peers (R7). Acknowledged writes can be lost if this node's disk is older than it was when
-    /// the node stopped. Answers [`AdminResponse::Overridden`].
+    /// Lets the receiving node's waiting replicas start a new history without their missing peers
+    /// (R13), once a majority of the voters may. Acknowledged writes can be lost if this node's disk
+    /// is older than it was when the node stopped. Answers [`AdminResponse::Overridden`].
     OverrideQuarantine,
     /// Linearizable, unlike [`crate::Request::GetClusterMap`]; answers [`AdminResponse::ClusterMap`]
     /// with the databases that the requester may read.

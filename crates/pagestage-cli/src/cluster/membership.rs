@@ -134,7 +134,10 @@ pub fn override_quarantine(selector: &StoreNodeSelector) -> Result<Report> {
     let groups: Vec<String> = groups.iter().map(ToString::to_string).collect();
     let text = match groups.as_slice() {
         [] => format!("store-{node} was not waiting for a peer"),
-        _ => format!("store-{node} now votes in: {}", groups.join(", ")),
+        _ => format!(
+            "store-{node} continues without its missing peers in: {}",
+            groups.join(", ")
+        ),
     };
     Ok(Report::new(
         text,

@@ -263,7 +263,7 @@ fn a_replica_without_a_quorum_gives_no_final_refusal() {
     let mut read_replica = || client.send_request(Route::Nodes(&[StoreNodeId(1)]), &request);
     wait_until(|| match read_replica() {
         Err(ClientError::Store(StoreError::HistoryReclaimed { .. })) => Ok(()),
-        result => Err(result),
+        result => Err(format!("{result:?}")),
     });
     // The other two could have lost the records that moved the horizon.
     cluster.stop_node(0);
