@@ -63,8 +63,14 @@ fn read_counters() -> Result<Counters> {
     let cpu = KernelStats::current()?.total;
     let kernel_ms = cpu.system_ms() + cpu.irq_ms().unwrap_or(0) + cpu.softirq_ms().unwrap_or(0);
     // A tunnel's traffic also passes the interface below it, so only the busiest one counts.
+    // Loopback counts only on a machine without another interface.
     let interface = (procfs::net::dev_status()?.into_values())
-        .max_by_key(|interface| interface.recv_bytes + interface.sent_bytes)
+        .max_by_key(|interface| {
+            (
+                interface.name != "lo",
+                interface.recv_bytes + interface.sent_bytes,
+            )
+        })
         .context("the machine has no network interface")?;
     let mut disks = procfs::diskstats()?;
     // Partitions and loop devices repeat the traffic of their disk.
