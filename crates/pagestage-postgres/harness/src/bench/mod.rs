@@ -110,12 +110,12 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
 }
 
 /// Runs `step` on all `items` at once, and returns its results in their order.
-fn run_on_all<T: Sync, R: Send>(
-    items: &[T],
-    step: impl Fn(&T) -> Result<R> + Sync,
+fn run_on_all<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    step: impl Fn(T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (items.iter())
+        let threads: Vec<_> = (items.into_iter())
             .map(|item| scope.spawn(|| step(item)))
             .collect();
         (threads.into_iter())

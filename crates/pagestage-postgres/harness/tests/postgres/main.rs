@@ -17,6 +17,7 @@ mod index_moves;
 mod late_errors;
 mod load;
 mod memory_limits;
+mod night;
 mod old_disks;
 mod operations;
 mod outages;

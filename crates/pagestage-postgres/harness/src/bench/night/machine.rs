@@ -46,12 +46,13 @@ impl MachineRecord {
         })
     }
 
-    /// Returns the mean rates between the samples that enclose `interval`.
+    /// Returns the mean rates between the samples that enclose `interval`, or until the last sample of a
+    /// machine that stopped earlier.
     pub fn compute_rates(&self, interval: &Range<SystemTime>) -> Result<Counters> {
         let first = (self.samples.iter()).rfind(|(time, _)| *time <= interval.start);
         let last = (self.samples.iter()).find(|(time, _)| *time > interval.end);
-        let (first, last) = (first.zip(last))
-            .with_context(|| format!("a machine's record does not cover {interval:?}"))?;
+        let (first, last) = (first.zip(last.or(self.samples.last())))
+            .with_context(|| format!("a machine's record starts after {interval:?}"))?;
         let seconds = get_duration(&(first.0..last.0)).as_secs_f64();
         Ok(std::array::from_fn(|index| {
             (last.1[index] - first.1[index]) / seconds

@@ -7,7 +7,7 @@ mod machine;
 mod report;
 
 use std::fs::{self, File};
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
@@ -44,7 +44,7 @@ pub enum NightCommand {
 #[derive(clap::Args)]
 struct ServerOptions {
     /// The parent of the servers' directories. For root, it must be writable for the user nobody.
-    #[arg(long)]
+    #[arg(long, value_parser = |text: &str| std::path::absolute(text))]
     directory: PathBuf,
     /// The store database of each server on this machine.
     #[arg(long, value_delimiter = ',', required = true)]
@@ -60,7 +60,8 @@ pub struct LoadOptions {
     servers: ServerOptions,
     /// The directory with a server's client.toml. `{database}` stands for its number.
     #[arg(long, required_unless_present = "stock", conflicts_with = "stock")]
-    cluster: Option<String>,
+    #[arg(value_parser = |text: &str| std::path::absolute(text))]
+    cluster: Option<PathBuf>,
     #[arg(long, value_delimiter = ',', default_value = "gist-sorted")]
     indexes: Vec<IndexKind>,
     #[command(flatten)]
@@ -79,9 +80,10 @@ pub struct RunOptions {
     /// Transactions per second on each server.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// When the rebuilds start, in Unix seconds. The traffic must run 10 s before that.
+    /// When the rebuilds start, in Unix seconds. The traffic must run 10 s before that [default: as
+    /// soon as it has].
     #[arg(long, value_parser = parse_unix_time)]
-    start_time: SystemTime,
+    start_time: Option<SystemTime>,
     /// Continue the traffic until then, in Unix seconds, so that early servers still load the store
     /// while the last ones rebuild [default: until this machine's last rebuild ends].
     #[arg(long, value_parser = parse_unix_time)]
@@ -165,100 +167,128 @@ impl ServerOptions {
         self.directory.join(format!("server-{database}"))
     }
 
-    /// Runs `step` on a started server, and stops the server also after a failure.
-    fn run_on_server<T>(
-        &self,
-        database: u32,
-        step: impl FnOnce(&Server) -> Result<T>,
-    ) -> Result<T> {
-        let mut server = Server::new(self.get_server_directory(database))?;
+    fn start_server(&self, database: u32) -> Result<RunningServer> {
+        let mut server = RunningServer(Server::new(self.get_server_directory(database))?);
         if self.stock {
-            server.use_unpatched_program();
+            server.0.use_unpatched_program();
         }
-        let result = server.start().and_then(|()| step(&server));
-        let stop_result = server.stop();
-        (result.and_then(|value| stop_result.map(|()| value)))
-            .with_context(|| format!("the server of database={database} failed"))
+        (server.0.start())
+            .with_context(|| format!("cannot start the server of database={database}"))?;
+        Ok(server)
+    }
+}
+
+/// Stops its server when it is dropped, so also after a failure.
+struct RunningServer(Server);
+
+impl Drop for RunningServer {
+    fn drop(&mut self) {
+        if let Err(error) = self.0.stop() {
+            eprintln!(
+                "cannot stop the server in {:?}: {error:#}",
+                self.0.get_directory()
+            );
+        }
     }
 }
 
 fn load_server(options: &LoadOptions, database: u32) -> Result<()> {
-    let server = Server::initialize(options.servers.get_server_directory(database))?;
+    let server = Server::initialize_with_checksums(options.servers.get_server_directory(database))?;
     server.append_settings("autovacuum = off")?;
     if let Some(cluster) = &options.cluster {
         server.append_settings(&format!(
             "shared_preload_libraries = pagestage\npagestage.database = {database}
              pagestage.cluster = '{}'",
-            std::path::absolute(cluster.replace("{database}", &database.to_string()))?.display()
+            (cluster.to_string_lossy()).replace("{database}", &database.to_string())
         ))?;
     }
     server.append_settings(&options.setting.join("\n"))?;
-    options.servers.run_on_server(database, |server| {
-        if options.cluster.is_some() {
-            create_store_tablespace(server)?;
-        }
-        rebuild::create_tables(server, &options.dataset, &options.indexes)?;
-        let mut session = server.connect()?;
-        (options.indexes.iter()).try_for_each(|index| index.create_index(&mut session).map(drop))
-    })
+    let server = options.servers.start_server(database)?;
+    if options.cluster.is_some() {
+        create_store_tablespace(&server.0)?;
+    }
+    rebuild::create_tables(&server.0, &options.dataset, &options.indexes)?;
+    let mut session = server.0.connect()?;
+    (options.indexes.iter()).try_for_each(|index| index.create_index(&mut session).map(drop))
 }
 
 fn run_night(options: &RunOptions) -> Result<()> {
-    let output = create_output(&options.output)?;
+    let mut output = create_output(&options.output)?;
     drop_privileges()?;
+    let databases = &options.servers.databases;
+    let servers = run_on_all(databases, |&database| {
+        options.servers.start_server(database)
+    })?;
+    let table = options.index.get_table();
+    let initial_update_counts = run_on_all(&servers, |server| {
+        rebuild::count_updates(&mut server.0.connect()?, table)
+    })?;
+    let loads = run_on_all(&servers, |server| {
+        let scripts = rebuild::create_scripts(&mut server.0.connect()?, table)?;
+        Pgbench::start_scripts(
+            &server.0,
+            Pgbench::CLIENT_COUNT,
+            Some(options.rate),
+            &scripts,
+        )
+    })?;
+    let min_start_time = SystemTime::now() + CONTROL_INTERVAL;
+    let start_time = options.start_time.unwrap_or(min_start_time);
+    ensure!(
+        start_time >= min_start_time,
+        "the traffic started less than {CONTROL_INTERVAL:?} before --start-time"
+    );
+
     let is_finished = AtomicBool::new(false);
-    let rebuilds = Rebuilds::default();
-    let record = std::thread::scope(|scope| -> Result<Record> {
+    let mut record = std::thread::scope(|scope| -> Result<Record> {
         let recorder = scope.spawn(|| MachineRecord::record_until(|| is_finished.load(SeqCst)));
-        let servers = run_on_all(&options.servers.databases, |&database| {
-            (options.servers).run_on_server(database, |server| {
-                measure_server(server, database, options, &rebuilds)
-            })
+        let servers = run_on_all(servers.iter().zip(databases), |(server, &database)| {
+            measure_server(&server.0, database, options.index, start_time)
         });
+        sleep_until(options.end_time.unwrap_or(start_time));
         is_finished.store(true, SeqCst);
         Ok(Record {
             machine: recorder.join().expect("recording does not panic")?,
             servers: servers?,
         })
     })?;
-    Ok(serde_json::to_writer(output, &record)?)
+    for (server, traffic) in (record.servers.iter_mut()).zip(run_on_all(loads, Pgbench::stop)?) {
+        server.traffic = traffic;
+    }
+    // The checks can take longer than the night, and a record helps to explain their failure.
+    serde_json::to_writer(&mut output, &record)?;
+    output.flush()?;
+
+    let checks = servers
+        .iter()
+        .zip(&record.servers)
+        .zip(initial_update_counts);
+    run_on_all(checks, |((server, record), initial_update_count)| {
+        let update_count = record.traffic.select_script(1).count_transactions() as i64;
+        let expected_update_count = initial_update_count + update_count;
+        rebuild::check_results(
+            &mut server.0.connect()?,
+            options.index,
+            expected_update_count,
+        )
+        .with_context(|| format!("the check of database={} failed", record.database))
+    })
+    .map(drop)
 }
 
-/// Each running rebuild holds this lock shared. No check starts beside one, since it would compete
-/// for the CPUs and the store.
-type Rebuilds = std::sync::RwLock<()>;
-
+/// Rebuilds `index` at `start_time`. The record has no traffic yet.
 fn measure_server(
     server: &Server,
     database: u32,
-    options: &RunOptions,
-    rebuilds: &Rebuilds,
+    index: IndexKind,
+    start_time: SystemTime,
 ) -> Result<ServerRecord> {
-    let (mut session, table) = (server.connect()?, options.index.get_table());
-    let initial_update_count = rebuild::count_updates(&mut session, table)?;
-    let scripts = rebuild::create_scripts(&mut session, table)?;
-    let pgbench =
-        Pgbench::start_scripts(server, Pgbench::CLIENT_COUNT, Some(options.rate), &scripts)?;
+    let (mut session, table) = (server.connect()?, index.get_table());
     let process = procfs::process::Process::new(session.query_value("SELECT pg_backend_pid()")?)?;
-    ensure!(
-        SystemTime::now() + CONTROL_INTERVAL < options.start_time,
-        "the traffic started less than {CONTROL_INTERVAL:?} before --start-time"
-    );
-    let running_rebuild = rebuilds.read().expect("no holder panics");
-    sleep_until(options.start_time);
+    sleep_until(start_time);
     let before = process.schedstat()?;
-    let (build, timeline) = rebuild_with_timeline(server, &mut session, options.index)?;
+    let (build, timeline) = rebuild_with_timeline(server, &mut session, index)?;
     let after = process.schedstat()?;
-    drop(running_rebuild);
-    drop(rebuilds.write());
-    sleep_until(options.end_time.unwrap_or(options.start_time));
-    let traffic = pgbench.stop()?;
-    let update_count = traffic.select_script(1).count_transactions() as i64;
-    rebuild::check_results(
-        &mut session,
-        options.index,
-        initial_update_count + update_count,
-    )?;
     Ok(ServerRecord {
         database,
         row_count: session.query_value(&format!("SELECT max(id) FROM {table}"))?,
@@ -267,6 +297,6 @@ fn measure_server(
         timeline,
         cpu_seconds: (after.sum_exec_runtime - before.sum_exec_runtime) as f64 / 1e9,
         run_queue_seconds: (after.run_delay - before.run_delay) as f64 / 1e9,
-        traffic,
+        traffic: TrafficReport::default(),
     })
 }
