@@ -26,6 +26,9 @@ their answers and lists are awaited. That node's list, or those of the same vote
 
 **Tests.** `a_node_is_added_only_once_a_majority_lists_it`, `old_disks_wait_for_a_node_that_only_a_peer_lists` and `reverted_member_lists_refuse_a_new_node_and_fail_the_status`.
 
-**Open.** The lists keep retired nodes, because positions in `cluster init` are node ids, so a replica ignores the listed nodes that its state has as removed. If such an id is added again,
-a disk from the time between does not wait for it. `known_issue_old_disks_do_not_wait_for_a_removed_node_that_was_added_again` shows that. Refusing the reuse of an id would close it,
-but the seeded fault runs add their removed node again. Waiting for removed nodes would stall a cluster with a retired machine whenever a lost disk meets a restart.
+**A second hole.** The lists keep retired nodes, because positions in `cluster init` are node ids, so a replica ignores the listed nodes that its state has as removed. If such an id was added again,
+a disk from the time between did not wait for it. A test showed that after the first fix: the restored node became the leader. Waiting for removed nodes would stall a cluster with a retired machine whenever a lost disk meets
+a restart, and a mark in the files would be another manual step. `add-node` now refuses a removed id (`a_removed_node_is_not_added_again`). The refusal is a new command of the metadata log, because
+the entries of earlier releases must replay as they were applied. The seeded fault runs replace their removed node with a new one, which also exercises the first fix.
+
+**Limit.** An id that an earlier release added again stays a member. A backup from between its removal and that addition does not wait for it.

@@ -132,6 +132,22 @@ impl LocalCluster {
         self.start_nodes(&self.list_compute_nodes())
     }
 
+    /// Writes the files of one more store node, and starts nothing. `zone` is required if the others have one.
+    pub fn create_store_node(&mut self, zone: Option<String>) -> Result<Node> {
+        let index = self.get_node_counts().0;
+        let zones = &mut self.options.store_zones;
+        *zones = zones
+            .iter()
+            .cycle()
+            .take(index)
+            .cloned()
+            .chain(zone)
+            .collect();
+        self.options.store_node_count = index + 1;
+        self.layout = initialize_directory(self.get_directory(), &self.options, false)?;
+        Ok(Node::Store(index))
+    }
+
     fn add_member(&self, node: Node) -> Result<()> {
         let member = StoreAddress {
             id: StoreNodeId(node.get_index() as u32),

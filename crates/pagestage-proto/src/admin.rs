@@ -33,7 +33,7 @@ pub enum AdminRequest {
     /// Answers [`AdminResponse::NodeStatus`] for the receiving node, also in quarantine (R7).
     GetNodeStatus,
     /// Adds a member, or changes a member's address and cancels its drain. A new member must be in
-    /// the `members` of a majority of the metadata group's voters (R7).
+    /// the `members` of a majority of the metadata group's voters, and not have been removed (R7).
     AddNode(StoreAddress),
     /// Starts moving the node's replicas and extents to other members. The drain is complete when
     /// [`NodeStatus::is_drained`] is set.

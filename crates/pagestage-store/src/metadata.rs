@@ -35,7 +35,8 @@ pub(crate) enum MetadataCommand {
         members: Vec<StoreAddress>,
         voters: Vec<StoreNodeId>,
     },
-    AddNode(StoreAddress),
+    /// Only in the logs of earlier releases. Unlike [`Self::AddNode`], it accepts a removed node.
+    AddAnyNode(StoreAddress),
     DrainNode(StoreNodeId),
     RemoveNode(StoreNodeId),
     /// Places a database, unless it is placed. `incarnations` has the last known process
@@ -58,6 +59,8 @@ pub(crate) enum MetadataCommand {
         database: DatabaseId,
         nodes: Vec<StoreNodeId>,
     },
+    /// Adds a member, or changes one's address and cancels its drain.
+    AddNode(StoreAddress),
 }
 
 /// The nodes that should hold a group. Its leader changes the Raft configuration to match.
@@ -133,6 +136,17 @@ fn decode_version_1(body: &[u8]) -> Result<ClusterState, NodeError> {
 }
 
 impl ClusterState {
+    /// An old disk does not wait for a node that it has as removed, so an id is never used again (R7).
+    pub(crate) fn check_not_removed(&self, node: StoreNodeId) -> Result<(), StoreError> {
+        if self.former_members.contains(&node) && !self.members.contains_key(&node) {
+            let detail = format!(
+                "store node {node} was removed, and its id cannot be used again; add the machine as a new node"
+            );
+            return Err(StoreError::InvalidRequest { detail });
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply_command(&mut self, command: MetadataCommand) -> Result<(), StoreError> {
         match command {
             MetadataCommand::Initialize { members, voters } if self.members.is_empty() => {
@@ -151,7 +165,11 @@ impl ClusterState {
             _ if self.members.is_empty() => {
                 return Err(build_unavailable_error("the cluster is initializing"));
             }
-            MetadataCommand::AddNode(member) => self.insert_member(member),
+            MetadataCommand::AddAnyNode(member) => self.insert_member(member),
+            MetadataCommand::AddNode(member) => {
+                self.check_not_removed(member.id)?;
+                self.insert_member(member)
+            }
             MetadataCommand::DrainNode(node) => {
                 self.check_departure(node)?;
                 self.members

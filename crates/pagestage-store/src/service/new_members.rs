@@ -63,6 +63,7 @@ impl Service {
         if is_member() {
             return Ok(());
         }
+        self.groups.metadata.get_state().check_not_removed(node)?;
         let voters = self.groups.get_metadata_group().get_status().voters;
         let fetch_listing = |voter| match self.fetch_members(voter) {
             Ok(Ok(members)) if members.iter().any(|member| member.id == node) => Listing::Listed,

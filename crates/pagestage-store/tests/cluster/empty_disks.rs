@@ -155,10 +155,14 @@ fn retired_founders_that_list_only_each_other_found_no_second_cluster() {
     request_bootstrap(&cluster, &FOUNDERS);
     assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
 
-    for address in cluster.list_addresses().drain(..3) {
-        send_admin_request(&cluster, 3, AdminRequest::AddNode(address)).unwrap();
-    }
-    wait_for_full_replication(&cluster, &[0, 1, 2, 3, 4, 5]);
+    // The cluster still commits, and the retired founders still have none of their own.
+    let address = cluster.start_new_node(|_| {});
+    send_admin_request(&cluster, 3, AdminRequest::AddNode(address)).unwrap();
+    assert_quarantined(&cluster, &FOUNDERS, GroupId::Metadata);
+    FOUNDERS
+        .into_iter()
+        .for_each(|node| cluster.stop_node(node));
+    wait_for_full_replication(&cluster, &[3, 4, 5, 6]);
 }
 
 #[test]
@@ -336,24 +340,21 @@ fn old_disks_wait_for_a_node_that_only_a_peer_lists() {
     writer.verify_replicas([0, 2, 3]);
 }
 
-/// A known issue: see `journal/bugs/unlisted-member-lost-commits.md`.
+/// A disk from the time between the removal and a second addition would not wait for that node.
 #[test]
-#[should_panic(expected = "node 0: ReplicaStatus")]
-fn known_issue_old_disks_do_not_wait_for_a_removed_node_that_was_added_again() {
+fn a_removed_node_is_not_added_again() {
     let mut cluster = TestCluster::start(4);
     drain_node(&cluster, 3);
     send_admin_request(&cluster, 0, AdminRequest::RemoveNode(StoreNodeId(3))).unwrap();
     cluster.stop_node(3);
-    wait_for_full_replication(&cluster, &[0, 1, 2]);
-    let backups = [0, 2].map(|node| back_up_disk(&mut cluster, node));
-    cluster.start_node(3);
-    let request = AdminRequest::AddNode(cluster.list_addresses().remove(3));
-    send_admin_request(&cluster, 0, request).unwrap();
-    drain_node(&cluster, 1);
-    cluster.stop_node(3);
-    restart_with_empty_disks(&mut cluster, &[1]);
-    restart_with_disks(&mut cluster, &[0, 2], &backups);
-    assert_quarantined(&cluster, &[0, 2], GroupId::Metadata);
+    for node in 0..3 {
+        let request = AdminRequest::AddNode(cluster.list_addresses().remove(3));
+        let error = send_admin_request(&cluster, node, request).unwrap_err();
+        assert!(error.to_string().contains("was removed"), "{error}");
+    }
+    let address = cluster.start_new_node(|_| {});
+    send_admin_request(&cluster, 0, AdminRequest::AddNode(address)).unwrap();
+    wait_for_full_replication(&cluster, &[0, 1, 2, 4]);
 }
 
 /// Nodes 0 to 2 end up with the logs that they would have if node 3 had never voted, so the wait for a

@@ -6,10 +6,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pagestage_client::Route;
-use pagestage_cluster::Node;
+use pagestage_client::{ClientError, Route};
+use pagestage_cluster::{Membership, Node};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
-use pagestage_proto::{StoreAddress, StoreNodeId};
+use pagestage_proto::{StoreAddress, StoreError, StoreNodeId};
 use rand::RngExt;
 use toml::{Table, Value};
 
@@ -100,7 +100,7 @@ impl Testbed {
     }
 
     /// Kills and removes `node`. It starts again at once, with its own disk or an empty one, and
-    /// [`Self::add_removed_node`] makes it a member after the last fault.
+    /// [`Self::replace_removed_node`] replaces it after the last fault.
     pub(super) fn remove_node(&mut self, node: Node) -> Result<Option<Fault>> {
         let settings = &self.report.settings;
         // The other node of this zone can be draining, and a zone without members suspends R11.
@@ -122,16 +122,47 @@ impl Testbed {
         Ok(is_removed.then(Fault::default))
     }
 
-    pub(super) fn add_removed_node(&mut self) -> Result<()> {
-        let Some(node) = self.removed_node.take() else {
+    /// Adds a node with a new id, because the store refuses the removed one.
+    pub(super) fn replace_removed_node(&mut self) -> Result<()> {
+        let Some(old_node) = self.removed_node.take() else {
             return Ok(());
         };
-        let request = AdminRequest::AddNode(self.get_member(node));
-        let mut client = self.create_client()?;
-        let is_added = self.run_until(self.timeout, |_| {
-            (client.send_admin_request(Route::AnyNode, request.clone())).is_ok()
+        // It is still a member if no removal has taken effect.
+        if self.try_add_node(old_node)? {
+            return Ok(());
+        }
+        let new_node = (self.cluster).create_store_node(self.report.settings.get_zone(old_node))?;
+        ensure!(self.try_add_node(new_node)?, "the store refuses {new_node}");
+        self.cluster.set_membership(new_node, Membership::Member)?;
+        // A group can wait for the removed node for as long as that is one of its voters.
+        let (old_id, mut client) = (self.get_member(old_node).id, self.create_client()?);
+        let has_left = self.run_until(self.timeout, |testbed| {
+            let nodes = testbed.cluster.list_store_nodes().into_iter();
+            nodes.filter(|node| *node != old_node).all(|node| {
+                let route = Route::Nodes(&[testbed.get_member(node).id]);
+                matches!(client.send_admin_request(route, AdminRequest::GetNodeStatus),
+                    Ok(AdminResponse::NodeStatus(status)) if status.unready_reason.is_none()
+                        && status.replicas.iter().all(|replica| !replica.voters.contains(&old_id)))
+            })
         })?;
-        ensure!(is_added, "cannot add {node} in {:?}", self.timeout);
-        Ok(())
+        ensure!(has_left, "{old_node} is not replaced in {:?}", self.timeout);
+        Ok(self.cluster.remove_store_node(old_node)?)
+    }
+
+    /// Returns false if the store refuses `node`.
+    fn try_add_node(&mut self, node: Node) -> Result<bool> {
+        let request = AdminRequest::AddNode(self.get_member(node));
+        let (mut client, mut is_added) = (self.create_client()?, false);
+        let has_answer = self.run_until(self.timeout, |_| {
+            let result = client.send_admin_request(Route::AnyNode, request.clone());
+            is_added = result.is_ok();
+            is_added
+                || matches!(
+                    result,
+                    Err(ClientError::Store(StoreError::InvalidRequest { .. }))
+                )
+        })?;
+        ensure!(has_answer, "cannot add {node} in {:?}", self.timeout);
+        Ok(is_added)
     }
 }

@@ -142,7 +142,7 @@ impl Testbed {
             return Ok(None);
         }
         self.timed_faults.clear();
-        self.add_removed_node()?;
+        self.replace_removed_node()?;
         self.wait_for_readiness()?;
         let nodes = self.list_reliable_nodes();
         let backups = tempfile::tempdir_in(self.cluster.get_directory())?;

@@ -83,7 +83,7 @@ pub fn run_testbed(
     let result = testbed
         .wait_for_commits(1)
         .and_then(|()| inject_faults(&mut testbed))
-        .and_then(|()| testbed.add_removed_node())
+        .and_then(|()| testbed.replace_removed_node())
         .and_then(|()| testbed.stop_load());
     let mut check_options = CheckOptions {
         timeout: options.timeout,
