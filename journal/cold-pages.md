@@ -69,7 +69,7 @@ may use 5% of a core, and rewriting and pruning each paused for up to a minute.
 
 ## Scans
 
-[The store's manual](../docs/internals/store.md#size-limits) has the rates. They are 51% to 60% of the sum of the capped disks; the cause of the
+[The store's manual](../docs/reference/limits.md#store) has the rates. They are 51% to 60% of the sum of the capped disks; the cause of the
 gap was not investigated.
 
 ## What remains of the logged path

@@ -1,5 +1,5 @@
 //! Loads, scans and probes one large logged relation of database 0 in a running store, without a
-//! compute node. Every page that it reads is verified. See docs/internals/store.md for the arguments.
+//! compute node. Every page that it reads is verified. See docs/reference/benchmarks.md for the arguments.
 
 use std::error::Error;
 use std::ops::Range;

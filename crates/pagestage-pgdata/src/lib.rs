@@ -1,7 +1,7 @@
 //! The copy of a PostgreSQL data directory in the store (W1, W3, W5).
 //!
 //! The extension writes it, and [`restore_data_directory`] reads it. This crate holds what both
-//! need, and does not link to PostgreSQL. `docs/guide/postgres.md` lists the formats.
+//! need, and does not link to PostgreSQL. `docs/reference/formats.md` lists the formats.
 
 pub mod archive;
 mod configuration;

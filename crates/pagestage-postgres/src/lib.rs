@@ -1,7 +1,7 @@
 //! PostgreSQL extension that keeps one tablespace in a pagestage page store.
 //!
 //! It adapts the hooks of `postgres/patches` to the [`pagestage`] storage manager.
-//! `docs/guide/postgres.md` describes its use and its recovery rules.
+//! `docs/guide/postgres.md` describes its use, and `docs/internals/recovery.md` its recovery rules.
 //!
 //! | Module | Job |
 //! |---|---|

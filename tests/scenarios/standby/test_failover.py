@@ -162,7 +162,7 @@ def retire_first_followers(site):
             site.run_cli("cluster", command, f"store-{node}", timeout_s=120, check=True)
         site.stop_node(f"store-{node}")
         time.sleep(10)
-    # docs/guide/operations.md: "Update the list when you retire a node."
+    # See "Retire a store node" in docs/guide/operations.md.
     entries = "".join(
         f'\n[[store_nodes]]\nid = {index}\naddress = "{site.get_store_address(index)}"\n' for index in (3, 4, 5)
     )

@@ -27,7 +27,7 @@ use crate::random::derive_seed;
 /// Violations of one promise that are printed; the rest are only counted.
 const MAX_PRINTED_VIOLATIONS: u64 = 10;
 
-/// The promises of `docs/internals/design.md`, as a benchmark run observes them.
+/// The promises of `docs/reference/guarantees.md`, as a benchmark run observes them.
 #[derive(
     Debug,
     Clone,

@@ -48,7 +48,7 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
         .concat();
     for path in [
         "../../deploy/prometheus/alerts.yml",
-        "../../docs/guide/operations.md",
+        "../../docs/guide/monitoring.md",
     ] {
         let text = std::fs::read_to_string(path).unwrap();
         let names: Vec<&str> = text

@@ -116,7 +116,7 @@ fn up_founds_no_second_cluster_on_empty_disks() {
     cluster.run_json("cluster up");
 }
 
-/// Follows "Certificates" in docs/guide/operations.md.
+/// Follows "Replace the authority" in docs/guide/certificates.md.
 #[test]
 fn cluster_stays_healthy_during_the_replacement_of_its_authority() {
     let workspace = TestCluster::create_with(|_| {});

@@ -10,7 +10,7 @@ use pagestage_postgres_harness::get_build_directory;
 
 use super::*;
 
-/// The changed lines of each suite whose output differs. `docs/guide/postgres.md` explains them.
+/// The changed lines of each suite whose output differs. `docs/internals/testing.md` explains them.
 const EXPECTED_DIFFERENCES: &[(&str, &str)] = &[(
     "regress",
     include_str!("../../../../../postgres/regression-differences.txt"),
