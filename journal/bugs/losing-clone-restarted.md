@@ -1,6 +1,6 @@
 # The losing clone of a primary could restart over the winner
 
-**Found by** a model that followed the [log digest](writer-identity.md)'s new error to its consequence. A PostgreSQL server resets after `LogLost`, because after an override its redo stores the lost commits again.
+**Found by** a model that followed the [log digest](../writer-identity.md)'s new error to its consequence. A PostgreSQL server resets after `LogLost`, because after an override its redo stores the lost commits again.
 
 **Symptom.** A machine and its clone with memory have one run identifier and one writer identity, so the loser's start was accepted. With the longer WAL, it would fence the
 winner at once and continue the store's WAL with its own, which is of another history. With the shorter one it would do so once the winner had stopped.
