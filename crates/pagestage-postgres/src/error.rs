@@ -9,6 +9,8 @@ use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::prelude::*;
 
+use crate::standby;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -186,7 +188,7 @@ impl Error {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
             raise_pending_cancel();
         } else if matches!(self, Self::Manager(pagestage::Error::NodeStopped { .. })) {
-            crate::standby::wait_for_reset();
+            standby::wait_for_reset();
         }
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }

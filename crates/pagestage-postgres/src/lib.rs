@@ -3,74 +3,40 @@
 //! It adapts the hooks of `postgres/patches` to the [`pagestage`] storage manager.
 //! `docs/guide/postgres.md` describes its use, and `docs/internals/recovery.md` its recovery rules.
 //!
-//! | Module | Job |
+//! A module imports only from its own layer and from those before it:
+//!
+//! | Layer | Job |
 //! |---|---|
-//! | `smgr`, `relation`, `readahead` | PostgreSQL's storage manager callbacks, and the mapping of identifiers |
-//! | `build`, `build_table`, `participant` | staging and publication of index builds |
-//! | `transaction`, `intent`, `wal`, `resolve` | visibility in the store follows the transaction's outcome |
-//! | `wal_shipper`, `wal_files`, `commit_wait`, `drop_cascade`, `base_copy` | the copy of the WAL and the local files in the store |
-//! | `startup`, `required_wal`, `upgrade`, `wal_scan`, `redo` | acceptance of a data directory, and recovery |
-//! | `disks` | an older or replaced disk stops the server |
+//! | `ffi`, `error` | declarations of server functions, and errors |
+//! | `shared` | the shared memory, settings, identifiers and cancellable waits |
+//! | `wal` | the WAL: its records, its files, and its copy in the store |
+//! | `storage` | relations, tablespaces and disks, and what a transaction does to them |
+//! | `recovery` | the start of a primary, redo, and the base copy |
 //! | `standby` | a hot standby on the primary's pages, and its promotion |
-//! | `backup`, `wal_archive`, `wal_fork`, `unpatched_redo` | base backups and archived WAL for a server without the extension |
-//! | `lifecycle`, `unlogged` | the end of startup, and checkpoints |
-//! | `interrupt`, `admission` | waits for the store stay cancellable |
-//! | `read_lease` | a replaced primary answers no query |
-//! | `memory_reserve` | a failed allocation is an ordinary error |
-//! | `shared_memory`, `node`, `service` | shared memory, and the background worker that is the service process |
+//! | `hooks` | the entry points that combine the other layers: the storage manager callbacks, index builds, checkpoints and the service |
 //!
 //! # Safety
 //!
 //! The server calls every `extern` function here on its only thread, with pointers that are valid
 //! for the call. The service's other threads never call into the server.
 
-mod admission;
-mod backup;
-mod base_copy;
-mod build;
-mod build_table;
-mod catalogs;
-mod commit_wait;
-mod disks;
-mod drop_cascade;
 mod error;
 mod ffi;
-mod intent;
-mod interrupt;
-mod lifecycle;
-mod local_file;
-mod memory_reserve;
-mod monitoring;
-mod node;
-mod participant;
-mod read_lease;
-mod readahead;
-mod redo;
-mod relation;
-mod required_wal;
-mod resolve;
-mod service;
-mod settings;
-mod shared_memory;
-mod smgr;
+mod hooks;
+mod recovery;
+mod shared;
 mod standby;
-mod startup;
-mod tablespace;
-mod transaction;
-mod unlogged;
-mod unpatched_redo;
-mod upgrade;
-mod views;
+mod storage;
 mod wal;
-mod wal_archive;
-mod wal_files;
-mod wal_fork;
-mod wal_scan;
-mod wal_shipper;
 
 use pgrx::prelude::*;
 
 use crate::error::Error;
+use crate::hooks::{build, commit_wait, lifecycle, read_lease, service, shared_memory, smgr};
+use crate::recovery::{base_copy, redo, startup};
+use crate::shared::{memory_reserve, settings};
+use crate::storage::{backup, disks, readahead, tablespace, transaction, unpatched_redo};
+use crate::wal::{admission, record};
 
 pgrx::pg_module_magic!();
 
@@ -102,15 +68,15 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     begin_chunk: Some(readahead::begin_chunk),
     begin_startup: Some(startup::begin_startup),
     intercept_redo: Some(redo::intercept_redo),
-    wal_written: Some(wal_shipper::record_wal_write),
+    wal_written: Some(wal::shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
     wait_for_wal_copy: Some(commit_wait::wait_for_wal_copy),
     wait_for_xid_copy: Some(commit_wait::wait_for_xid_copy),
     skip_xids: Some(unpatched_redo::log_skipped_xids),
-    prepare_archiving: Some(wal_archive::prepare_archiving),
-    file_archived: Some(wal_archive::record_archived_file),
-    outcome_logged: Some(required_wal::record_outcome),
-    require_wal: Some(required_wal::require_wal),
+    prepare_archiving: Some(wal::archive::prepare_archiving),
+    file_archived: Some(wal::archive::record_archived_file),
+    outcome_logged: Some(wal::required::record_outcome),
+    require_wal: Some(wal::required::require_wal),
     has_read_lease: Some(read_lease::has_read_lease),
     wait_for_read_lease: Some(read_lease::wait_for_read_lease),
     confirm_error: Some(read_lease::confirm_error),
@@ -141,7 +107,7 @@ pub extern "C-unwind" fn _PG_init() {
     tablespace::install_hook();
     transaction::register_callback();
     commit_wait::register_callback();
-    wal::register_resource_manager();
+    record::register_resource_manager();
     service::register_worker();
     // SAFETY: the server keeps the pointer, and the value is static.
     unsafe { pg_sys::smgr_register_extension(&SMGR_EXTENSION) };

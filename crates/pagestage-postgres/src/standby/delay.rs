@@ -17,9 +17,9 @@ use pagestage_proto::{
 };
 use pgrx::pg_sys;
 
-use crate::base_copy;
 use crate::error::Result;
-use crate::node::Node;
+use crate::recovery::base_copy;
+use crate::shared::node::Node;
 
 /// Has the ID of the lease. It exists while the standby is delayed.
 const LEASE_PATH: &str = "pagestage/delay-lease";

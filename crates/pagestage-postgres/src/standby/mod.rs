@@ -4,7 +4,6 @@ mod delay;
 mod planner;
 pub mod promotion;
 pub mod receiver;
-pub mod replay;
 pub mod reset;
 pub mod startup;
 pub mod statistics;
@@ -21,7 +20,8 @@ use pgrx::prelude::*;
 
 pub use self::planner::install_hook;
 use crate::error::{Error, OrRaise, Result};
-use crate::node::{self, Flag, Node};
+use crate::ffi;
+use crate::shared::node::{self, Flag, Node};
 
 shared_struct! {
     pub struct ReceiverProgress {
@@ -141,7 +141,7 @@ pub fn wait_for_reset() {
     // SAFETY: reads a process-local variable, and may exit the process.
     unsafe {
         while pg_sys::MyBackendType == pg_sys::BackendType::B_STARTUP && is_active() {
-            crate::ffi::HandleStartupProcInterrupts();
+            ffi::HandleStartupProcInterrupts();
             std::thread::sleep(Duration::from_millis(10));
         }
     }

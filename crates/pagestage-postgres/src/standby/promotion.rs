@@ -15,14 +15,17 @@ use pagestage_pgdata::{
 use pagestage_proto::ReaderLease;
 use pgrx::prelude::*;
 
-use super::startup::get_control;
-use super::{replay, reset};
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::node::{self, Flag};
-use crate::startup::{create_client, handle_interrupts, retry_on_timeout};
-use crate::wal_files::{self, WalFiles};
-use crate::wal_scan::{self, WalSummary};
-use crate::{base_copy, disks, lifecycle, redo, tablespace};
+use crate::hooks::lifecycle;
+use crate::recovery::startup::{create_client, handle_interrupts, retry_on_timeout};
+use crate::recovery::{base_copy, redo, replay};
+use crate::shared::node::{self, Flag};
+use crate::standby::reset;
+use crate::standby::startup::get_control;
+use crate::storage::{disks, tablespace, unpatched_redo};
+use crate::wal;
+use crate::wal::files::WalFiles;
+use crate::wal::scan::WalSummary;
 
 const RECEIVER_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -80,8 +83,8 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
     // SAFETY: the timeline is optional. The position is 0 until redo begins.
     let position = unsafe { pg_sys::GetXLogReplayRecPtr(std::ptr::null_mut()) };
     let wal = match previous {
-        Some(wal) => wal_scan::continue_scan(files, wal)?,
-        None => wal_scan::scan_wal(files, position.max(checkpoint.redo))?,
+        Some(wal) => wal::scan::continue_scan(files, wal)?,
+        None => wal::scan::scan_wal(files, position.max(checkpoint.redo))?,
     };
 
     // SAFETY: the setting is fixed at server start.
@@ -240,7 +243,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
         .filter(|&wal_end| wal_end <= replayed_end)
         .ok_or(Error::IncompleteReplay)?;
     // After power loss, a gap would end the recovery of a primary before WAL that the store lacks.
-    wal_files::sync_segments()?;
+    wal::files::sync_segments()?;
     let (node, directory) = (node::get_node(), Path::new(""));
     let mut state = RunState::read(directory)?;
     node.header.run_id.store(state.run_id.0, SeqCst);
@@ -284,7 +287,7 @@ pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infall
     // That recovery would not invalidate the slots that conflict with the remaining WAL.
     for name in state_file::list_directory(SLOT_DIRECTORY)? {
         let path = Path::new(SLOT_DIRECTORY).join(&name);
-        if !path.is_dir() || path == Path::new(crate::unpatched_redo::RECOVERY_GUARD_PATH) {
+        if !path.is_dir() || path == Path::new(unpatched_redo::RECOVERY_GUARD_PATH) {
             continue;
         }
         log!("pagestage: removing replication slot {name:?}");

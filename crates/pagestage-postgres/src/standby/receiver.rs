@@ -15,12 +15,13 @@ use pagestage_pgdata::{Control, FollowedHistory, FollowedRun};
 use pagestage_proto::{DatabaseId, Lsn, StoreError};
 use prometheus_client::registry::Registry;
 
-use super::delay::{DelayLease, StartingBase};
-use super::statistics::StandbyCollector;
 use crate::error::{Error, PathContext, Result};
-use crate::node::{Flag, Node};
-use crate::service;
-use crate::wal_files::{self, WalFiles};
+use crate::hooks::service;
+use crate::shared::node::{Flag, Node};
+use crate::standby::delay::{DelayLease, StartingBase};
+use crate::standby::statistics::StandbyCollector;
+use crate::wal;
+use crate::wal::files::WalFiles;
 
 /// The longest wait for new WAL, and so the delay of a promotion or shutdown.
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -247,7 +248,7 @@ fn receive_round(
                 // After a failed round, `lsn` can be older than the WAL that has been received.
                 let known_length = (received_end.saturating_sub(start) as usize).min(bytes.len());
                 (files.write_at(start + known_length as u64, &bytes[known_length..]))
-                    .with_path("write a segment in", wal_files::DIRECTORY)
+                    .with_path("write a segment in", wal::files::DIRECTORY)
             },
         )?;
         progress.received_end.store(end, SeqCst);

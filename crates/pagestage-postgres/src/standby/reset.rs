@@ -8,8 +8,8 @@ use std::time::Duration;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
 
-use crate::node::{self, Flag};
-use crate::startup::handle_interrupts;
+use crate::recovery::startup::handle_interrupts;
+use crate::shared::node::{self, Flag};
 
 /// Limits the rate of resets while a disk is full.
 pub const FULL_DISK_DELAY: Duration = Duration::from_secs(1);

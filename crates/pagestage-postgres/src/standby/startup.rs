@@ -14,14 +14,17 @@ use pagestage_proto::{DatabaseHistory, Lsn, PAGE_SIZE};
 use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
 
-use super::delay::{self, StartingBase};
 use crate::error::{Error, PathContext, Result};
-use crate::node::{self, Flag};
-use crate::startup::{
+use crate::recovery::startup::{
     DataDirectory, create_client, handle_interrupts, open_wal_files, retry_on_timeout,
 };
-use crate::wal_scan::{self, WalSummary};
-use crate::{base_copy, disks, ffi, redo, tablespace, wal_files};
+use crate::recovery::{base_copy, redo, replay};
+use crate::shared::node::{self, Flag};
+use crate::standby::delay::{self, StartingBase};
+use crate::standby::{promotion, reset};
+use crate::storage::{disks, tablespace};
+use crate::wal::scan::WalSummary;
+use crate::{ffi, wal};
 
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,7 +34,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     if !state.is_standby {
         return Err(Error::NotStandby);
     }
-    super::reset::install_hooks();
+    reset::install_hooks();
     // SAFETY: has no preconditions. After a crash, the postmaster starts the service only then.
     unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
     node::wait_for_flag(Flag::BaseLeased)?;
@@ -156,7 +159,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     disks::accept_directories()?;
     tablespace::check_new_locations(&directory.wal)?;
     if control.run_id == state.next_run_id {
-        super::promotion::recover_as_primary(state, store_wal_end)?;
+        promotion::recover_as_primary(state, store_wal_end)?;
     }
 
     // The pages at the base can depend on all WAL that the store had there.
@@ -169,7 +172,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         })?;
         let redo_position = control_file.checkPointCopy.redo;
         let base_wal =
-            wal_scan::scan_range(open_wal_files(control_file), redo_position..base_wal_end)?;
+            wal::scan::scan_range(open_wal_files(control_file), redo_position..base_wal_end)?;
         // The later records are replayed like those that have yet to arrive.
         (wal.relations, wal.stored_position) = (base_wal.relations, base_wal.stored_position);
         (live_position, replayed_end) = (base_wal.last_record_end, control_file.minRecoveryPoint);
@@ -179,7 +182,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         control_file.minRecoveryPointTLI,
     ) = (live_position.max(replayed_end), timeline);
     let replayer = Replayer::start(attachment, |number| !layout::is_hidden(number))?;
-    super::replay::begin_replay(replayer, live_position);
+    replay::begin_replay(replayer, live_position);
     node.header
         .receiver
         .fetched_lsn
@@ -255,7 +258,7 @@ fn is_wal_stored(
         snapshot.read_wal(client, positions.clone(), |position, bytes| {
             for (start, page) in (position..).step_by(PAGE_SIZE).zip(bytes.chunks(PAGE_SIZE)) {
                 (files.read_at(start, &mut local_page))
-                    .with_path("read a segment in", wal_files::DIRECTORY)?;
+                    .with_path("read a segment in", wal::files::DIRECTORY)?;
                 let offsets = positions.start.saturating_sub(start) as usize
                     ..PAGE_SIZE.min((positions.end - start) as usize);
                 is_stored &= page[offsets.clone()] == local_page[offsets];
@@ -299,7 +302,7 @@ fn reset_after_base_copy(client: &mut StoreClient, system_id: u64) -> Result<Inf
     loop {
         let latest = retry_on_timeout(|| Ok(Snapshot::read_latest(client, database)?))?;
         if get_control(&latest, system_id)?.base_copy.is_some() {
-            super::reset::reset_server();
+            reset::reset_server();
             return Err(Error::ServiceFailed);
         }
         std::thread::sleep(BASE_COPY_CHECK_INTERVAL);

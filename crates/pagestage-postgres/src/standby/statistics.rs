@@ -9,7 +9,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
-use crate::node::Node;
+use crate::shared::node::Node;
 
 fn measure_silence_ms(node: &Node) -> u64 {
     super::get_time_ms().saturating_sub(node.header.receiver.contact_time_ms.load(SeqCst))

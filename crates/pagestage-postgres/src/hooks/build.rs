@@ -1,0 +1,299 @@
+//! Stages index builds, keeps their pages out of the WAL, and publishes them.
+//!
+//! The server has already created the index's storage when the build starts. The build replaces
+//! that empty generation (F5), which remains after an abort: a failed concurrent build leaves an
+//! invalid index whose storage must exist.
+
+use std::ffi::{CStr, c_void};
+
+use pagestage::{Build, BuildOptions, BuildReport, Persistence};
+use pagestage_proto::{MAX_BUILD_NAME_BYTES, RelationNumber, Visibility};
+use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
+use pgrx::prelude::*;
+
+use crate::error::{Error, OrRaise, Result};
+use crate::hooks::service;
+use crate::shared::build_table::{BuildEntry, EntryGuard};
+use crate::shared::participant::{BuilderGuard, is_participant};
+use crate::shared::{node, relation, settings};
+use crate::storage::{tablespace, transaction, unpatched_redo};
+use crate::wal::admission;
+use crate::wal::record::{self, Publication};
+
+/// A build of this process. A resource owner holds it, so that any abort releases it.
+struct StagedBuild {
+    number: RelationNumber,
+    /// `None` once `finish` has consumed it.
+    build: Option<Build>,
+    owner: pg_sys::ResourceOwner,
+    _builder: BuilderGuard,
+    _entry: EntryGuard<'static>,
+}
+
+struct ResourceKind(pg_sys::ResourceOwnerDesc);
+
+// SAFETY: its only data pointer refers to a string literal.
+unsafe impl Sync for ResourceKind {}
+
+static RESOURCE_KIND: ResourceKind = ResourceKind(pg_sys::ResourceOwnerDesc {
+    name: c"pagestage build".as_ptr(),
+    // After buffer pins, which would block the discard, and before the lock on the index.
+    release_phase: pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_BEFORE_LOCKS,
+    release_priority: u32::MAX,
+    ReleaseResource: Some(abort_build),
+    DebugPrint: None,
+});
+
+static mut PREVIOUS_BUILD_HOOK: pg_sys::ambuild_function = None;
+
+pub fn install_hooks() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe {
+        PREVIOUS_BUILD_HOOK = pg_sys::ambuild_hook;
+        pg_sys::ambuild_hook = Some(build_index);
+        pg_sys::skip_wal_hook = Some(should_skip_wal);
+    }
+}
+
+/// Has no `pg_guard`, which would strip the constraint name and the context from the access
+/// method's errors. They `longjmp` past this frame, so it holds no value with a destructor.
+unsafe extern "C-unwind" fn build_index(
+    table: Relation,
+    index: Relation,
+    info: *mut IndexInfo,
+) -> *mut IndexBuildResult {
+    // SAFETY: the arguments are those of `ambuild`, which every index access method has.
+    unsafe {
+        let run_build = PREVIOUS_BUILD_HOOK
+            .or((*(*index).rd_indam).ambuild)
+            .unwrap_unchecked();
+        if is_small_build(table, index) {
+            let result = run_build(table, index, info);
+            flush_index(index);
+            return result;
+        }
+        let staged = begin_build(index, (*index).rd_locator);
+        let result = run_build(table, index, info);
+        if !staged.is_null() {
+            finish_build(staged, index);
+        }
+        result
+    }
+}
+
+/// Returns whether the table is so small that WAL costs less than a publish (journal/postgres-misses.md).
+#[pg_guard]
+unsafe extern "C-unwind" fn is_small_build(table: Relation, index: Relation) -> bool {
+    // SAFETY: both relations are open. The lock on the table protects its TOAST table.
+    unsafe {
+        let is_logged = (*(*index).rd_rel).relpersistence as u8 == pg_sys::RELPERSISTENCE_PERMANENT;
+        if !is_logged || !tablespace::is_owned((*index).rd_locator.spcOid) {
+            return false;
+        }
+        let count_blocks = |relation| {
+            pg_sys::RelationGetNumberOfBlocksInFork(relation, pg_sys::ForkNumber::MAIN_FORKNUM)
+        };
+        let mut block_count = count_blocks(table);
+        let toast_oid = (*(*table).rd_rel).reltoastrelid;
+        if toast_oid != pg_sys::Oid::INVALID {
+            let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+            let toast_table = pg_sys::relation_open(toast_oid, lock_mode);
+            block_count = block_count.saturating_add(count_blocks(toast_table));
+            pg_sys::relation_close(toast_table, lock_mode);
+        }
+        block_count < settings::MIN_STAGED_TABLE_BLOCKS.get().unsigned_abs()
+    }
+}
+
+/// Lets other nodes read the whole index once it is exposed, as after a publish (P1).
+#[pg_guard]
+unsafe extern "C-unwind" fn flush_index(index: Relation) {
+    // SAFETY: `index` is open.
+    unsafe { pg_sys::FlushRelationBuffers(index) };
+}
+
+/// Stages the copy of an index from another tablespace to `locator`.
+pub unsafe extern "C-unwind" fn begin_index_copy(
+    index: Relation,
+    locator: RelFileLocator,
+) -> *mut c_void {
+    // SAFETY: forwards the server's arguments.
+    unsafe { begin_build(index, locator).cast() }
+}
+
+pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
+    // SAFETY: `staged` is from `begin_index_copy`. The copy uses no buffers.
+    unsafe { finish_build(staged.cast(), std::ptr::null_mut()) };
+}
+
+/// Returns null if the build of `index` in the empty relation `locator` is not staged.
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_build(
+    index: Relation,
+    locator: RelFileLocator,
+) -> *mut StagedBuild {
+    // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
+    // entry, because `stage_index` acquires no resource.
+    unsafe {
+        let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
+        let name =
+            pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());
+        let mut name = decode_name(CStr::from_ptr(name));
+        if name.len() > MAX_BUILD_NAME_BYTES {
+            // Without its schema, a name fits even if each byte needs an escape.
+            let unqualified = pg_sys::quote_identifier((*(*index).rd_rel).relname.data.as_ptr());
+            name = decode_name(CStr::from_ptr(unqualified));
+        }
+        let owner = pg_sys::CurrentResourceOwner;
+        pg_sys::ResourceOwnerEnlarge(owner);
+        let Some(staged) = stage_index(locator, (*index).rd_id, &name, owner).or_raise() else {
+            return std::ptr::null_mut();
+        };
+        let staged = Box::into_raw(Box::new(staged));
+        pg_sys::ResourceOwnerRemember(owner, staged.into(), &RESOURCE_KIND.0);
+        staged
+    }
+}
+
+/// Returns `name` as UTF-8. Other encodings get byte escapes, because a conversion can fail.
+fn decode_name(name: &CStr) -> String {
+    // SAFETY: the backend is connected to a database.
+    let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as pg_sys::pg_enc::Type;
+    match (encoding, name.to_str()) {
+        (pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII, Ok(text)) => text.to_owned(),
+        _ => (name.to_bytes().iter())
+            .map(|&byte| match byte.is_ascii() {
+                true => char::from(byte).to_string(),
+                false => byte.escape_ascii().to_string(),
+            })
+            .collect(),
+    }
+}
+
+fn stage_index(
+    locator: RelFileLocator,
+    index_oid: pg_sys::Oid,
+    index_name: &str,
+    owner: pg_sys::ResourceOwner,
+) -> Result<Option<StagedBuild>> {
+    let number = relation::get_number(locator);
+    // Redo of a truncation would empty an index that is rebuilt in the same storage without WAL.
+    // Such an index belongs to an empty table, so logging it costs a page or two.
+    if !tablespace::is_owned(locator.spcOid)
+        || !settings::STAGING.get()
+        || transaction::has_truncated(number)
+    {
+        return Ok(None);
+    }
+    let manager = node::get_manager()?;
+    let existing = relation::resolve_number(&manager, number)?;
+    if existing.persistence != Persistence::Permanent || existing.fork_sizes[0] != Some(0) {
+        return Ok(None);
+    }
+    let options = BuildOptions {
+        replace: true,
+        visibility: Visibility::Provisional,
+        publish_mode: Some(settings::get_publish_mode()),
+        ..BuildOptions::default()
+    };
+    admission::wait_for_headroom(&manager)?;
+    let build = manager.begin_build(number, options)?;
+    build.set_name(index_name)?;
+    let entry = BuildEntry {
+        generation: build.relation().generation,
+        begin_lsn: manager.get_last_lsn()?,
+        builder_pid: std::process::id(),
+        index_oid,
+    };
+    let entry = node::get_node().builds.insert_entry(number, entry)?;
+    Ok(Some(StagedBuild {
+        number,
+        build: Some(build),
+        owner,
+        _builder: BuilderGuard::new(),
+        _entry: entry,
+    }))
+}
+
+/// Returns when the index is durable in the store. Only then can WAL records refer to its pages.
+#[pg_guard]
+unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relation) {
+    pagestage_fault::hit("postgres.build.pages_written");
+    // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
+    // owner after an error. `index` is open, or null if no buffer has its pages.
+    let report = unsafe {
+        let build = (*staged).build.take().expect("a build finishes once");
+        let report = build
+            .finish(|_| {
+                if !index.is_null() {
+                    pg_sys::FlushRelationBuffers(index);
+                }
+                Ok(())
+            })
+            .map_err(explain_finish_error)
+            .or_raise();
+        pg_sys::ResourceOwnerForget((*staged).owner, staged.into(), &RESOURCE_KIND.0);
+        drop(Box::from_raw(staged));
+        report
+    };
+    log_publication(&report).or_raise();
+    debug1!(
+        "pagestage: build {} published {} pages in {:?}",
+        report.build_id,
+        report.page_count,
+        report.publish_time
+    );
+    pagestage_fault::hit("postgres.build.published");
+}
+
+/// Tells standbys where the pages are (W4). No record about them precedes this one.
+fn log_publication(report: &BuildReport) -> Result<()> {
+    let descriptor = relation::resolve_number(&node::get_manager()?, report.relation.number)?;
+    let needs_pages = record::log_publication(Publication {
+        relation: report.relation,
+        commit_lsn: report.commit_lsn,
+        fork_sizes: descriptor.fork_sizes,
+    });
+    if needs_pages {
+        unpatched_redo::log_published_pages(&descriptor)?;
+    }
+    Ok(())
+}
+
+/// Replaces an unknown commit outcome by its cause, a cancel request or a stopped node. The
+/// outcome does not matter: the build is provisional, and the error aborts its transaction.
+fn explain_finish_error(error: pagestage::Error) -> Error {
+    if matches!(error, pagestage::Error::CommitOutcomeUnknown { .. })
+        && let Err(cause) = node::get_manager().and_then(|manager| Ok(manager.check_health()?))
+    {
+        return cause;
+    }
+    error.into()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn abort_build(staged: Datum) {
+    // SAFETY: the resource owner passes the pointer from `begin_build`, once.
+    let mut staged = unsafe { Box::from_raw(staged.cast_mut_ptr::<StagedBuild>()) };
+    if let Some(build) = staged.build.take() {
+        build
+            .abort()
+            .or_warn("The next server start removes the staged files.");
+    }
+    // Once the table entry is gone, an eviction would write to the empty generation (F4).
+    // If the postmaster dies during the discard, a normal exit would abort the transaction again.
+    // SAFETY: the callback ignores its argument, and is the newest one when it is cancelled.
+    unsafe {
+        let callback: pg_sys::pg_on_exit_callback = Some(service::reset_server_on_failure);
+        pg_sys::before_shmem_exit(callback, 0.into());
+        relation::discard_buffers(&[staged.number]);
+        pg_sys::cancel_before_shmem_exit(callback, 0.into());
+    }
+}
+
+/// Called for every block of every WAL record, in a critical section. It cannot panic.
+unsafe extern "C-unwind" fn should_skip_wal(locator: *const RelFileLocator) -> bool {
+    // SAFETY: the server passes a valid locator.
+    let locator = unsafe { *locator };
+    tablespace::is_owned(locator.spcOid) && is_participant(relation::get_number(locator))
+}

@@ -1,0 +1,160 @@
+//! Checks of the data directory, the end of startup, and checkpoints.
+
+use std::fs;
+use std::path::Path;
+
+use pagestage_pgdata::state_file::{self, RunState};
+use pgrx::prelude::*;
+
+use crate::error::{Error, OrRaise, PathContext, Result};
+use crate::recovery::base_copy;
+use crate::shared::node::{self, Flag};
+use crate::standby;
+use crate::storage::resolve::{self, Phase};
+use crate::storage::{disks, tablespace, unlogged, unpatched_redo};
+use crate::wal::{self, intent, record};
+
+/// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
+pub const RUNNING_FILE: &str = "pagestage/running";
+
+/// Refuses archive recovery, applies the settings of a restore, and creates the extension's directories.
+pub fn prepare_data_directory() -> Result<()> {
+    for name in ["recovery.signal", "backup_label"] {
+        if Path::new(name).exists() {
+            return Err(Error::UnsupportedRecovery(name));
+        }
+    }
+    base_copy::recovery_settings::raise_values()?;
+    // The server's umask keeps the directories and files private.
+    fs::create_dir_all(intent::DIRECTORY).with_path("create", intent::DIRECTORY)?;
+    wal::required::create_file()?;
+    // Power loss must not remove a directory whose files have been synced.
+    state_file::sync_directory(state_file::DIRECTORY)?;
+    Ok(state_file::sync_directory(".")?)
+}
+
+/// Refuses data checksums that an unpatched `pg_checksums` has set only in the local files. It runs
+/// before the control file changes, because `pg_checksums --disable` needs a clean shutdown.
+pub fn check_data_checksums() -> Result<()> {
+    const FILE_NAME: &str = "checksums-disabled";
+    // SAFETY: the control file is in shared memory.
+    let are_disabled = !unsafe { pg_sys::DataChecksumsEnabled() };
+    let were_disabled = state_file::read_number(FILE_NAME)? != 0;
+    if are_disabled == were_disabled {
+        Ok(())
+    } else if were_disabled && tablespace::get_link_path().exists() {
+        Err(Error::MissingChecksums)
+    } else {
+        Ok(state_file::write_number(FILE_NAME, are_disabled.into())?)
+    }
+}
+
+/// Runs in the startup process, after redo and before the server accepts connections.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn finish_startup() {
+    // SAFETY: reads a process-local flag.
+    if unsafe { pg_sys::IsUnderPostmaster } {
+        complete_startup().or_raise();
+    }
+}
+
+/// Follows redo, and precedes the first transaction that can write.
+pub fn recover_relations() -> Result<()> {
+    wal::fork::begin_run()?;
+    tablespace::remove_stale_links()?;
+    disks::accept_directories()?;
+    resolve::resolve_intents(Phase::Startup)?;
+    unlogged::restore_relations()
+}
+
+fn complete_startup() -> Result<()> {
+    // The sessions of a promoted standby can write already, so its promotion has done this.
+    if node::get_node().read_only.is_none() {
+        recover_relations()?;
+    }
+    state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
+    // A running standby needs this before a checkpoint or publication gives it pages of this run.
+    record::log_data_checksums();
+    wal::archive::begin_run()?;
+    unpatched_redo::log_cost_of_copies();
+    node::get_node().set_flag(Flag::StartupComplete);
+    // No commit may be acknowledged before the store can restore it (P6).
+    node::wait_for_flag(Flag::BaseCopyStored)
+}
+
+/// Runs in the checkpointer, after it has written the buffers and before it logs the checkpoint.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn complete_checkpoint(flags: i32) {
+    sync_store(flags as u32).or_raise();
+}
+
+fn sync_store(flags: u32) -> Result<()> {
+    let node = node::get_node();
+    let is_shutdown = flags & pg_sys::CHECKPOINT_IS_SHUTDOWN != 0;
+    pagestage_fault::hit("postgres.checkpoint.buffers_written");
+    // In single-user mode, no process can have written. The next start stores a new base copy.
+    if node.has_flag(Flag::DirectoryAccepted) && !standby::is_active() {
+        if node.read_only.is_some() {
+            node::wait_for_flag(Flag::OverlayDrained)?;
+        }
+        record_checkpoint()?;
+    }
+    // Until this flag is set, the startup process owns the intents.
+    if node.has_flag(Flag::StartupComplete) {
+        let pending_intents = resolve::resolve_intents(Phase::Running)?;
+        if is_shutdown {
+            unlogged::save_relations()?;
+            unpatched_redo::remove_recovery_guard()?;
+            state_file::remove_file(Path::new(RUNNING_FILE))?;
+            state_file::sync_directory(state_file::DIRECTORY)?;
+        } else {
+            // SAFETY: in the checkpointer, it is the redo position of this checkpoint.
+            let redo_position = unsafe { pg_sys::GetRedoRecPtr() };
+            record::log_checkpoint(
+                node::get_manager()?.flush_log()?,
+                redo_position,
+                &pending_intents,
+            );
+        }
+    } else {
+        if standby::is_active() {
+            // A start fetches only the WAL after the restartpoint. Slots and the archiver read more.
+            wal::files::sync_segments()?;
+        }
+        // Redo will not recreate the directories and intents that it has created so far.
+        tablespace::sync_directories(true)?;
+        tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
+    }
+    disks::advance_stamps()?;
+    // The service, which has the pages of the deferred relations, exits at this flag.
+    if is_shutdown && !unlogged::has_deferred_relations() {
+        node.set_flag(Flag::ShutdownCheckpointComplete);
+    }
+    pagestage_fault::hit("postgres.checkpoint.store_synced");
+    Ok(())
+}
+
+/// Waits until the store has the checkpoint's pages and the WAL that the checkpoint lets the server
+/// remove, and records that in the data directory.
+fn record_checkpoint() -> Result<()> {
+    let manager = node::get_manager()?;
+    // SAFETY: the positions are valid while WAL can be inserted. Otherwise this is a restartpoint.
+    let wal_end = unsafe {
+        if pg_sys::XLogInsertAllowed() {
+            let position = pg_sys::GetXLogInsertRecPtr();
+            pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr());
+            position
+        } else {
+            node::get_node().header.wal.get_written_end()
+        }
+    };
+    // After a shutdown checkpoint, WAL senders and the archiver rely on the end of this wait.
+    let progress = &node::get_node().header.wal;
+    progress.wait_until_durable(&manager, progress.get_written_end())?;
+    let state = RunState {
+        checkpoint_lsn: manager.flush_log()?,
+        checkpoint_wal_end: wal_end,
+        ..RunState::read(Path::new(""))?
+    };
+    Ok(state.write(Path::new(""))?)
+}

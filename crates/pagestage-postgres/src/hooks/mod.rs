@@ -1,0 +1,11 @@
+//! The entry points that combine the other layers.
+
+pub mod build;
+pub mod commit_wait;
+pub mod lifecycle;
+pub mod monitoring;
+pub mod read_lease;
+pub mod service;
+pub mod shared_memory;
+pub mod smgr;
+pub mod views;

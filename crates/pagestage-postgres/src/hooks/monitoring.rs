@@ -1,0 +1,50 @@
+//! The `/metrics`, `/health` and `/ready` endpoints, which the service process serves.
+
+use std::io;
+use std::sync::Arc;
+
+use pagestage_client::TlsCredentials;
+use pagestage_cluster::{METRIC_PREFIX, Monitor};
+use pgrx::prelude::*;
+use prometheus_client::registry::Registry;
+
+use crate::recovery::base_copy::verification;
+use crate::shared::node::Node;
+use crate::shared::settings;
+
+/// The endpoints, unless they could not be started.
+#[derive(Clone)]
+pub struct Endpoints(Option<Arc<Monitor>>);
+
+impl Endpoints {
+    /// Starts threads, so signals must be blocked. A failure does not stop the server: the missing
+    /// endpoint raises an alert.
+    pub fn start(node: &Node) -> Self {
+        let start_monitor = || {
+            let address = settings::get_monitoring_address().map_err(io::Error::other)?;
+            let tls = (node.config.store.tls.as_ref().map(TlsCredentials::load)).transpose();
+            let quota_bytes = node.config.staging.quota.0;
+            Monitor::start_for_compute_node(address, tls.map_err(io::Error::other)?, quota_bytes)
+        };
+        let monitor = start_monitor().inspect_err(|error| {
+            warning!("pagestage: could not serve pagestage.monitoring_address: {error}")
+        });
+        Self(monitor.ok())
+    }
+
+    /// Connects the endpoints to a started service, in place of any earlier one.
+    pub fn register_service(
+        &self,
+        register_metrics: impl FnOnce(&mut Registry),
+        check_readiness: impl Fn() -> pagestage::Result<()> + Send + Sync + 'static,
+    ) {
+        if let Some(monitor) = &self.0 {
+            let mut registry = Registry::with_prefix(METRIC_PREFIX);
+            register_metrics(&mut registry);
+            monitor.set_node(registry, move || {
+                check_readiness().map_err(|error| error.to_string())?;
+                verification::check_readiness()
+            });
+        }
+    }
+}

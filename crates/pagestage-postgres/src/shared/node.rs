@@ -1,0 +1,201 @@
+//! The compute node in the server's shared memory, and each process's attachment to it.
+
+use std::cell::{Cell, RefCell};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
+
+use pagestage::{NodeConfig, ReadOnlyConfig, StorageManager};
+use pagestage_shmem::{Region, Shared, shared_struct};
+use pgrx::prelude::*;
+
+use crate::error::{Error, PathContext, Result};
+use crate::ffi;
+use crate::shared::build_table::BuildTable;
+use crate::shared::{interrupt, memory_reserve};
+use crate::standby::{self, ReceiverProgress};
+use crate::storage::disks::MountTable;
+use crate::wal::shipper::WalProgress;
+
+/// How often the startup process checks for a shutdown request while the service starts.
+const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Events in the life of a node. Each happens at most once per shared memory segment.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    /// The service runs, and the store matches the data directory.
+    ServiceReady = 1,
+    ServiceFailed = 2,
+    /// Recovery has resolved the intents and restored the unlogged relations.
+    StartupComplete = 4,
+    ShutdownCheckpointComplete = 8,
+    /// The startup process has begun a run, so the service may attach.
+    DirectoryAccepted = 16,
+    /// The store has all that a restore needs.
+    BaseCopyStored = 32,
+    ServiceStopping = 64,
+    /// The service of a standby holds its lease.
+    BaseLeased = 128,
+    /// The startup process of a standby has fetched the WAL up to the leased LSN.
+    WalFetched = 256,
+    Promoted = 512,
+    /// The store has the pages that the server replayed as a standby.
+    OverlayDrained = 1024,
+    /// With the current settings, a standby could not start from the previous run's base copy.
+    SettingsLowered = 2048,
+    /// This start has found a tablespace that was moved by its link.
+    TablespaceMoved = 4096,
+    /// An archive may have other WAL at the positions that this run writes.
+    TimelineForked = 1 << 16,
+    /// A drop could not create the file that reserves its file number.
+    ReservationFailed = 1 << 20,
+    /// The startup process of a standby waits for the service to reset the server.
+    ResetRequested = 1 << 21,
+}
+
+shared_struct! {
+    pub struct Header {
+        flags: AtomicU32,
+        /// OID of the tablespace in the store, or 0.
+        tablespace: AtomicU32,
+        pub timeline: AtomicU32,
+        /// Processes that have begun a base backup.
+        pub backup_count: AtomicU32,
+        pub run_id: AtomicU64,
+        /// A base copy with an earlier redo position is invalid.
+        pub min_redo_position: AtomicU64,
+        /// The redo position of the base copy in the store.
+        pub base_redo_position: AtomicU64,
+        pub wal: WalProgress,
+        pub receiver: ReceiverProgress,
+        pub mounts: MountTable,
+    }
+}
+
+/// Views of the extension's shared memory.
+pub struct Node {
+    pub header: Shared<Header>,
+    pub builds: BuildTable,
+    /// The storage manager's memory.
+    pub region: Region,
+    pub config: &'static NodeConfig,
+    /// Exists if the server has started as a standby.
+    pub read_only: Option<(Region, &'static ReadOnlyConfig)>,
+}
+
+impl Node {
+    pub fn set_flag(&self, flag: Flag) {
+        self.header.flags.fetch_or(flag as u32, Ordering::Release);
+    }
+
+    pub fn has_flag(&self, flag: Flag) -> bool {
+        self.header.flags.load(Ordering::Acquire) & flag as u32 != 0
+    }
+
+    pub fn get_tablespace(&self) -> pg_sys::Oid {
+        self.header.tablespace.load(Ordering::Acquire).into()
+    }
+
+    pub fn set_tablespace(&self, tablespace: pg_sys::Oid) {
+        self.header
+            .tablespace
+            .store(tablespace.to_u32(), Ordering::Release);
+    }
+}
+
+thread_local! {
+    /// Set in the postmaster and inherited through `fork`.
+    static NODE: Cell<Option<&'static Node>> = const { Cell::new(None) };
+    static MANAGER: RefCell<Option<StorageManager>> = const { RefCell::new(None) };
+}
+
+pub fn set_node(node: Node) {
+    NODE.set(Some(Box::leak(Box::new(node))));
+}
+
+pub fn get_node() -> &'static Node {
+    NODE.get()
+        .expect("shared memory is initialized before any callback runs")
+}
+
+/// Returns this process's storage manager, attaching on first use.
+pub fn get_manager() -> Result<StorageManager> {
+    let node = get_node();
+    if !node.has_flag(Flag::ServiceReady) {
+        if node.read_only.is_some() && !node.has_flag(Flag::DirectoryAccepted) {
+            return Err(Error::ReadOnly);
+        }
+        wait_for_flag(Flag::ServiceReady)?;
+    }
+    get_unchecked_manager()
+}
+
+/// Like [`get_manager`], also while the service has not started.
+pub fn get_unchecked_manager() -> Result<StorageManager> {
+    get_attached_manager().map_or_else(attach_manager, Ok)
+}
+
+/// Returns `None` if this process has not used the storage manager.
+pub fn get_attached_manager() -> Option<StorageManager> {
+    MANAGER.with_borrow(Clone::clone)
+}
+
+#[cold]
+fn attach_manager() -> Result<StorageManager> {
+    let node = get_node();
+    pagestage_fault::check_io("postgres.attach.started")
+        .with_path("attach to", &node.config.data_directory)?;
+    memory_reserve::restore_reserve()?;
+    let manager = StorageManager::attach(&node.region, node.config)?;
+    manager.set_interrupt_callback(interrupt::is_interrupted);
+    standby::attach_process(node, &manager)?;
+    reserve_descriptors(node);
+    raise_heap_trim_threshold();
+    MANAGER.set(Some(manager.clone()));
+    Ok(manager)
+}
+
+/// Keeps glibc from returning the memory of each readahead response to the kernel. Its threshold
+/// rises to twice the largest freed allocation; `mallopt` would end that adaptation for the server.
+fn raise_heap_trim_threshold() {
+    // SAFETY: `free` accepts the result of `malloc`, also if that is null.
+    unsafe { libc::free(std::hint::black_box(libc::malloc(2 << 20))) };
+}
+
+/// Makes the server close its own files early enough for the cached files, the store connections
+/// and the overlay (S2). `ReserveExternalFD` would use up the third that other modules share.
+fn reserve_descriptors(node: &Node) {
+    let client_count = 1 + usize::from(node.read_only.is_some());
+    let descriptor_count = node.config.limits.max_open_segments as usize
+        + client_count * (node.config.store.store_nodes.len() + 1);
+    // SAFETY: only updates the process's descriptor accounting.
+    unsafe {
+        pg_sys::max_safe_fds -= (descriptor_count as i32).min(pg_sys::max_safe_fds / 2);
+        // The reservation closes the server's files beyond the new limit.
+        pg_sys::ReserveExternalFD();
+    }
+}
+
+/// Releases this process's slot in the storage manager.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn detach_manager() {
+    standby::detach_node();
+    MANAGER.take();
+}
+
+/// Waits for the service to set `flag`. Only startup, and a checkpoint of it, can have to wait.
+pub fn wait_for_flag(flag: Flag) -> Result<()> {
+    let node = get_node();
+    // SAFETY: reads a process-local flag.
+    if !unsafe { pg_sys::IsUnderPostmaster } {
+        return Err(Error::SingleUserMode);
+    }
+    while !node.has_flag(flag) {
+        if node.has_flag(Flag::ServiceFailed) {
+            return Err(Error::ServiceFailed);
+        }
+        // SAFETY: may exit the process, which is in no call of the storage manager.
+        unsafe { ffi::HandleStartupProcInterrupts() };
+        std::thread::sleep(SHUTDOWN_CHECK_INTERVAL);
+    }
+    Ok(())
+}

@@ -1,0 +1,358 @@
+//! The `pagestage.*` configuration parameters.
+
+use std::ffi::{CStr, CString, OsStr};
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
+use pagestage_client::ClientConfig;
+use pagestage_client::bulk::get_descriptor_limit;
+use pagestage_pgdata::archive::ServerPaths;
+use pagestage_pgdata::{layout, state_file};
+use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use pgrx::prelude::*;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
+
+use crate::error::{Error, PathContext, Result};
+use crate::recovery::base_copy;
+use crate::shared::node;
+use crate::storage::tablespace;
+use crate::wal::admission;
+
+type TextSetting = GucSetting<Option<CString>>;
+type IntegerSetting = GucSetting<i32>;
+
+#[derive(Clone, Copy, PostgresGucEnum)]
+enum PublishModeSetting {
+    #[name = c"streamed"]
+    Streamed,
+    #[name = c"overlapped"]
+    Overlapped,
+    #[name = c"fenced"]
+    Fenced,
+}
+
+pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
+pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
+pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
+pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
+static PUBLISH_MODE: GucSetting<PublishModeSetting> =
+    GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
+/// Off, because every standby would fetch every index (journal/standbys.md).
+static WARM_NEW_INDEXES: GucSetting<bool> = GucSetting::<bool>::new(false);
+static CLUSTER: TextSetting = TextSetting::new(None);
+static TLS_CERTIFICATE: TextSetting = TextSetting::new(None);
+static TLS_PRIVATE_KEY: TextSetting = TextSetting::new(None);
+static STAGING_DIRECTORIES: TextSetting = TextSetting::new(None);
+static MONITORING_ADDRESS: TextSetting = TextSetting::new(None);
+static DATABASE: IntegerSetting = IntegerSetting::new(0);
+static MAX_RELATIONS: IntegerSetting = IntegerSetting::new(131_072);
+static CACHE_ENTRIES: IntegerSetting = IntegerSetting::new(10_000);
+static MAX_BUILDS: IntegerSetting = IntegerSetting::new(64);
+static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
+static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
+static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
+static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
+static OVERLAY_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
+static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
+/// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
+static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
+static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
+
+/// Pages in one round trip of 2 ms at 500 MB/s.
+const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
+
+pub fn define_settings() {
+    define_text_settings();
+    define_integer_settings();
+    define_rate_settings();
+    GucRegistry::define_bool_guc(
+        c"pagestage.staging",
+        c"Builds indexes in local files and publishes them when they are complete.",
+        c"",
+        &STAGING,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_bool_guc(
+        c"pagestage.warm_new_indexes",
+        c"Makes a standby read each published index into its page cache.",
+        c"",
+        &WARM_NEW_INDEXES,
+        GucContext::Postmaster,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"pagestage.min_staged_table_size",
+        c"Size of a table from which the builds of its indexes are staged.",
+        c"",
+        &MIN_STAGED_TABLE_BLOCKS,
+        0,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_BLOCKS,
+    );
+    GucRegistry::define_enum_guc(
+        c"pagestage.publish_mode",
+        c"How a complete index reaches the store.",
+        c"",
+        &PUBLISH_MODE,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"pagestage.readahead_depth",
+        c"Reads of 256kB that a sequential scan keeps in flight to the store.",
+        c"",
+        &READAHEAD_DEPTH,
+        0,
+        64,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    // SAFETY: the argument is a C string.
+    unsafe { pg_sys::MarkGUCPrefixReserved(c"pagestage".as_ptr()) };
+}
+
+#[rustfmt::skip]
+fn define_text_settings() {
+    let define_text = |name: &'static CStr, setting, description| {
+        let (context, flags) = (GucContext::Postmaster, GucFlags::SUPERUSER_ONLY);
+        GucRegistry::define_string_guc(name, description, c"", setting, context, flags);
+    };
+    define_text(c"pagestage.cluster", &CLUSTER,
+        c"Directory that holds the store cluster's client.toml.");
+    define_text(c"pagestage.tablespace", &TABLESPACE,
+        c"Name for which CREATE TABLESPACE creates the tablespace in the store.");
+    define_text(c"pagestage.tls_certificate", &TLS_CERTIFICATE,
+        c"Writer certificate of pagestage.database.");
+    define_text(c"pagestage.tls_private_key", &TLS_PRIVATE_KEY,
+        c"Private key of pagestage.tls_certificate.");
+    define_text(c"pagestage.monitoring_address", &MONITORING_ADDRESS,
+        c"IP address and port of the /metrics, /health and /ready endpoints.");
+    define_text(c"pagestage.staging_directories", &STAGING_DIRECTORIES,
+        c"Comma-separated directories for staged files.");
+}
+
+#[rustfmt::skip]
+fn define_integer_settings() {
+    let define_integer = |name: &'static CStr, setting, min, unit, description| {
+        let context = GucContext::Postmaster;
+        GucRegistry::define_int_guc(name, description, c"", setting, min, i32::MAX, context, unit);
+    };
+    define_integer(c"pagestage.database", &DATABASE, 0, GucFlags::empty(),
+        c"Store database that this server writes.");
+    define_integer(c"pagestage.max_relations", &MAX_RELATIONS, 2, GucFlags::empty(),
+        c"Maximum number of relations in the tablespace.");
+    define_integer(c"pagestage.cache_entries", &CACHE_ENTRIES, 2, GucFlags::empty(),
+        c"Entries in the persistence cache.");
+    define_integer(c"pagestage.max_builds", &MAX_BUILDS, 1, GucFlags::empty(),
+        c"Maximum number of concurrent staged builds.");
+    define_integer(c"pagestage.segment_size", &SEGMENT_BLOCKS, 1, GucFlags::UNIT_BLOCKS,
+        c"Size of a staged segment file.");
+    define_integer(c"pagestage.staging_quota", &STAGING_QUOTA_MIB, 1, GucFlags::UNIT_MB,
+        c"Limit on staged builds and on unlogged and temporary relations.");
+    define_integer(c"pagestage.staging_min_free_space", &MIN_FREE_SPACE_MIB, 0, GucFlags::UNIT_MB,
+        c"Space that staging leaves free on each file system.");
+    define_integer(c"pagestage.page_cache_size", &PAGE_CACHE_SIZE_MIB, 0, GucFlags::UNIT_MB,
+        c"Limit on local copies of the tablespace's pages; 0 disables the cache.");
+    define_integer(c"pagestage.overlay_size", &OVERLAY_SIZE_MIB, 1, GucFlags::UNIT_MB,
+        c"Limit on the replayed pages that a standby keeps on its disk.");
+    define_integer(c"pagestage.log_capacity", &LOG_CAPACITY_KIB, 32, GucFlags::UNIT_KB,
+        c"Shared memory for page writes that the store has not yet acknowledged.");
+}
+
+#[rustfmt::skip]
+fn define_rate_settings() {
+    let define_rate = |name: &'static CStr, setting, unit, description| {
+        GucRegistry::define_int_guc(name, description, c"", setting, 0, i32::MAX, GucContext::Sighup, unit);
+    };
+    define_rate(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, GucFlags::UNIT_KB,
+        c"Limit per second on each publish; 0 for none.");
+    define_rate(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
+        c"Microseconds that background work may add to queries' page reads before it is slowed.");
+}
+
+/// Returns the current values of `pacing` and `publish.rate_cap`.
+pub fn get_rates() -> (PacingConfig, Option<ByteSize>) {
+    let get_integer = |setting: &IntegerSetting| u64::from(setting.get().unsigned_abs());
+    let pacing = PacingConfig {
+        latency_slack: Duration::from_micros(get_integer(&LATENCY_SLACK_MICROS)),
+        ..PacingConfig::default()
+    };
+    let rate_cap = ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB));
+    (pacing, (rate_cap.0 > 0).then_some(rate_cap))
+}
+
+/// With `minimal`, the WAL lacks the contents of new local relations, which a restore needs (P6).
+pub fn raise_wal_level() {
+    // SAFETY: the postmaster has not yet used the setting, and the arguments are C strings.
+    unsafe {
+        if pg_sys::wal_level == pg_sys::WalLevel::WAL_LEVEL_MINIMAL as i32 {
+            log!("pagestage: raising wal_level from minimal to replica, which a restore needs");
+            pg_sys::SetConfigOption(
+                c"wal_level".as_ptr(),
+                c"replica".as_ptr(),
+                pg_sys::GucContext::PGC_POSTMASTER,
+                pg_sys::GucSource::PGC_S_OVERRIDE,
+            );
+        }
+    }
+}
+
+/// The server's defaults, 1 and 10, suit a local disk. Any value that the user sets still applies.
+pub fn raise_io_concurrency() {
+    for name in [c"effective_io_concurrency", c"maintenance_io_concurrency"] {
+        // SAFETY: the arguments are C strings.
+        unsafe {
+            pg_sys::SetConfigOption(
+                name.as_ptr(),
+                DEFAULT_IO_CONCURRENCY.as_ptr(),
+                pg_sys::GucContext::PGC_POSTMASTER,
+                pg_sys::GucSource::PGC_S_DYNAMIC_DEFAULT,
+            );
+        }
+    }
+}
+
+pub fn get_max_relations() -> u32 {
+    MAX_RELATIONS.get().unsigned_abs()
+}
+
+pub fn get_server_paths() -> ServerPaths {
+    // SAFETY: the server has set these variables to C strings, which are copied.
+    let [config_file, hba_file, ident_file, log_directory] = unsafe {
+        [
+            pg_sys::ConfigFileName,
+            pg_sys::HbaFileName,
+            pg_sys::IdentFileName,
+            pg_sys::Log_directory,
+        ]
+        .map(|text| Path::new(OsStr::from_bytes(CStr::from_ptr(text).to_bytes())).to_owned())
+    };
+    let mut emptied_directories = node::get_node().config.get_staging_directories();
+    emptied_directories.extend(node::get_node().config.get_page_cache_directories());
+    emptied_directories.extend(std::path::absolute(log_directory));
+    ServerPaths {
+        config_file,
+        hba_file,
+        ident_file,
+        emptied_directories,
+        private_key: (node::get_node().config.store.tls.as_ref())
+            .map(|tls| tls.private_key.clone()),
+        tablespace_version_name: tablespace::get_version_name(),
+    }
+}
+
+pub fn get_monitoring_address() -> Result<Option<SocketAddr>> {
+    let parse_address = |text: String| {
+        text.parse().map_err(|_| Error::InvalidSetting {
+            name: "pagestage.monitoring_address",
+            detail: format!("{text:?} is not an IP address and port, such as 127.0.0.1:7401"),
+        })
+    };
+    get_text(&MONITORING_ADDRESS).map(parse_address).transpose()
+}
+
+pub fn get_publish_mode() -> PublishMode {
+    match PUBLISH_MODE.get() {
+        PublishModeSetting::Streamed => PublishMode::Streamed,
+        PublishModeSetting::Overlapped => PublishMode::Overlapped,
+        PublishModeSetting::Fenced => PublishMode::Fenced,
+    }
+}
+
+/// Builds the storage manager's configuration. The working directory must be the data directory.
+pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
+    let get_integer = |setting: &IntegerSetting| setting.get().unsigned_abs();
+    let directory =
+        std::path::absolute(state_file::DIRECTORY).with_path("resolve", state_file::DIRECTORY)?;
+    let mut config = NodeConfig::new(
+        DatabaseId(get_integer(&DATABASE)),
+        directory,
+        load_client_config()?,
+    );
+    config.host_checks_read_lease = true;
+    config.limits.max_processes = max_processes;
+    config.limits.max_relations = get_max_relations() + base_copy::RESERVED_RELATION_COUNT;
+    config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
+    config.limits.max_builds = get_integer(&MAX_BUILDS);
+    // SAFETY: reads a setting that is fixed at server start.
+    let max_file_count = unsafe { pg_sys::max_files_per_process } as usize;
+    config.limits.max_open_segments = (max_file_count.min(get_descriptor_limit()) / 5) as u32;
+    if let Some(directories) = get_text(&STAGING_DIRECTORIES) {
+        config.staging.directories = directories
+            .split(',')
+            .map(|path| path.trim().into())
+            .collect();
+    }
+    config.staging.segment_size =
+        ByteSize(u64::from(get_integer(&SEGMENT_BLOCKS)) * PAGE_SIZE as u64);
+    config.staging.quota = ByteSize::mib(get_integer(&STAGING_QUOTA_MIB).into());
+    config.staging.min_free_space = ByteSize::mib(get_integer(&MIN_FREE_SPACE_MIB).into());
+    config.page_cache.max_size = ByteSize::mib(get_integer(&PAGE_CACHE_SIZE_MIB).into());
+    // This server never reads the WAL and the base copies back while it runs.
+    config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
+    config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
+        + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
+    (config.pacing, config.publish.rate_cap) = get_rates();
+    // The service empties these directories, and a relative path is inside the data directory.
+    if let Some(path) = config
+        .staging
+        .directories
+        .iter()
+        .find(|path| !path.is_absolute())
+    {
+        return Err(Error::InvalidSetting {
+            name: "pagestage.staging_directories",
+            detail: format!("{path:?} is not an absolute path"),
+        });
+    }
+    get_monitoring_address()?;
+    config.validate()?;
+    Ok(config)
+}
+
+pub fn load_read_only_config() -> Result<ReadOnlyConfig> {
+    const HOST_NAME_FILE: &str = "/proc/sys/kernel/hostname";
+    let host_name = std::fs::read_to_string(HOST_NAME_FILE).with_path("read", HOST_NAME_FILE)?;
+    // SAFETY: reads a setting that is fixed at server start.
+    let port = unsafe { pg_sys::PostPortNumber };
+    Ok(ReadOnlyConfig {
+        overlay_size: ByteSize::mib(OVERLAY_SIZE_MIB.get().unsigned_abs().into()),
+        warms_builds: WARM_NEW_INDEXES.get(),
+        name: format!("standby {}:{port}", host_name.trim()),
+    })
+}
+
+fn load_client_config() -> Result<ClientConfig> {
+    let create_error = |detail| Error::InvalidSetting {
+        name: "pagestage.cluster",
+        detail,
+    };
+    let directory = get_text(&CLUSTER).ok_or_else(|| create_error("it is not set".into()))?;
+    let mut config = pagestage_cluster::load_client_config(directory)
+        .map_err(|error| create_error(error.to_string()))?;
+    if let Some(tls) = &mut config.tls {
+        for (path, setting) in [
+            (&mut tls.certificate, &TLS_CERTIFICATE),
+            (&mut tls.private_key, &TLS_PRIVATE_KEY),
+        ] {
+            if let Some(text) = get_text(setting) {
+                *path = text.into();
+            }
+        }
+        // Backends inherit these contents, and use them while a renewal is incomplete.
+        pagestage_client::TlsCredentials::load(tls)
+            .map_err(|error| create_error(error.to_string()))?
+            .share_with_process();
+    }
+    Ok(config)
+}
+
+fn get_text(setting: &TextSetting) -> Option<String> {
+    Some(setting.get()?.to_string_lossy().into_owned()).filter(|text| !text.is_empty())
+}

@@ -1,0 +1,12 @@
+//! Relations, tablespaces and disks, and what a transaction does to them.
+
+pub mod backup;
+pub mod catalogs;
+pub mod disks;
+pub mod drop_cascade;
+pub mod readahead;
+pub mod resolve;
+pub mod tablespace;
+pub mod transaction;
+pub mod unlogged;
+pub mod unpatched_redo;

@@ -1,0 +1,129 @@
+//! Moves the wait for log space ahead of buffer locks and critical sections.
+//!
+//! Every logged change first waits until [`HEADROOM_PAGE_COUNT`] pages of the node's log are free.
+//! The server does that before it locks a buffer for a write and before it starts a truncation. Their
+//! records then fit even if the store has become unavailable.
+
+use std::cell::Cell;
+
+use pagestage::{Persistence, StorageManager};
+use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
+use pgrx::prelude::*;
+
+use crate::error::{OrRaise, Result};
+use crate::shared::interrupt::{self, WaitEvent};
+use crate::shared::{node, relation};
+use crate::standby;
+use crate::storage::tablespace;
+
+/// An admitted write takes two pages, so 256 processes can be between admission and append. Any
+/// others wait in the append.
+pub const WRITE_HEADROOM_PAGE_COUNT: usize = 512;
+
+/// Log space beyond `pagestage.log_capacity`: for admitted writes, and for the WAL that precedes them.
+pub const HEADROOM_PAGE_COUNT: usize = WRITE_HEADROOM_PAGE_COUNT + 1536;
+
+/// Unacknowledged records in the node's log beyond which hint bits dirty no page. An evicted page
+/// is one record, and commits queue behind it.
+const MAX_HINT_BACKLOG_RECORD_COUNT: u64 = 128;
+
+unsafe extern "C" {
+    /// From `storage/bufmgr.h`.
+    static mut discard_hint_hook: Option<unsafe extern "C-unwind" fn(pg_sys::Oid) -> bool>;
+}
+
+thread_local! {
+    /// Whether the server has already obtained admission for this process's next page write.
+    static IS_WRITE_ADMITTED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn install_hook() {
+    // SAFETY: hooks are installed while the postmaster loads the library.
+    unsafe { discard_hint_hook = Some(should_discard_hint) };
+}
+
+/// Keeps a scan that sets hint bits from being limited by the log, and from filling a standby's
+/// overlay. A later scan sets them again. It is called under a buffer lock, and cannot panic.
+unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool {
+    tablespace::is_owned(tablespace)
+        && (standby::is_active()
+            || node::get_attached_manager().is_some_and(|manager| {
+                manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT
+            }))
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait: bool) -> bool {
+    if standby::is_active() {
+        return true;
+    }
+    let manager = node::get_manager().or_raise();
+    // The relation may have been dropped, because a waiting caller holds no pin.
+    let is_logged = manager
+        .lookup_newest_relation(relation::get_number(locator))
+        .or_raise()
+        .is_some_and(|descriptor| descriptor.persistence == Persistence::Permanent);
+    if !is_logged {
+        return true;
+    }
+    if should_wait {
+        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+        wait_for_headroom(&manager).or_raise();
+        // SAFETY: the position is the end of a record. The change would flush this WAL and wait for
+        // its shipment, a truncation in its critical section.
+        unsafe {
+            if pg_sys::XLogInsertAllowed() {
+                pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr());
+            }
+        }
+        // The flush has reported its own wait events.
+        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+        wait_for_wal(&manager).or_raise();
+        wait_for_headroom(&manager).or_raise();
+    }
+    IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
+    IS_WRITE_ADMITTED.get()
+}
+
+/// Precedes a logged change that is consistent with any earlier state of the WAL.
+pub fn wait_for_headroom(manager: &StorageManager) -> pagestage::Result<()> {
+    manager.wait_for_log_space(HEADROOM_PAGE_COUNT)
+}
+
+/// Precedes a logged change that may depend on the WAL.
+pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
+    wait_for_headroom(manager)?;
+    wait_for_wal(manager)
+}
+
+/// Precedes a logged drop. On a full store it uses the headroom, because the refused pages leave the
+/// log only after a drop has followed them (R5).
+pub fn prepare_drop(manager: &StorageManager) -> Result<()> {
+    interrupt::repeat_wait(|_| match manager.is_store_full() {
+        true => Ok(()),
+        false => Ok(wait_for_headroom(manager)?),
+    })?;
+    let progress = &node::get_node().header.wal;
+    let end = progress.get_written_end();
+    interrupt::repeat_wait(|is_repeated| {
+        // The WAL ahead of the drop does not fit into the node's log.
+        if is_repeated && manager.is_store_full() {
+            manager.request_log_admission();
+        }
+        Ok(progress.wait_for_position(manager, end)?)
+    })
+}
+
+/// Precedes a logged page write. The page must not change afterwards, because a hint bit depends
+/// on a commit record.
+pub fn prepare_write(manager: &StorageManager) -> pagestage::Result<()> {
+    if !IS_WRITE_ADMITTED.take() {
+        wait_for_headroom(manager)?;
+    }
+    wait_for_wal(manager)
+}
+
+/// Orders the caller's next record after the WAL on which it may depend (W1).
+pub fn wait_for_wal(manager: &StorageManager) -> pagestage::Result<()> {
+    node::get_node().header.wal.wait_until_shipped(manager)
+}

@@ -1,0 +1,11 @@
+//! The WAL: its records, its files, and its copy in the store.
+
+pub mod admission;
+pub mod archive;
+pub mod files;
+pub mod fork;
+pub mod intent;
+pub mod record;
+pub mod required;
+pub mod scan;
+pub mod shipper;
