@@ -38,6 +38,9 @@ pub struct ScheduleOptions {
     /// Schedules that run at once.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     pub jobs: u32,
+    /// Compare with an unpatched server. It shares no fault of a patch, but can fail in a recovery.
+    #[arg(long)]
+    pub unpatched_reference: bool,
 }
 
 #[derive(clap::Args)]
@@ -93,6 +96,9 @@ pub fn run_schedules(options: &ScheduleOptions) -> Result<()> {
             }
             let seed = options.seed.wrapping_add(index);
             let result = run_on_new_servers(&templates, &mut store, |runner| {
+                if options.unpatched_reference {
+                    runner.run_step(Step::UseUnpatchedReference)?;
+                }
                 Generator::new(runner, seed).run_schedule()
             })?;
             let (counters, failed_seeds) = &mut *totals.lock().expect("no job panics");

@@ -108,7 +108,7 @@ impl<'a> Runner<'a> {
     pub fn run_step(&mut self, step: Step) -> Result<bool> {
         self.steps.push(step.clone());
         match &step {
-            Step::EnableChecksums => {}
+            Step::EnableChecksums | Step::UseUnpatchedReference => {}
             Step::Configure(setting) => {
                 if let Some(servers) = &self.servers {
                     servers.append_setting(setting)?;
@@ -194,12 +194,15 @@ impl<'a> Runner<'a> {
             self.store.cluster.get_directory().display(),
             self.store_database.0
         );
-        let servers = Servers {
+        let mut servers = Servers {
             subject: create_instance(SERVER_NAMES[0], &subject_settings)?,
             // SIGKILL loses no write.
             reference: create_instance("reference", "fsync = off")?,
             standbys: Default::default(),
         };
+        if self.steps.contains(&Step::UseUnpatchedReference) {
+            servers.reference.server.use_unpatched_program();
+        }
         (self.list_settings().iter()).try_for_each(|setting| servers.append_setting(setting))?;
         Ok(servers)
     }

@@ -72,6 +72,9 @@ pub enum StandbyEvent {
 pub enum Step {
     /// Selects data checksums. It has no effect after the first start.
     EnableChecksums,
+    /// Makes the reference an unpatched server, which has the bugs that the patches fix. It has no
+    /// effect after the first start.
+    UseUnpatchedReference,
     /// A line of `postgresql.conf`, for the next start.
     Configure(String),
     /// One SQL statement. `{tablespaces}` stands for the parent of the tablespace directories.
@@ -99,6 +102,7 @@ pub enum Step {
 
 const COMMANDS: &[(&str, Step)] = &[
     ("\\checksums", Step::EnableChecksums),
+    ("\\unpatched-reference", Step::UseUnpatchedReference),
     ("\\disconnect", Step::Disconnect),
     ("\\verify", Step::Verify),
     ("\\verify-snapshots", Step::VerifySnapshots),

@@ -10,6 +10,17 @@ fn seeded_schedules_agree_with_a_server_without_the_extension() -> Result<()> {
         schedules: 20,
         seed: 1,
         jobs: 5,
+        unpatched_reference: false,
+    })
+}
+
+#[test]
+fn seeded_schedules_agree_with_an_unpatched_server() -> Result<()> {
+    run_schedules(&ScheduleOptions {
+        schedules: 10,
+        seed: 21,
+        jobs: 5,
+        unpatched_reference: true,
     })
 }
 
