@@ -1,0 +1,31 @@
+# Building a complete server, and its packages
+
+**Problem.** A model that tried the product as a new user found no client TLS, lz4, zstd or XML, six contrib modules, and a PostGIS without `ST_AsMVT`.
+PostGIS and pgvector were conda-forge's binaries, linked into a cache directory, and there was nothing to install.
+
+**Libraries.** Three options:
+
+| Option | Verdict |
+|---|---|
+| Debian's libraries everywhere | The README's commands would need root, and would work only on Debian. |
+| conda-forge's everywhere, bundled in the packages | The packages would carry their own OpenSSL, and get no security updates. |
+| conda-forge's for the scripts, Debian's for the packages | Chosen. Both call the functions of `postgres/compile.sh`. The cost is that CI does not test the libraries that ship: GEOS 3.14 and ICU 78 against 3.11 and 72. |
+
+**Versions.** PostGIS 3.6.4 is Debian's repacked archive, since Debian 13 has only 3.5 and existing data has 3.6. pgvector is 0.8.0, one step back from conda-forge's 0.8.1, because no later source could be downloaded.
+The SQL of the two is identical. Later releases of pgvector fix buffer overflows in index builds, so this pin should move as soon as it can.
+
+**Build time.** A fresh build directory used to take 1.3 GB, and a changed patch compiled everything again. The libraries, an unpatched server, PostGIS and pgvector do not depend on the patches,
+so they are now in one shared directory of 855 MB, and a build directory has 270 MB. Compiling the two extensions against the unpatched server also proves that they need no patch.
+
+An incremental `make` in a kept tree was rejected: it needs a way to undo the old patches, and a failed one leaves a tree in an unknown state. The server is instead always built from a clean tree, through ccache.
+That shares objects only if `pg_config.h` is equal, and that file contains the arguments of `configure`. So every build has one configured prefix and is then moved, and its library path comes from `LD_RUN_PATH`.
+
+**Packaging tool.** debhelper derives the library dependencies, and handles users, units and debug symbols. `cargo-deb` and nfpm would have needed those lists by hand for some 200 C programs and modules.
+
+**What failed on the way.**
+
+- conda-forge's protobuf-c lacks the name `protoc-c`, which PostGIS looks for.
+- Under `debian/rules`, PostgreSQL did not generate its headers, because `MAKELEVEL` was not zero.
+- Debian's GDAL links the system's libpq 15, while dblink needs functions of 17, and a process loads one library per name. The server therefore has `DT_RPATH`, which its modules' dependencies inherit. This was foreseen, not observed.
+
+**Test.** A chroot cannot run systemd, so it would not test the units. `deploy/test-packages` boots a virtual machine instead, and runs the manual's own command blocks.
