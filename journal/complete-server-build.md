@@ -19,13 +19,16 @@ so they are now in one shared directory of 855 MB, and a build directory has 270
 
 An incremental `make` in a kept tree was rejected: it needs a way to undo the old patches, and a failed one leaves a tree in an unknown state. The server is instead always built from a clean tree, through ccache.
 That shares objects only if `pg_config.h` is equal, and that file contains the arguments of `configure`. So every build has one configured prefix and is then moved, and its library path comes from `LD_RUN_PATH`.
+With a warm cache, the server of a fresh build directory took 58 s of CPU time, and 108 s on a machine with a load of 125 to 170. A changed patch costs that, plus the files that it affects.
 
 **Packaging tool.** debhelper derives the library dependencies, and handles users, units and debug symbols. `cargo-deb` and nfpm would have needed those lists by hand for some 200 C programs and modules.
 
 **What failed on the way.**
 
 - conda-forge's protobuf-c lacks the name `protoc-c`, which PostGIS looks for.
+- The moved `pg_regress` looked for `psql` in the configured prefix, which broke the regression suite until the test passed `--bindir`.
 - Under `debian/rules`, PostgreSQL did not generate its headers, because `MAKELEVEL` was not zero.
 - Debian's GDAL links the system's libpq 15, while dblink needs functions of 17, and a process loads one library per name. The server therefore has `DT_RPATH`, which its modules' dependencies inherit. This was foreseen, not observed.
 
 **Test.** A chroot cannot run systemd, so it would not test the units. `deploy/test-packages` boots a virtual machine instead, and runs the manual's own command blocks.
+The machine is emulated, and the first run starved at a host load above 600: the server logged for minutes that it could not renew its lease, although the store had a leader. That was not diagnosed.
