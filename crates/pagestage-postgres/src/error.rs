@@ -121,6 +121,12 @@ pub enum Error {
         format_wal_position(*.0)
     )]
     CheckpointMissing(u64),
+    #[error(
+        "\"global/pg_control\" is from an earlier shutdown: the WAL continues after its checkpoint at \
+         {}; mount the current disk of \"global\", or use `pagestage postgres restore`",
+        format_wal_position(*.0)
+    )]
+    ControlFileOutdated(u64),
     #[error("the server has more than {0} tablespaces")]
     TooManyTablespaces(usize),
     #[error(
@@ -235,6 +241,7 @@ impl Error {
             | Self::WalDiverged { .. }
             | Self::MissingChecksums
             | Self::CheckpointMissing(_)
+            | Self::ControlFileOutdated(_)
             | Self::DatabaseMissing(_)
             | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)

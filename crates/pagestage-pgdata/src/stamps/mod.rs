@@ -23,6 +23,7 @@ use crate::{Error, PathContext, Result, RunId, state_file};
 const NAME_PREFIX: &str = "pagestage-stamp";
 
 /// An older copy of `global` has an older control file, from which redo repeats the missing changes.
+/// If that file is of a clean shutdown, the start finds later WAL and is refused.
 const LIST_DIRECTORY: &str = "global/pagestage-stamps";
 
 /// An earlier release recorded the mount points in these files.

@@ -47,6 +47,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         Error::SingleUserMode.raise();
     } else {
         disks::check_stamps().or_raise();
+        check_shutdown_ends_wal(control_file, &scan_wal(control_file).or_raise()).or_raise();
         tablespace::check_directories(&WalSummary::default()).or_raise();
     }
 }
@@ -90,6 +91,16 @@ fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
         open_wal_files(control_file),
         control_file.checkPointCopy.redo,
     )
+}
+
+/// The server replays nothing after a clean shutdown, and would overwrite the later records (W9).
+fn check_shutdown_ends_wal(control_file: &ControlFileData, wal: &WalSummary) -> Result<()> {
+    if control_file.state == DBState::DB_SHUTDOWNED
+        && wal.last_record.start > control_file.checkPoint
+    {
+        return Err(Error::ControlFileOutdated(control_file.checkPoint));
+    }
+    Ok(())
 }
 
 /// Returns a client for the startup process, whose waits a shutdown ends.
@@ -293,7 +304,7 @@ impl<'a> DataDirectory<'a> {
         if self.wal.last_record_end <= control_file.checkPoint && !self.has_only_stored_wal() {
             return Err(Error::CheckpointMissing(control_file.checkPoint));
         }
-        Ok(())
+        check_shutdown_ends_wal(control_file, &self.wal)
     }
 
     fn describe_short_wal(&self, store_position: u64) -> Error {

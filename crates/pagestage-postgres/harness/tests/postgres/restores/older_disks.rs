@@ -139,3 +139,21 @@ fn standby_replaces_the_files_of_an_older_disk() -> Result<()> {
     assert!(standby.read_log().contains("not from the standby's last"));
     Ok(())
 }
+
+#[test]
+fn control_file_of_an_earlier_shutdown_is_refused() -> Result<()> {
+    let (mut testbed, _, _) = start_with_local_table()?;
+    let path = testbed.server.get_data_directory().join("global");
+    testbed.server.stop()?;
+    let other_path = testbed.directory.get_path().join("global");
+    fs::rename(copy_directory(&path)?, &other_path)?;
+    testbed.server.start()?;
+    (testbed.connect()?).run_script("DELETE FROM local WHERE id > 10; CREATE ROLE later")?;
+    testbed.server.stop()?;
+    swap_directories(&path, &other_path)?;
+    assert_fails_with(testbed.server.start(), "is from an earlier shutdown");
+    swap_directories(&path, &other_path)?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("local")?, 10);
+    Ok(())
+}
