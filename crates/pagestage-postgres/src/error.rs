@@ -46,8 +46,8 @@ pub enum Error {
     #[error("store database {0} does not continue the WAL that the standby has received")]
     HistoryDiverged(DatabaseId),
     #[error(
-        "the standby cannot keep recovery_min_apply_delay, because {0}; to replay all existing WAL \
-         at once, start it once with recovery_min_apply_delay = 0"
+        "the standby cannot keep recovery_min_apply_delay or its recovery target, because {0}; to \
+         replay all existing WAL at once, start it once with recovery_min_apply_delay = 0 and no target"
     )]
     DelayLost(&'static str),
     #[error("a standby cannot write to the store")]

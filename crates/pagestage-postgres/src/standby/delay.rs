@@ -1,4 +1,4 @@
-//! Continues `recovery_min_apply_delay` after a restart (W8).
+//! Continues `recovery_min_apply_delay`, or the replay to a recovery target, after a restart (W8).
 //!
 //! A start replays at once the WAL that the store has at its base LSN. A delayed standby therefore
 //! keeps a second lease, which outlasts the server, and starts from the last LSN whose WAL it has
@@ -26,9 +26,15 @@ const LEASE_PATH: &str = "pagestage/delay-lease";
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Returns whether a setting keeps replay from WAL that exists. A recovery target counts, because it
+/// replaces the delay when an operator recovers data from a delayed standby.
 fn is_delay_set() -> bool {
-    // SAFETY: reads an aligned integer, which only a reload in the main thread changes.
-    unsafe { (&raw const pg_sys::recovery_min_apply_delay).read_volatile() > 0 }
+    // SAFETY: reads aligned integers, which only a reload in the main thread changes.
+    unsafe {
+        (&raw const pg_sys::recovery_min_apply_delay).read_volatile() > 0
+            || (&raw const pg_sys::recoveryTarget).read_volatile()
+                != pg_sys::RecoveryTargetType::RECOVERY_TARGET_UNSET
+    }
 }
 
 /// What the service has leased as the base of this start.

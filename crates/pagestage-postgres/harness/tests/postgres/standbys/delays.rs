@@ -166,3 +166,26 @@ fn restarted_delayed_standby_is_promoted_with_all_commits() -> Result<()> {
     testbed.server = standby;
     testbed.check_consistency()
 }
+
+#[test]
+fn recovery_target_replaces_the_delay_and_stops_before_a_delayed_commit() -> Result<()> {
+    let (testbed, mut standby) = start_delayed_standby()?;
+    let mut primary = testbed.connect()?;
+    primary.run_script(
+        "CHECKPOINT; UPDATE items SET name = reverse(name) WHERE id % 5 = 0; CHECKPOINT;
+         SELECT pg_create_restore_point('intact')",
+    )?;
+    let expected = primary.query_text(CHECKSUM)?;
+    primary.run_script("DROP TABLE items; CHECKPOINT")?;
+    standby.stop()?;
+    standby.append_settings("recovery_min_apply_delay = 0\nrecovery_target_name = intact")?;
+    for _ in 0..2 {
+        standby.start()?;
+        let mut session = standby.connect()?;
+        wait_until(&mut session, "pg_get_wal_replay_pause_state() = 'paused'")?;
+        assert_eq!(session.query_text(CHECKSUM)?, expected);
+        session.run_statement("CHECKPOINT")?;
+        standby.kill()?;
+    }
+    Ok(())
+}
