@@ -348,6 +348,9 @@ impl<W: Write> DirectoryWalk<'_, '_, '_, W> {
         let contents = state_file::read_file(path)?.unwrap_or_default();
         match contents.split_last_chunk() {
             Some((state, checksum)) if crc32c::crc32c(state) == u32::from_ne_bytes(*checksum) => {
+                if let Some(renewal) = &mut self.renewal {
+                    renewal.record_state_file(path);
+                }
                 self.packer.add_bytes(path, &contents)
             }
             _ => Ok(()),

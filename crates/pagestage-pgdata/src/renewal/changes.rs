@@ -9,6 +9,7 @@ use pagestage_proto::Page;
 
 use super::files::{Relation, SEGMENT_BLOCK_COUNT, Segment, StatusLog, parse_database_path};
 use super::record::FileChange;
+use super::transactions::TransactionChanges;
 
 /// From `storage/bufpage.h`.
 const PAGE_CHECKSUM_OFFSET: usize = 8;
@@ -127,6 +128,7 @@ pub struct FileChanges {
     /// The sizes that the files of the status logs have reached.
     log_sizes: FileSizes,
     truncated_logs: BTreeSet<StatusLog>,
+    pub(super) transactions: TransactionChanges,
 }
 
 impl FileChanges {
@@ -143,6 +145,7 @@ impl FileChanges {
     }
 
     pub fn apply_change(&mut self, change: FileChange) {
+        self.transactions.apply_change(change);
         match change {
             FileChange::CreateRelation(relation)
             | FileChange::TruncateRelation(relation, _)
@@ -173,7 +176,8 @@ impl FileChanges {
                     (self.uncommitted_relations.entry(xid).or_default()).insert(relation);
                 }
             }
-            FileChange::CommitTransaction(xid) => {
+            FileChange::FinishPrepared(_) => {}
+            FileChange::CommitTransaction(xid) | FileChange::PrepareTransaction(xid) => {
                 for relation in self.uncommitted_relations.remove(&xid).unwrap_or_default() {
                     if let Some(changes) = self.relations.get_mut(&relation)
                         && changes.lifecycle == Lifecycle::Uncommitted

@@ -14,7 +14,7 @@ const GLOBAL_TABLESPACE: u32 = 1664;
 pub const SEGMENT_BLOCK_COUNT: u32 = if cfg!(test) { 4 } else { 131_072 };
 
 /// `SLRU_PAGES_PER_SEGMENT`.
-const LOG_SEGMENT_PAGE_COUNT: u64 = 32;
+pub const LOG_SEGMENT_PAGE_COUNT: u64 = 32;
 
 /// A `RelFileLocator`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

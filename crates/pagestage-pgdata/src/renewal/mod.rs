@@ -9,6 +9,7 @@ mod files;
 mod record;
 mod scan;
 mod segment;
+mod transactions;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -24,6 +25,7 @@ pub use files::SEGMENT_BLOCK_COUNT;
 use files::{Relation, Segment};
 pub use scan::WalScan;
 use segment::SegmentReader;
+use transactions::{CommitSegment, parse_state_path};
 
 use crate::archive::{Packer, TABLESPACE_DIRECTORY};
 use crate::{Error, PathContext, Result};
@@ -39,6 +41,10 @@ pub struct Findings {
     short_files: Vec<PathBuf>,
     /// The first block of each segment that the disk lacks, and that the previous copy has supplied.
     supplied_blocks: Vec<(Relation, u32)>,
+    /// The files of `pg_xact` that lack a commit on the disk, but not in the new copy.
+    repaired_files: Vec<PathBuf>,
+    /// The prepared transactions that have neither an intact state file nor an outcome.
+    lost_xids: Vec<u32>,
 }
 
 impl Findings {
@@ -46,6 +52,8 @@ impl Findings {
         self.defective_blocks.is_empty()
             && self.short_files.is_empty()
             && self.supplied_blocks.is_empty()
+            && self.repaired_files.is_empty()
+            && self.lost_xids.is_empty()
     }
 
     fn get_path(&self, relation: Relation, block: u32) -> PathBuf {
@@ -74,9 +82,18 @@ impl Findings {
                 defect: "it is missing or too short".into(),
             });
         }
+        if let Some(xid) =
+            (self.lost_xids.iter()).find(|&&xid| !later_changes.transactions.is_finished(xid))
+        {
+            return Err(Error::FileDamaged {
+                path: "pg_twophase".into(),
+                defect: format!("prepared transaction {xid} has no intact state file"),
+            });
+        }
         Ok((self.supplied_blocks.iter())
             .filter(|&&(relation, block)| is_needed(relation, block))
             .map(|&(relation, block)| self.get_path(relation, block))
+            .chain(self.repaired_files.iter().cloned())
             .collect())
     }
 }
@@ -101,6 +118,8 @@ pub fn renew_copy<T>(
         segments: BTreeSet::new(),
         previous_sizes: FileSizes::new(),
         sizes: FileSizes::new(),
+        previous_prepared_xids: BTreeSet::new(),
+        prepared_xids: BTreeSet::new(),
         findings: Findings {
             version_name: version_name.to_owned(),
             ..Findings::default()
@@ -124,13 +143,16 @@ pub struct Renewal<'a, 'input> {
     changes: &'a FileChanges,
     compute_checksum: Option<ChecksumFunction>,
     previous_entries: tar::Entries<'a, &'input mut dyn Read>,
-    /// The next segment of the previous copy, if it has been read.
+    /// The next segment of a relation or of `pg_xact` in the previous copy, if it has been read.
     next_previous: Option<(PathBuf, PreviousEntry<'a, 'input>)>,
     /// The entries of `pg_tblspc`, and the segments, that the new copy has.
     tablespace_links: BTreeSet<PathBuf>,
     segments: BTreeSet<Segment>,
     previous_sizes: FileSizes,
     sizes: FileSizes,
+    /// The transactions that have a state file in the previous copy, and in the new one.
+    previous_prepared_xids: BTreeSet<u32>,
+    prepared_xids: BTreeSet<u32>,
     findings: Findings,
 }
 
@@ -151,10 +173,13 @@ impl<'a, 'input> Renewal<'a, 'input> {
             let path = entry.path().with_path("read", PREVIOUS_COPY)?.into_owned();
             if !entry.header().entry_type().is_file() {
                 continue;
-            } else if self.parse_segment(&path).is_some() {
+            }
+            if is_size_tracked(&path) {
+                self.previous_sizes.insert(path.clone(), entry.size());
+            }
+            self.previous_prepared_xids.extend(parse_state_path(&path));
+            if self.parse_segment(&path).is_some() || CommitSegment::parse_path(&path).is_some() {
                 self.next_previous = Some((path, entry));
-            } else if is_size_tracked(&path) {
-                self.previous_sizes.insert(path, entry.size());
             }
         }
         Ok(self.next_previous.take_if(|(path, _)| is_selected(path)))
@@ -187,6 +212,11 @@ impl<'a, 'input> Renewal<'a, 'input> {
         self.tablespace_links.insert(link.to_owned());
     }
 
+    /// Follows the addition of the intact file `path` of `pg_twophase`.
+    pub(crate) fn record_state_file(&mut self, path: &Path) {
+        self.prepared_xids.extend(parse_state_path(path));
+    }
+
     /// Adds `file`, which has `size` bytes, if it is a segment. Returns false if the caller must add it.
     pub(crate) fn add_file(
         &mut self,
@@ -195,10 +225,23 @@ impl<'a, 'input> Renewal<'a, 'input> {
         file: &File,
         size: u64,
     ) -> Result<bool> {
+        if is_size_tracked(path) {
+            self.sizes.insert(path.to_owned(), size);
+        }
+        if let Some(first_page) = CommitSegment::parse_path(path) {
+            let mut contents = Vec::new();
+            (file.take(size).read_to_end(&mut contents)).with_path("read", path)?;
+            self.add_commits(
+                packer,
+                path,
+                CommitSegment {
+                    first_page,
+                    contents,
+                },
+            )?;
+            return Ok(true);
+        }
         if self.parse_segment(path).is_none() {
-            if is_size_tracked(path) {
-                self.sizes.insert(path.to_owned(), size);
-            }
             return Ok(false);
         }
         let previous = self.take_previous(|other| other == path)?;
@@ -209,6 +252,28 @@ impl<'a, 'input> Renewal<'a, 'input> {
             Some((file, size)),
         )?;
         Ok(true)
+    }
+
+    /// Adds the file `path` of `pg_xact`. The walk has passed `pg_twophase` by then.
+    fn add_commits(
+        &mut self,
+        packer: &mut Packer<impl Write>,
+        path: &Path,
+        mut segment: CommitSegment,
+    ) -> Result<()> {
+        let mut previous_contents = Vec::new();
+        if let Some((_, mut entry)) = self.take_previous(|other| other == path)? {
+            (entry.read_to_end(&mut previous_contents)).with_path("read", PREVIOUS_COPY)?;
+        }
+        let changes = &self.changes.transactions;
+        if changes.restore_commits(&mut segment, &previous_contents) {
+            self.findings.repaired_files.push(path.to_owned());
+        }
+        // The previous copy can have the state file of a transaction that ended before its checkpoint.
+        let expected_xids = changes.list_prepared(&self.previous_prepared_xids);
+        let missing_xids = expected_xids.difference(&self.prepared_xids);
+        (self.findings.lost_xids).extend(missing_xids.filter(|&&xid| segment.is_in_progress(xid)));
+        packer.add_bytes(path, &segment.contents)
     }
 
     fn add_segment(

@@ -56,6 +56,12 @@ const XLOG_XACT_HAS_INFO: u8 = 0x80;
 const XACT_XINFO_HAS_DBINFO: u32 = 1;
 const XACT_XINFO_HAS_SUBXACTS: u32 = 2;
 const XACT_XINFO_HAS_RELFILELOCATORS: u32 = 4;
+const XACT_XINFO_HAS_INVALS: u32 = 8;
+const XACT_XINFO_HAS_TWOPHASE: u32 = 16;
+const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
+/// The sizes of `xl_xact_stats_item` and `SharedInvalidationMessage`.
+const STATS_ITEM_BYTES: usize = 12;
+const INVALIDATION_BYTES: usize = 16;
 
 /// Only the main fork counts, because the WAL does not have all changes of the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,8 +80,11 @@ pub enum FileChange {
         /// Whether redo replaces the page without reading it.
         replaces_page: bool,
     },
-    /// The transaction or subtransaction has committed, or is prepared.
+    /// The transaction or subtransaction has committed.
     CommitTransaction(u32),
+    PrepareTransaction(u32),
+    /// The prepared transaction has committed or aborted.
+    FinishPrepared(u32),
     /// Creates or removes a database's directory in a tablespace, or for `None` the whole tablespace.
     ResetDirectory {
         tablespace: u32,
@@ -109,6 +118,13 @@ impl Input<'_> {
 
     fn read_u64(&mut self) -> Option<u64> {
         self.read_bytes().map(u64::from_ne_bytes)
+    }
+
+    /// Skips a count and that many items.
+    fn skip_array(&mut self, item_bytes: usize) -> Option<()> {
+        let byte_count = self.read_u32()? as usize * item_bytes;
+        self.0 = self.0.get(byte_count..)?;
+        Some(())
     }
 
     fn read_relation(&mut self) -> Option<Relation> {
@@ -247,7 +263,7 @@ fn decode_main_data(
 /// The records of a commit and of an abort start with the same fields.
 fn decode_outcome(
     info: u8,
-    xid: u32,
+    mut xid: u32,
     mut input: Input<'_>,
     consume: &mut impl FnMut(FileChange),
 ) -> Option<()> {
@@ -255,14 +271,11 @@ fn decode_outcome(
         XLOG_XACT_COMMIT | XLOG_XACT_COMMIT_PREPARED => true,
         XLOG_XACT_ABORT | XLOG_XACT_ABORT_PREPARED => false,
         XLOG_XACT_PREPARE => {
-            consume(FileChange::CommitTransaction(xid));
+            consume(FileChange::PrepareTransaction(xid));
             return Some(());
         }
         _ => return Some(()),
     };
-    if is_commit {
-        consume(FileChange::CommitTransaction(xid));
-    }
     let _time = input.read_u64()?;
     let fields = match info & XLOG_XACT_HAS_INFO {
         0 => 0,
@@ -283,6 +296,19 @@ fn decode_outcome(
         for _ in 0..input.read_u32()? {
             consume(FileChange::DropRelation(input.read_relation()?));
         }
+    }
+    if fields & XACT_XINFO_HAS_DROPPED_STATS != 0 {
+        input.skip_array(STATS_ITEM_BYTES)?;
+    }
+    if fields & XACT_XINFO_HAS_INVALS != 0 {
+        input.skip_array(INVALIDATION_BYTES)?;
+    }
+    if fields & XACT_XINFO_HAS_TWOPHASE != 0 {
+        xid = input.read_u32()?;
+        consume(FileChange::FinishPrepared(xid));
+    }
+    if is_commit {
+        consume(FileChange::CommitTransaction(xid));
     }
     Some(())
 }

@@ -106,7 +106,7 @@ impl<'a> Verification<'a> {
         for path in result? {
             tracing::warn!(
                 ?path,
-                "a relation's file is missing or too short; the base copy keeps its blocks"
+                "a file is missing, too short or outdated; the base copy keeps its blocks"
             );
         }
         Ok(())

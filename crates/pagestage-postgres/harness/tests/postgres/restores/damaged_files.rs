@@ -213,3 +213,67 @@ fn renewals_accept_intact_files_under_load_with_checksums() -> Result<()> {
 fn renewals_accept_intact_files_under_load_without_checksums() -> Result<()> {
     check_concurrent_renewals(Testbed::create("shared_buffers = 2MB")?)
 }
+
+#[test]
+fn older_commit_log_loses_no_commit() -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("")?;
+    let path = testbed.server.get_data_directory().join("pg_xact/0000");
+    let older_contents = fs::read(&path)?;
+    session.run_statement(&format_insert("local", -9, 0))?;
+    renew_base_copy(&mut session)?;
+    session.run_statement(&format_insert("local", -19, -10))?;
+    // The server keeps the latest page in memory, so this makes it another one.
+    session.run_statement(
+        "DO $$ BEGIN FOR i IN 1..33000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$",
+    )?;
+    session.run_statement("CHECKPOINT")?;
+    (File::options().write(true).open(path)?).write_all_at(&older_contents, 0)?;
+    renew_base_copy(&mut session)?;
+    check_restore(&mut testbed, ROW_COUNT + 20)
+}
+
+#[test]
+fn damaged_state_file_of_a_prepared_transaction_keeps_the_previous_copy() -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("")?;
+    for (id, damage_file) in (1..).zip([delete_file, |path: &Path| Ok(fs::write(path, "damaged")?)])
+    {
+        session.run_script(&format!(
+            "BEGIN; DELETE FROM local WHERE id = {id}; PREPARE TRANSACTION 'pending'"
+        ))?;
+        renew_base_copy(&mut session)?;
+        let name: String = session.query_value(
+            "SELECT 'pg_twophase/' || name FROM pg_ls_dir('pg_twophase') AS name WHERE name ~ '^0'",
+        )?;
+        damage_file(&testbed.server.get_data_directory().join(&name))?;
+        testbed.server.clear_log()?;
+        check_refusal(&testbed, &mut session, "has no intact state file")?;
+        testbed.destroy_and_restore()?;
+        session = testbed.connect()?;
+        session.run_statement("COMMIT PREPARED 'pending'")?;
+        assert_eq!(session.count_rows("local")?, ROW_COUNT - id);
+    }
+    Ok(())
+}
+
+/// A known issue: see `journal/bugs/older-page-enters-wal.md`.
+#[test]
+#[should_panic(expected = "the restored table lacks a commit")]
+fn known_issue_page_of_an_older_file_enters_the_wal() {
+    let count_restored_rows = || -> Result<i64> {
+        let (mut testbed, mut session, path) = start_with_local_table("")?;
+        let older_contents = fs::read(&path)?;
+        session.run_statement("DELETE FROM local WHERE id = 1")?;
+        testbed.server.stop()?;
+        fs::write(path, older_contents)?;
+        testbed.server.start()?;
+        (testbed.connect()?).run_statement("DELETE FROM local WHERE id = 2")?;
+        testbed.destroy_and_restore()?;
+        testbed.connect()?.count_rows("local")
+    };
+    let row_count = count_restored_rows().unwrap();
+    assert_eq!(
+        row_count,
+        ROW_COUNT - 2,
+        "the restored table lacks a commit"
+    );
+}
