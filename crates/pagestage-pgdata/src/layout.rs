@@ -16,6 +16,9 @@ pub const UNARCHIVED_WAL_BLOCK: BlockNumber = BlockNumber(1);
 /// The block of [`CONTROL_RELATION`] with the [`crate::TimelineOwner`].
 pub const TIMELINE_OWNER_BLOCK: BlockNumber = BlockNumber(2);
 
+/// The block of [`CONTROL_RELATION`] with the [`crate::WalStreamState`].
+pub const WAL_STREAM_BLOCK: BlockNumber = BlockNumber(3);
+
 /// Two of each, so that a new archive is complete before the old one is dropped.
 pub const BASE_COPY_RELATIONS: [RelationNumber; 2] =
     [RelationNumber(1 << 30), RelationNumber((1 << 30) + 1)];

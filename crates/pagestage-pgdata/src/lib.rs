@@ -23,6 +23,7 @@ mod timeline_owner;
 mod unarchived_wal;
 mod versioned_page;
 mod wal_reader;
+mod wal_stream_state;
 
 pub use configuration::{Configuration, normalize_path};
 pub use control::{
@@ -42,3 +43,4 @@ pub use tablespace_mapping::{
 pub use timeline_owner::TimelineOwner;
 pub use unarchived_wal::UnarchivedWal;
 pub use wal_reader::{read_control, receive_wal};
+pub use wal_stream_state::WalStreamState;

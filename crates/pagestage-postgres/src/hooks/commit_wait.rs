@@ -98,6 +98,7 @@ unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
     wal::fork::check_export().or_raise();
+    wal::streams::record_export(end);
     let node = node::get_node();
     // SAFETY: reads process-local state.
     let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;

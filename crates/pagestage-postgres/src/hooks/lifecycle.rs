@@ -61,6 +61,7 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 /// Follows redo, and precedes the first transaction that can write.
 pub fn recover_relations() -> Result<()> {
     wal::fork::begin_run()?;
+    wal::streams::begin_run()?;
     tablespace::remove_stale_links()?;
     disks::accept_directories()?;
     resolve::resolve_intents(Phase::Startup)?;

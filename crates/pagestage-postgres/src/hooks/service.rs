@@ -176,6 +176,7 @@ fn start_service(
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
     let mut threads = vec![thread::spawn(move || wal::shipper::ship_wal(node, files))];
     threads.push(thread::spawn(move || wal::fork::follow_history(node)));
+    threads.push(thread::spawn(move || wal::streams::store_changes(node)));
     threads.extend(follower.map(|follower| thread::spawn(move || follower.drain_overlay(node))));
     Ok((service, threads))
 }

@@ -61,6 +61,8 @@ shared_struct! {
         /// Processes that have begun a base backup.
         pub backup_count: AtomicU32,
         pub run_id: AtomicU64,
+        /// The end of the WAL that a physical stream has passed on; 0 for none.
+        pub streamed_end: AtomicU64,
         /// A base copy with an earlier redo position is invalid.
         pub min_redo_position: AtomicU64,
         /// The redo position of the base copy in the store.

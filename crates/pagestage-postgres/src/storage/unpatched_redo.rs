@@ -51,6 +51,8 @@ pub fn find_wal_consumer() -> Option<&'static str> {
         Some("archive_mode is enabled")
     } else if has_physical_slot() {
         Some("a physical replication slot exists")
+    } else if wal::streams::is_stream_resumable(node::get_node()) {
+        Some("a client has streamed WAL that pg_wal still has")
     } else if backup::is_backup_running() {
         Some("a base backup is running")
     } else {

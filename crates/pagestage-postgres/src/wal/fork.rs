@@ -13,7 +13,7 @@ use pagestage_client::StoreClient;
 use pagestage_pgdata::TimelineOwner;
 use pagestage_pgdata::layout::{CONTROL_RELATION, TIMELINE_OWNER_BLOCK};
 use pagestage_proto::PAGE_SIZE;
-use pgrx::pg_sys::{BackendType, ReplicationSlotPersistency};
+use pgrx::pg_sys::BackendType;
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
@@ -99,20 +99,10 @@ pub fn follow_history(node: &Node) -> Result<()> {
 /// base backup starts with this history's pages, so it may have its own WAL.
 pub fn check_export() -> Result<()> {
     let node = node::get_node();
-    // SAFETY: reads process-local variables, and the slot that this process has acquired.
-    let is_exporter = || unsafe {
-        let is_backup_stream = backup::is_backup_running()
-            && (pg_sys::MyReplicationSlot.as_ref()).is_some_and(|slot| {
-                slot.data.persistency == ReplicationSlotPersistency::RS_TEMPORARY
-            });
-        match pg_sys::MyBackendType {
-            BackendType::B_ARCHIVER => true,
-            BackendType::B_WAL_SENDER => {
-                !pg_sys::am_db_walsender && !is_backup_stream && !backup::has_begun_backup()
-            }
-            _ => false,
-        }
-    };
+    // SAFETY: reads a process-local variable.
+    let is_archiver = unsafe { pg_sys::MyBackendType } == BackendType::B_ARCHIVER;
+    let is_backup_stream = || backup::is_backup_running() && wal::streams::has_temporary_slot();
+    let is_exporter = || is_archiver || (wal::streams::is_stream_sender() && !is_backup_stream());
     match node.has_flag(Flag::TimelineForked) && is_exporter() {
         true => Err(Error::TimelineForked(node.header.timeline.load(SeqCst))),
         false => Ok(()),

@@ -9,3 +9,4 @@ pub mod record;
 pub mod required;
 pub mod scan;
 pub mod shipper;
+pub mod streams;

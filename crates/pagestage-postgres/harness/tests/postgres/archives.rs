@@ -221,3 +221,31 @@ fn copy_of_an_index_keeps_pace_with_the_store_and_the_rate_cap() -> Result<()> {
     assert!(start_time.elapsed() > Duration::from_millis(2500));
     Ok(())
 }
+
+#[test]
+fn builds_copy_their_indexes_while_a_stream_without_a_slot_can_continue() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    let is_index_copied = |session: &mut Session| -> Result<bool> {
+        let wal_start = session.get_wal_position()?;
+        session.run_statement("REINDEX INDEX items_name")?;
+        let index_bytes: i64 = session.query_value("SELECT pg_relation_size('items_name')")?;
+        Ok(session.get_wal_position()? - wal_start > index_bytes / 2)
+    };
+    assert!(!is_index_copied(&mut session)?);
+    let stream = Server::new(testbed.directory.get_path().join("stream"))?;
+    let mut command = testbed.server.create_client_command("pg_receivewal");
+    command.args(["--no-loop", "--directory"]);
+    let mut receiver = command.arg(stream.get_directory()).spawn()?;
+    let condition = "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')";
+    wait_until(&mut session, condition)?;
+    assert!(is_index_copied(&mut session)?);
+    receiver.kill()?;
+    receiver.wait()?;
+    wait_until(&mut session, "NOT EXISTS (SELECT FROM pg_stat_replication)")?;
+    assert!(is_index_copied(&mut session)?);
+    // This checkpoint removes the segment with which the stream would continue.
+    super::restores::make_base_copy_due(&mut session)?;
+    assert!(!is_index_copied(&mut session)?);
+    Ok(())
+}

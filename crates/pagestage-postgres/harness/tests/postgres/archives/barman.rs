@@ -280,6 +280,8 @@ fn stream_through_a_slot_restores_every_commit_without_archive_mode() -> Result<
     testbed.server = standby;
     barman.select_server(&testbed.server)?;
     let mut session = testbed.connect()?;
+    // The successor has no slot yet.
+    session.run_statement("REINDEX INDEX index_0")?;
     let mut receiver = barman.start_streaming(&mut session)?;
     session.run_statement("REINDEX TABLE CONCURRENTLY items")?;
     points.push(RecoveryPoint::create(&mut session, "SELECT NULL::text")?);
