@@ -83,8 +83,9 @@ fn standby_repeats_a_refresh_that_has_only_removed_its_files() -> Result<()> {
     renew_base_copy(&mut session)?;
     interrupt_refresh(&mut standby)?;
     let entries = fs::read_dir(standby.get_data_directory().join("base"))?.flatten();
-    let databases = entries.filter(|entry| entry.path().is_dir());
-    assert_eq!(databases.count(), 0);
+    let names = entries.map(|entry| entry.file_name());
+    let remaining_names = names.filter(|name| !pagestage_pgdata::stamps::is_stamp_name(name));
+    assert_eq!(remaining_names.count(), 0);
     standby.start()?;
     assert_eq!(standby.connect()?.count_rows("items")?, ITEM_COUNT);
     Ok(())
