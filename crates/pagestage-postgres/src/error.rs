@@ -194,7 +194,7 @@ impl Error {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
             raise_pending_cancel();
         } else if matches!(self, Self::Manager(pagestage::Error::NodeStopped { .. })) {
-            standby::wait_for_reset();
+            standby::reset::wait_for_reset();
         }
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }

@@ -32,11 +32,13 @@ mod wal;
 use pgrx::prelude::*;
 
 use crate::error::Error;
-use crate::hooks::{build, commit_wait, lifecycle, read_lease, service, shared_memory, smgr};
-use crate::recovery::{base_copy, redo, startup};
+use crate::hooks::{
+    build, commit_wait, lifecycle, object_access, read_lease, service, shared_memory, smgr,
+};
+use crate::recovery::{base_copy, redo};
 use crate::shared::{memory_reserve, settings};
-use crate::storage::{backup, disks, readahead, tablespace, transaction, unpatched_redo};
-use crate::wal::{admission, record};
+use crate::storage::{backup, disks, exposure, readahead, tablespace, transaction, unpatched_redo};
+use crate::wal::{admission, consumers, record};
 
 pgrx::pg_module_magic!();
 
@@ -53,7 +55,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     get_total_size: Some(tablespace::get_total_size),
     drop_database: Some(tablespace::drop_database),
     begin_backup: Some(backup::begin_backup),
-    is_backup_running: Some(backup::is_backup_running),
+    is_backup_running: Some(consumers::is_backup_running),
     is_private_path: Some(backup::is_private_path),
     read_backup_settings: Some(backup::read_settings),
     list_backup_forks: Some(backup::list_forks),
@@ -66,7 +68,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     finish_startup: Some(lifecycle::finish_startup),
     admit_write: Some(admission::admit_write),
     begin_chunk: Some(readahead::begin_chunk),
-    begin_startup: Some(startup::begin_startup),
+    begin_startup: Some(lifecycle::begin_startup),
     intercept_redo: Some(redo::intercept_redo),
     wal_written: Some(wal::shipper::record_wal_write),
     wait_for_wal: Some(commit_wait::wait_for_wal),
@@ -104,9 +106,9 @@ pub extern "C-unwind" fn _PG_init() {
     shared_memory::install_hooks();
     build::install_hooks();
     standby::install_hook();
-    tablespace::install_hook();
+    object_access::install_hook();
     transaction::register_callback();
-    commit_wait::register_callback();
+    exposure::register_callback();
     record::register_resource_manager();
     service::register_worker();
     // SAFETY: the server keeps the pointer, and the value is static.

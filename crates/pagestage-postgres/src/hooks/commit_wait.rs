@@ -1,21 +1,19 @@
 //! Keeps a commit invisible, and WAL inside the server, until the store has that WAL (W2).
 
-use std::cell::Cell;
-use std::ffi::c_void;
 use std::time::Duration;
 
-use pagestage::StorageManager;
 use pagestage_proto::RelationNumber;
-use pgrx::pg_sys::{CommandTag, LockTagType, XactEvent};
+use pgrx::pg_sys::{CommandTag, LockTagType};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::service;
 use crate::shared::interrupt::{self, WaitEvent};
 use crate::shared::node::{self, Flag};
+use crate::storage::exposure::get_active_command;
 use crate::storage::resolve::{self, Phase};
 use crate::storage::{drop_cascade, transaction};
-use crate::wal::{self, admission};
+use crate::wal::{self, admission, streams};
 
 /// After a cancel request or a timeout, a commit still waits this long, and then ends the connection.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,64 +39,12 @@ const RESERVED_ID_COMMANDS: [CommandTag::Type; 4] = [
     CommandTag::CMDTAG_DROP_SCHEMA,
 ];
 
-thread_local! {
-    /// Whether [`flush_log`] has put off a flush in the current statement.
-    static IS_FLUSH_DEFERRED: Cell<bool> = const { Cell::new(false) };
-}
-
-pub fn register_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { pg_sys::RegisterXactCallback(Some(complete_statement), std::ptr::null_mut()) };
-}
-
-/// Returns the statement inside which the current commit runs, if it is not a statement's last one.
-fn get_active_command() -> Option<CommandTag::Type> {
-    // SAFETY: a portal exists while it is the active one.
-    unsafe { pg_sys::ActivePortal.as_ref() }.map(|portal| portal.commandTag)
-}
-
-/// Returns whether the current commit is inside an index statement, which will commit again before
-/// the client gets its result.
-fn is_intermediate_commit() -> bool {
-    get_active_command().is_some_and(|command| {
-        matches!(
-            command,
-            CommandTag::CMDTAG_REINDEX
-                | CommandTag::CMDTAG_CREATE_INDEX
-                | CommandTag::CMDTAG_DROP_INDEX
-        )
-    })
-}
-
-/// Waits until the node's log is durable; in an intermediate commit, at the end of the statement.
-pub fn flush_log(manager: &StorageManager) -> Result<()> {
-    IS_FLUSH_DEFERRED.set(is_intermediate_commit());
-    if !IS_FLUSH_DEFERRED.get() {
-        manager.flush_log()?;
-    }
-    Ok(())
-}
-
-/// Runs the deferred flush.
-#[pg_guard]
-unsafe extern "C-unwind" fn complete_statement(event: XactEvent::Type, _argument: *mut c_void) {
-    match event {
-        XactEvent::XACT_EVENT_COMMIT if !is_intermediate_commit() && IS_FLUSH_DEFERRED.take() => {
-            transaction::finish_exposure(
-                node::get_manager().and_then(|manager| flush_log(&manager)),
-            );
-        }
-        XactEvent::XACT_EVENT_ABORT => IS_FLUSH_DEFERRED.set(false),
-        _ => {}
-    }
-}
-
 /// Precedes every exit of WAL from the server, and of a result that depends on it. Returns `end`,
 /// or less if the service has stopped for a shutdown.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
     wal::fork::check_export().or_raise();
-    wal::streams::record_export(end);
+    streams::record_export(end);
     let node = node::get_node();
     // SAFETY: reads process-local state.
     let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;

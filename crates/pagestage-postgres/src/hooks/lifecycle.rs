@@ -3,19 +3,23 @@
 use std::fs;
 use std::path::Path;
 
-use pagestage_pgdata::state_file::{self, RunState};
+use pagestage_pgdata::state_file;
+use pagestage_pgdata::state_file::RunState;
+use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::recovery::base_copy;
-use crate::shared::node::{self, Flag};
-use crate::standby;
-use crate::storage::resolve::{self, Phase};
-use crate::storage::{disks, tablespace, unlogged, unpatched_redo};
-use crate::wal::{self, intent, record};
-
-/// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
-pub const RUNNING_FILE: &str = "pagestage/running";
+use crate::recovery::startup::{
+    DataDirectory, RUNNING_FILE, check_shutdown_ends_wal, recover_relations, scan_wal,
+};
+use crate::shared::node::Flag;
+use crate::shared::{node, read_only};
+use crate::storage::resolve::Phase;
+use crate::storage::{disks, recovery_guard, resolve, tablespace, unlogged};
+use crate::wal::scan::WalSummary;
+use crate::wal::{consumers, intent, record};
+use crate::{standby, wal};
 
 /// Refuses archive recovery, applies the settings of a restore, and creates the extension's directories.
 pub fn prepare_data_directory() -> Result<()> {
@@ -58,16 +62,6 @@ pub unsafe extern "C-unwind" fn finish_startup() {
     }
 }
 
-/// Follows redo, and precedes the first transaction that can write.
-pub fn recover_relations() -> Result<()> {
-    wal::fork::begin_run()?;
-    wal::streams::begin_run()?;
-    tablespace::remove_stale_links()?;
-    disks::accept_directories()?;
-    resolve::resolve_intents(Phase::Startup)?;
-    unlogged::restore_relations()
-}
-
 fn complete_startup() -> Result<()> {
     // The sessions of a promoted standby can write already, so its promotion has done this.
     if node::get_node().read_only.is_none() {
@@ -77,7 +71,7 @@ fn complete_startup() -> Result<()> {
     // A running standby needs this before a checkpoint or publication gives it pages of this run.
     record::log_data_checksums();
     wal::archive::begin_run()?;
-    unpatched_redo::log_cost_of_copies();
+    consumers::log_cost_of_copies();
     node::get_node().set_flag(Flag::StartupComplete);
     // No commit may be acknowledged before the store can restore it (P6).
     node::wait_for_flag(Flag::BaseCopyStored)
@@ -94,7 +88,7 @@ fn sync_store(flags: u32) -> Result<()> {
     let is_shutdown = flags & pg_sys::CHECKPOINT_IS_SHUTDOWN != 0;
     pagestage_fault::hit("postgres.checkpoint.buffers_written");
     // In single-user mode, no process can have written. The next start stores a new base copy.
-    if node.has_flag(Flag::DirectoryAccepted) && !standby::is_active() {
+    if node.has_flag(Flag::DirectoryAccepted) && !read_only::is_standby() {
         if node.read_only.is_some() {
             node::wait_for_flag(Flag::OverlayDrained)?;
         }
@@ -105,7 +99,7 @@ fn sync_store(flags: u32) -> Result<()> {
         let pending_intents = resolve::resolve_intents(Phase::Running)?;
         if is_shutdown {
             unlogged::save_relations()?;
-            unpatched_redo::remove_recovery_guard()?;
+            recovery_guard::remove_recovery_guard()?;
             state_file::remove_file(Path::new(RUNNING_FILE))?;
             state_file::sync_directory(state_file::DIRECTORY)?;
         } else {
@@ -118,7 +112,7 @@ fn sync_store(flags: u32) -> Result<()> {
             );
         }
     } else {
-        if standby::is_active() {
+        if read_only::is_standby() {
             // A start fetches only the WAL after the restartpoint. Slots and the archiver read more.
             wal::files::sync_segments()?;
         }
@@ -158,4 +152,33 @@ fn record_checkpoint() -> Result<()> {
         ..RunState::read(Path::new(""))?
     };
     Ok(state.write(Path::new(""))?)
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
+    // SAFETY: the control file is in shared memory, and no other process changes it yet.
+    let (control_file, is_single_user) =
+        unsafe { (&mut *control_file, !pg_sys::IsUnderPostmaster) };
+    if read_only::is_standby() && !is_single_user {
+        standby::startup::begin_standby(control_file).or_raise();
+    } else if !is_single_user {
+        DataDirectory::open(control_file)
+            .and_then(DataDirectory::begin_run)
+            .or_raise();
+        if standby::check_required_settings(control_file).is_err() {
+            node::get_node().set_flag(Flag::SettingsLowered);
+        }
+        node::get_node().set_flag(Flag::DirectoryAccepted);
+        if control_file.state == DBState::DB_SHUTDOWNED {
+            // A later failure would count as a crash, and empty all unlogged relations.
+            unlogged::load_relations().or_raise();
+        }
+    } else if control_file.state != DBState::DB_SHUTDOWNED {
+        // The store may have WAL that the directory has lost.
+        Error::SingleUserMode.raise();
+    } else {
+        disks::check_stamps().or_raise();
+        check_shutdown_ends_wal(control_file, &scan_wal(control_file).or_raise()).or_raise();
+        tablespace::check_directories(&WalSummary::default()).or_raise();
+    }
 }

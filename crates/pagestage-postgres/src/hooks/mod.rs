@@ -4,6 +4,7 @@ pub mod build;
 pub mod commit_wait;
 pub mod lifecycle;
 pub mod monitoring;
+pub mod object_access;
 pub mod read_lease;
 pub mod service;
 pub mod shared_memory;

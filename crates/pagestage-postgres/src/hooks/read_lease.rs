@@ -19,7 +19,7 @@ use pgrx::prelude::*;
 use crate::error::OrRaise;
 use crate::shared::interrupt::{self, WaitEvent};
 use crate::shared::node::{self, Flag};
-use crate::standby;
+use crate::shared::read_only;
 
 unsafe extern "C-unwind" {
     // The bindings' wrapper would strip the constraint name and the context from its errors.
@@ -192,7 +192,7 @@ pub unsafe extern "C-unwind" fn confirm_error(sql_state: c_int) {
 pub unsafe extern "C-unwind" fn has_read_lease() -> bool {
     // SAFETY: reads process-local variables. The leader of a parallel worker has checked the lease.
     if unsafe { !pg_sys::IsUnderPostmaster || pg_sys::ParallelWorkerNumber >= 0 }
-        || standby::is_active()
+        || read_only::is_standby()
     {
         return true;
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use pagestage::{ErrorKind, Service};
+use pagestage::Service;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{Snapshot, StoredControl};
@@ -13,16 +13,17 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::hooks::monitoring::Endpoints;
-use crate::recovery::base_copy::BaseCopier;
+use crate::recovery::base_copy::{self, BaseCopier};
 use crate::shared::node::{self, Flag, Node};
 use crate::shared::settings;
+use crate::shared::store_client::retry_start;
+use crate::standby;
 use crate::standby::receiver::Follower;
 use crate::standby::statistics::check_store_contact;
 use crate::wal::files::WalFiles;
-use crate::{standby, wal};
+use crate::wal::{self, streams};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
-const START_RETRY_DELAY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -59,7 +60,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         pg_sys::before_shmem_exit(Some(reset_server_on_failure), 0.into());
         pg_sys::wal_segment_size as u64
     };
-    let paths = settings::get_server_paths();
+    let paths = base_copy::get_server_paths();
     // Signals are still blocked. The service's threads inherit that mask from this thread, so the
     // server's signal handlers run only on the main thread.
     let endpoints = Endpoints::start(node);
@@ -176,7 +177,7 @@ fn start_service(
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
     let mut threads = vec![thread::spawn(move || wal::shipper::ship_wal(node, files))];
     threads.push(thread::spawn(move || wal::fork::follow_history(node)));
-    threads.push(thread::spawn(move || wal::streams::store_changes(node)));
+    threads.push(thread::spawn(move || streams::store_changes(node)));
     threads.extend(follower.map(|follower| thread::spawn(move || follower.drain_overlay(node))));
     Ok((service, threads))
 }
@@ -188,22 +189,6 @@ fn check_run(node: &Node, client: &mut StoreClient) -> Result<()> {
             Ok(())
         }
         _ => Err(Error::RunMismatch(node.config.database)),
-    }
-}
-
-/// Repeats `start` through a store outage.
-pub fn retry_start<T, E: Into<Error>>(start: impl Fn() -> Result<T, E>) -> Result<T> {
-    loop {
-        let error = match start().map_err(Into::into) {
-            Err(Error::Manager(error)) => error,
-            Err(Error::DataDirectory(pagestage_pgdata::Error::Client(error))) => error.into(),
-            result => return result,
-        };
-        if error.kind() != ErrorKind::Retryable {
-            return Err(error.into());
-        }
-        tracing::warn!(%error, "waiting for the page store");
-        thread::sleep(START_RETRY_DELAY);
     }
 }
 

@@ -1,6 +1,5 @@
 //! The postmaster's hooks that request and initialize the extension's shared memory.
 
-use std::ffi::CStr;
 use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
@@ -16,8 +15,8 @@ use crate::hooks::lifecycle;
 use crate::shared::build_table::{BuildSlot, BuildTable};
 use crate::shared::node::{self, Header, Node};
 use crate::shared::settings;
-use crate::storage::{backup, tablespace};
-use crate::wal::{self, intent};
+use crate::storage::tablespace;
+use crate::wal::{self, consumers, intent};
 
 /// What the postmaster computes once, and reuses when it recreates shared memory after a crash.
 struct MemoryLayout {
@@ -55,26 +54,10 @@ unsafe extern "C-unwind" fn request_memory() {
         let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
         let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
         pg_sys::RequestAddinShmemSpace(layout.size);
-        for name in [backup::LOCK_NAME, wal::required::LOCK_NAME] {
+        for name in [consumers::LOCK_NAME, wal::required::LOCK_NAME] {
             pg_sys::RequestNamedLWLockTranche(name.as_ptr(), 1);
         }
     }
-}
-
-/// Runs `operation` under the lock of the tranche `name`. An error releases the lock too.
-pub fn run_with_lock<T>(
-    name: &CStr,
-    mode: pg_sys::LWLockMode::Type,
-    operation: impl FnOnce() -> T,
-) -> T {
-    // SAFETY: the postmaster has requested the tranche.
-    let lock = unsafe { &raw mut (*pg_sys::GetNamedLWLockTranche(name.as_ptr())).lock };
-    // SAFETY: the lock is valid, and this process does not hold it.
-    unsafe { pg_sys::LWLockAcquire(lock, mode) };
-    let result = operation();
-    // SAFETY: this process holds the lock.
-    unsafe { pg_sys::LWLockRelease(lock) };
-    result
 }
 
 fn is_standby_requested() -> bool {

@@ -3,10 +3,7 @@
 //! The init fork of an unlogged relation stays a local file under the server's own storage
 //! manager, `md`, because crash recovery finds unlogged relations by those files.
 
-use std::cell::Cell;
 use std::ffi::c_void;
-use std::fs::File;
-use std::time::Duration;
 
 use pagestage::{Persistence, RelationDescriptor, RelationKind, StorageManager};
 use pagestage_proto::{BlockNumber, Fork, Page, RelationNumber};
@@ -15,19 +12,15 @@ use pgrx::pg_sys::{RelFileLocatorBackend, SMgrRelation, WaitEventIO};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
+use crate::ffi;
 use crate::recovery::replay;
 use crate::shared::interrupt::{self, WaitEvent};
 use crate::shared::node::{self, Flag};
-use crate::shared::{memory_reserve, participant, relation, settings};
+use crate::shared::{memory_reserve, participant, read_only, relation, settings};
+use crate::storage::removal::remove_storage;
 use crate::storage::{readahead, tablespace, transaction, unlogged};
 use crate::wal::admission;
 use crate::wal::intent::{self, IntentKind};
-use crate::{ffi, standby};
-
-thread_local! {
-    /// The start time of the last statement in which a drop timed out. Its other drops do not wait.
-    static TIMED_OUT_STATEMENT: Cell<Option<pg_sys::TimestampTz>> = const { Cell::new(None) };
-}
 
 pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
     smgr_init: None,
@@ -147,7 +140,7 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdcreate(handle, fork, is_redo) };
     }
-    if standby::is_active() {
+    if read_only::is_standby() {
         return replay::extend_fork(get_number(handle), Fork(fork as u8), 0).or_raise();
     }
     let (manager, descriptor @ RelationDescriptor { relation, .. }) = resolve_and_join(handle);
@@ -166,7 +159,7 @@ unsafe extern "C-unwind" fn has_fork(handle: SMgrRelation, fork: ForkNumber) -> 
         return unsafe { ffi::mdexists(handle, fork) };
     }
     let number = get_number(handle);
-    match standby::run_read_only(|standby| Ok(standby.lookup_relation(number))).map_or_else(
+    match read_only::run_read_only(|standby| Ok(standby.lookup_relation(number))).map_or_else(
         || Ok(node::get_manager()?.lookup_newest_relation(number)?),
         Result::<_>::Ok,
     ) {
@@ -205,18 +198,6 @@ unsafe extern "C-unwind" fn unlink_fork(
     }
 }
 
-/// Creates an empty file, which `mdunlink` keeps until after the next checkpoint. It blocks reuse of
-/// the file number while an intent could repeat the drop. Returns whether the file exists.
-fn reserve_number(locator: pg_sys::RelFileLocator) -> bool {
-    let directory = relation::get_database_directory(locator.dbOid);
-    let is_created = File::create(directory.join(locator.relNumber.to_u32().to_string())).is_ok();
-    if !is_created && directory.exists() {
-        // A drop must free space on a full disk too.
-        node::get_node().set_flag(Flag::ReservationFailed);
-    }
-    is_created
-}
-
 #[pg_guard]
 pub unsafe extern "C-unwind" fn is_number_used(locator: pg_sys::RelFileLocator) -> bool {
     let number = relation::get_number(locator);
@@ -235,67 +216,6 @@ pub unsafe extern "C-unwind" fn is_storage_lost(handle: SMgrRelation) -> bool {
     })
 }
 
-/// Removes all forks of a relation, if it exists. Its buffers must have been discarded.
-pub fn remove_storage(
-    locator: RelFileLocatorBackend,
-    is_recovery: bool,
-    timeout: Option<Duration>,
-) -> Result<()> {
-    let is_temporary = locator.backend != pg_sys::INVALID_PROC_NUMBER;
-    if !is_temporary {
-        if !is_recovery {
-            // SAFETY: the position is the end of a record. The drop must follow all WAL about the
-            // relation (W1), and an abort record is not flushed by itself.
-            unsafe { pg_sys::XLogFlush(pg_sys::GetXLogInsertEndRecPtr()) };
-        }
-        let is_reserved = !is_recovery && reserve_number(locator.locator);
-        // SAFETY: has no preconditions, and tolerates missing files.
-        unsafe { ffi::mdunlink(locator, InvalidForkNumber, !is_reserved) };
-    }
-    pagestage_fault::hit("postgres.unlink.started");
-    let manager = node::get_manager()?;
-    let Some(descriptor) = manager.lookup_relation(relation::get_number(locator.locator))? else {
-        return Ok(());
-    };
-    // Release d935cb3 could give the number of an orphaned temporary relation to another relation.
-    if is_temporary
-        && (descriptor.persistence == Persistence::Permanent
-            // SAFETY: the handle is valid.
-            || unsafe { ffi::mdexists(relation::open_handle(descriptor.relation.number), INIT_FORKNUM) })
-    {
-        return Ok(());
-    }
-    // SAFETY: reads a process-local variable.
-    let statement = Some(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
-    if let Some(timeout) = timeout
-        && descriptor.persistence == Persistence::Permanent
-        && TIMED_OUT_STATEMENT.get() == statement
-    {
-        return Err(Error::StoreTimeout(timeout));
-    }
-    let drop_relation = || -> Result<()> {
-        if descriptor.persistence == Persistence::Permanent {
-            admission::prepare_drop(&manager)?;
-        }
-        Ok(manager.drop_relation(descriptor.relation)?)
-    };
-    let result = if is_temporary {
-        // No checkpoint repeats this drop, and it waits only for the service.
-        interrupt::run_without_cancel(drop_relation)
-    } else {
-        interrupt::run_with_timeout(timeout, drop_relation)
-    };
-    match result {
-        // The checkpointer and the transaction's backend can both get here.
-        Err(Error::Manager(pagestage::Error::RelationNotFound(_))) => Ok(()),
-        result @ Err(Error::StoreTimeout(_)) => {
-            TIMED_OUT_STATEMENT.set(statement);
-            result
-        }
-        result => result,
-    }
-}
-
 #[pg_guard]
 unsafe extern "C-unwind" fn extend_fork(
     handle: SMgrRelation,
@@ -308,7 +228,7 @@ unsafe extern "C-unwind" fn extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     }
-    if standby::is_active() {
+    if read_only::is_standby() {
         replay::extend_fork(get_number(handle), Fork(fork as u8), block + 1).or_raise();
         // SAFETY: the array has one pointer to a whole page.
         return unsafe { write_blocks(handle, fork, block, [page].as_mut_ptr(), 1, skip_fsync) };
@@ -343,7 +263,7 @@ unsafe extern "C-unwind" fn zero_extend_fork(
         // SAFETY: forwards the server's arguments.
         return unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) };
     }
-    if standby::is_active() {
+    if read_only::is_standby() {
         let end_block = first_block + block_count as u32;
         return replay::extend_fork(get_number(handle), Fork(fork as u8), end_block).or_raise();
     }
@@ -372,7 +292,7 @@ unsafe extern "C-unwind" fn prefetch_blocks(
             Fork(fork as u8),
             first_block..first_block.saturating_add(block_count as u32),
         );
-        standby::run_on_relation(get_number(handle), |standby, descriptor| {
+        read_only::run_on_relation(get_number(handle), |standby, descriptor| {
             readahead::prefetch_blocks(standby, &descriptor, fork, blocks.clone())
         })
         .unwrap_or_else(|| {
@@ -402,7 +322,7 @@ unsafe extern "C-unwind" fn read_blocks(
     let pages =
         unsafe { std::slice::from_raw_parts_mut(pages.cast::<&mut Page>(), block_count as usize) };
     let (number, fork) = (get_number(handle), Fork(fork as u8));
-    if let Some(()) = standby::run_on_relation(number, |standby, descriptor| {
+    if let Some(()) = read_only::run_on_relation(number, |standby, descriptor| {
         readahead::read_blocks(standby, &descriptor, fork, first_block, pages)
     }) {
         return;
@@ -433,7 +353,7 @@ unsafe extern "C-unwind" fn write_blocks(
     // SAFETY: the array has `block_count` pointers to whole pages.
     let sources = unsafe { std::slice::from_raw_parts(pages, block_count as usize) };
     let number = get_number(handle);
-    if let Some(()) = standby::run_read_only(|standby| {
+    if let Some(()) = read_only::run_read_only(|standby| {
         // A relation that the primary has dropped without a record loses its buffers afterwards.
         let Some(descriptor) = standby.lookup_relation(number) else {
             return Ok(());
@@ -511,7 +431,7 @@ unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumb
         return unsafe { ffi::mdnblocks(handle, fork) };
     }
     let number = get_number(handle);
-    standby::run_on_relation(number, |_, descriptor| {
+    read_only::run_on_relation(number, |_, descriptor| {
         Ok(descriptor.fork_sizes[fork as usize].unwrap_or(0))
     })
     .unwrap_or_else(|| {
@@ -542,7 +462,7 @@ unsafe extern "C-unwind" fn truncate_fork(
     old_block_count: u32,
     block_count: u32,
 ) {
-    if standby::is_active() {
+    if read_only::is_standby() {
         return replay::truncate_fork(get_number(handle), Fork(fork as u8), block_count).or_raise();
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_TRUNCATE);
@@ -578,7 +498,7 @@ unsafe extern "C-unwind" fn sync_fork(handle: SMgrRelation, fork: ForkNumber) {
         return unsafe { ffi::mdimmedsync(handle, fork) };
     }
     let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_IMMEDIATE_SYNC);
-    if !standby::is_active() {
+    if !read_only::is_standby() {
         node::get_manager().or_raise().flush_log().or_raise();
     }
 }

@@ -11,7 +11,7 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
 use crate::shared::build_table::BuildEntry;
-use crate::shared::{interrupt, node, relation};
+use crate::shared::{interrupt, node, read_only, relation};
 use crate::standby;
 use crate::storage::tablespace;
 
@@ -35,7 +35,7 @@ fn list_builds() -> TableIterator<
         name!(elapsed_ms, i64),
     ),
 > {
-    let builds = match standby::is_active() {
+    let builds = match read_only::is_standby() {
         true => Vec::new(),
         false => node::get_manager().or_raise().list_builds().or_raise(),
     };
@@ -151,7 +151,7 @@ fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value
     let fields = toml::Table::try_from(statistics).expect("the counters are below 2^63");
     let header = &node::get_node().header;
     let (shipped_end, written_end) = (header.wal.get_shipped_end(), header.wal.get_written_end());
-    let standby_fields = standby::run_read_only(|standby| {
+    let standby_fields = read_only::run_read_only(|standby| {
         let rows = standby::statistics::list_statistics(node::get_node(), standby);
         Ok(rows.map(|(name, _, value)| (name, value)))
     });

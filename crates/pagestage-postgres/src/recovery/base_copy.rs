@@ -5,39 +5,40 @@
 pub mod recovery_settings;
 pub mod verification;
 
-use std::io::{self, Write};
-use std::mem::offset_of;
+use std::ffi::{CStr, OsStr};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use pagestage::{RelationKind, StorageManager};
-use pagestage_pgdata::archive::{self, CONTROL_FILE, ServerPaths};
+use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::layout::{
-    self, BASE_COPY_RELATIONS, CONFIGURATION_RELATIONS, CONTROL_RELATION, WAL_RELATION_BYTES,
+    BASE_COPY_RELATIONS, CONFIGURATION_RELATIONS, CONTROL_RELATION, WAL_RELATION_BYTES,
 };
 use pagestage_pgdata::{
-    Archive, BaseCopy, Configuration, Control, StoredControl, TablespaceMapping,
+    Archive, BaseCopy, Configuration, Control, StoredControl, TablespaceMapping, archive, layout,
 };
 use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE, RelationId, RelationNumber};
-use pgrx::pg_sys::{self, ControlFileData, DBState};
+use pgrx::pg_sys;
+use pgrx::pg_sys::DBState;
 use pgrx::prelude::*;
 
 use self::verification::Verification;
 use crate::error::{Error, PathContext, Result};
-use crate::shared::node::{self, Flag, Node};
-use crate::storage::disks;
+use crate::shared::control_file::read_control_file;
+use crate::shared::node::{self, Flag, Node, require_redo_position};
+use crate::shared::settings::RESERVED_RELATION_COUNT;
 use crate::storage::tablespace::databases::{check_databases, check_tablespace_links};
 use crate::storage::tablespace::locations::{
     has_foreign_base_copy, list_moved_tablespaces, mark_base_copy_own, save_link,
 };
+use crate::storage::{disks, tablespace};
 use crate::wal::scan::WalSummary;
 use crate::wal::{self, admission};
-
-/// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
-pub const RESERVED_RELATION_COUNT: u32 = 16_384;
 
 /// A new copy is due after this much WAL even if the files are larger, or the reserve would run out.
 const MAX_WAL_BYTES_PER_COPY: u64 = RESERVED_RELATION_COUNT as u64 / 4 * WAL_RELATION_BYTES;
@@ -57,11 +58,6 @@ const BATCH_BYTES: usize = 32 * PAGE_SIZE;
 pub unsafe extern "C-unwind" fn record_file_copy() {
     // SAFETY: reads a process-local variable.
     require_redo_position(unsafe { pg_sys::XactLastRecEnd });
-}
-
-/// Discards the base copies in progress or to come whose redo would start before `position`.
-pub fn require_redo_position(position: u64) {
-    (node::get_node().header.min_redo_position).fetch_max(position, SeqCst);
 }
 
 pub struct BaseCopier {
@@ -385,24 +381,6 @@ impl BaseCopier {
     }
 }
 
-/// Returns the file's bytes and their meaning. A read that overlaps a write is repeated.
-pub fn read_control_file() -> Result<(Vec<u8>, ControlFileData)> {
-    for _ in 0..100 {
-        let bytes = std::fs::read(CONTROL_FILE).with_path("read", CONTROL_FILE)?;
-        if let Some(fields) = bytes.get(..size_of::<ControlFileData>())
-            && let (covered, checksum) = fields.split_at(offset_of!(ControlFileData, crc))
-            && checksum.starts_with(&crc32c::crc32c(covered).to_ne_bytes())
-        {
-            // SAFETY: the checksum shows that the server wrote these bytes from such a struct.
-            let control_file =
-                unsafe { fields.as_ptr().cast::<ControlFileData>().read_unaligned() };
-            return Ok((bytes, control_file));
-        }
-        thread::sleep(Duration::from_millis(10));
-    }
-    Err(pagestage_pgdata::Error::UnknownFormat(format!("file {CONTROL_FILE:?}")).into())
-}
-
 /// Appends bytes to a relation.
 struct ArchiveWriter<'a> {
     manager: &'a StorageManager,
@@ -439,5 +417,30 @@ impl Write for ArchiveWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+pub fn get_server_paths() -> ServerPaths {
+    // SAFETY: the server has set these variables to C strings, which are copied.
+    let [config_file, hba_file, ident_file, log_directory] = unsafe {
+        [
+            pg_sys::ConfigFileName,
+            pg_sys::HbaFileName,
+            pg_sys::IdentFileName,
+            pg_sys::Log_directory,
+        ]
+        .map(|text| Path::new(OsStr::from_bytes(CStr::from_ptr(text).to_bytes())).to_owned())
+    };
+    let mut emptied_directories = node::get_node().config.get_staging_directories();
+    emptied_directories.extend(node::get_node().config.get_page_cache_directories());
+    emptied_directories.extend(std::path::absolute(log_directory));
+    ServerPaths {
+        config_file,
+        hba_file,
+        ident_file,
+        emptied_directories,
+        private_key: (node::get_node().config.store.tls.as_ref())
+            .map(|tls| tls.private_key.clone()),
+        tablespace_version_name: tablespace::get_version_name(),
     }
 }

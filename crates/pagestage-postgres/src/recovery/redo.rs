@@ -20,12 +20,15 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
 use crate::recovery::replay;
-use crate::shared::{node, relation};
-use crate::standby;
-use crate::storage::{disks, resolve, tablespace, unpatched_redo};
+use crate::shared::{node, read_only, relation};
+use crate::storage::tablespace::catalog::CREATED_TABLESPACES;
+use crate::storage::{disks, recovery_guard, resolve, tablespace};
 use crate::wal::intent::{self, Intent};
 use crate::wal::record::{ChangeKind, Record};
-use crate::wal::scan::{PendingTransactions, RelationHistory, WalSummary};
+use crate::wal::scan::{
+    PENDING_TRANSACTIONS, PendingTransactions, RelationHistory, WalSummary,
+    get_pending_transactions,
+};
 use crate::wal::{self};
 
 thread_local! {
@@ -33,14 +36,11 @@ thread_local! {
     /// The intents that have a file, with the position of their record; 0 if redo has not met it.
     static INTENTS: RefCell<HashMap<RelationNumber, Vec<(Intent, u64)>>> = RefCell::default();
     static STORED_POSITION: Cell<u64> = const { Cell::new(0) };
-    /// The tablespaces that redo has created and not dropped, with their original locations.
-    static CREATED_TABLESPACES: RefCell<Vec<(Oid, Option<PathBuf>)>> = RefCell::default();
-    static PENDING_TRANSACTIONS: RefCell<PendingTransactions> = RefCell::default();
 }
 
 /// Precedes redo, in the startup process.
 pub fn prepare_redo(wal: WalSummary) -> Result<()> {
-    unpatched_redo::create_recovery_guard()?;
+    recovery_guard::create_recovery_guard()?;
     tablespace::prepare_drops(&wal);
     tablespace::locations::reconcile_files()?;
     HISTORIES.set(wal.relations);
@@ -53,15 +53,6 @@ pub fn prepare_redo(wal: WalSummary) -> Result<()> {
 /// Returns the position before which the store has every change.
 pub fn get_stored_position() -> u64 {
     STORED_POSITION.get()
-}
-
-/// Returns the state at the current redo position.
-pub fn get_pending_transactions() -> PendingTransactions {
-    PENDING_TRANSACTIONS.with_borrow(Clone::clone)
-}
-
-pub fn has_created_tablespace(tablespace: Oid) -> bool {
-    CREATED_TABLESPACES.with_borrow(|created| created.iter().any(|(oid, _)| *oid == tablespace))
 }
 
 /// Like [`crate::storage::tablespace::check_new_locations`], for the `records` that follow the current redo position.
@@ -98,7 +89,7 @@ pub unsafe extern "C-unwind" fn intercept_redo(reader: *mut XLogReaderState) -> 
     }
     // SAFETY: as above.
     let resource_manager = unsafe { (*(*reader).record).header.xl_rmid };
-    if resource_manager == RmgrIds::RM_DBASE_ID as u8 && standby::is_active() {
+    if resource_manager == RmgrIds::RM_DBASE_ID as u8 && read_only::is_standby() {
         // After a power loss, only this record distinguishes a dropped database from a missing disk.
         wal::files::sync_segments().or_raise();
     }
@@ -131,7 +122,7 @@ fn apply_record(record: Record, position: u64) -> Result<bool> {
             lsn,
             redo_position,
             pending_intents,
-        } if standby::is_active() => {
+        } if read_only::is_standby() => {
             remove_resolved_intents(redo_position, &pending_intents)?;
             replay::advance_base(lsn, redo_position)?;
         }

@@ -6,77 +6,31 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagestage_client::{ClientError, StoreClient};
-use pagestage_pgdata::layout::{self, CONTROL_RELATION};
-use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Attachment, BaseCopy, Control, Fallback, RunId, Snapshot, StoredControl};
+use pagestage_client::StoreClient;
+use pagestage_pgdata::layout::CONTROL_RELATION;
+use pagestage_pgdata::state_file::RunState;
+use pagestage_pgdata::{
+    Attachment, BaseCopy, Control, Fallback, RunId, Snapshot, StoredControl, layout, state_file,
+};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
-use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::hooks::lifecycle;
+use crate::error::{Error, PathContext, Result};
 use crate::recovery::{redo, upgrade};
-use crate::shared::node::{self, Flag};
+use crate::shared::node::{self};
+use crate::shared::store_client::{create_client, retry_on_timeout};
+use crate::storage::resolve::{self, Phase};
 use crate::storage::{disks, tablespace, unlogged};
 use crate::wal::files::WalFiles;
 use crate::wal::scan::WalSummary;
-use crate::{ffi, standby, wal};
-
-#[pg_guard]
-pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData) {
-    // SAFETY: the control file is in shared memory, and no other process changes it yet.
-    let (control_file, is_single_user) =
-        unsafe { (&mut *control_file, !pg_sys::IsUnderPostmaster) };
-    if standby::is_active() && !is_single_user {
-        standby::startup::begin_standby(control_file).or_raise();
-    } else if !is_single_user {
-        DataDirectory::open(control_file)
-            .and_then(DataDirectory::begin_run)
-            .or_raise();
-        if standby::check_required_settings(control_file).is_err() {
-            node::get_node().set_flag(Flag::SettingsLowered);
-        }
-        node::get_node().set_flag(Flag::DirectoryAccepted);
-        if control_file.state == DBState::DB_SHUTDOWNED {
-            // A later failure would count as a crash, and empty all unlogged relations.
-            unlogged::load_relations().or_raise();
-        }
-    } else if control_file.state != DBState::DB_SHUTDOWNED {
-        // The store may have WAL that the directory has lost.
-        Error::SingleUserMode.raise();
-    } else {
-        disks::check_stamps().or_raise();
-        check_shutdown_ends_wal(control_file, &scan_wal(control_file).or_raise()).or_raise();
-        tablespace::check_directories(&WalSummary::default()).or_raise();
-    }
-}
+use crate::wal::{self, streams};
 
 pub struct DataDirectory<'a> {
     pub control_file: &'a ControlFileData,
     pub state: RunState,
     pub wal: WalSummary,
     pub client: StoreClient,
-}
-
-/// Repeats `operation` through a store outage.
-pub fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
-    loop {
-        match operation() {
-            Err(Error::DataDirectory(pagestage_pgdata::Error::Client(
-                error @ ClientError::Timeout { .. },
-            ))) => {
-                log!("pagestage: waiting for the page store: {error}")
-            }
-            result => return result,
-        }
-        handle_interrupts();
-    }
-}
-
-pub fn handle_interrupts() {
-    // SAFETY: may exit the process, which holds no shared state.
-    unsafe { ffi::HandleStartupProcInterrupts() };
 }
 
 pub fn open_wal_files(control_file: &ControlFileData) -> WalFiles {
@@ -86,7 +40,7 @@ pub fn open_wal_files(control_file: &ControlFileData) -> WalFiles {
     )
 }
 
-fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
+pub fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
     wal::scan::scan_wal(
         open_wal_files(control_file),
         control_file.checkPointCopy.redo,
@@ -94,24 +48,13 @@ fn scan_wal(control_file: &ControlFileData) -> Result<WalSummary> {
 }
 
 /// The server replays nothing after a clean shutdown, and would overwrite the later records (W9).
-fn check_shutdown_ends_wal(control_file: &ControlFileData, wal: &WalSummary) -> Result<()> {
+pub fn check_shutdown_ends_wal(control_file: &ControlFileData, wal: &WalSummary) -> Result<()> {
     if control_file.state == DBState::DB_SHUTDOWNED
         && wal.last_record.start > control_file.checkPoint
     {
         return Err(Error::ControlFileOutdated(control_file.checkPoint));
     }
     Ok(())
-}
-
-/// Returns a client for the startup process, whose waits a shutdown ends.
-pub fn create_client() -> Result<StoreClient> {
-    let mut client =
-        (node::get_node().config.create_store_client()).map_err(pagestage::Error::from)?;
-    client.set_interrupt_check(|| {
-        handle_interrupts();
-        false
-    });
-    Ok(client)
 }
 
 impl<'a> DataDirectory<'a> {
@@ -124,7 +67,7 @@ impl<'a> DataDirectory<'a> {
         })
     }
 
-    fn begin_run(mut self) -> Result<()> {
+    pub fn begin_run(mut self) -> Result<()> {
         let config = node::get_node().config;
         let mut client = create_client()?;
         let attachment = self.attach_writer(&mut client)?;
@@ -240,7 +183,7 @@ impl<'a> DataDirectory<'a> {
                 .is_some_and(|copy| !self.has_own_checkpoint(copy))
             && tablespace::get_link_path().exists()
         {
-            if Path::new(lifecycle::RUNNING_FILE).exists() {
+            if Path::new(RUNNING_FILE).exists() {
                 return Err(Error::RecoverySkipped);
             }
             tablespace::check_no_local_pages()?;
@@ -454,4 +397,17 @@ impl<'a> DataDirectory<'a> {
             .map(|(&number, _)| number)
             .collect()
     }
+}
+
+/// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
+pub const RUNNING_FILE: &str = "pagestage/running";
+
+/// Follows redo, and precedes the first transaction that can write.
+pub fn recover_relations() -> Result<()> {
+    wal::fork::begin_run()?;
+    streams::begin_run()?;
+    tablespace::remove_stale_links()?;
+    disks::accept_directories()?;
+    resolve::resolve_intents(Phase::Startup)?;
+    unlogged::restore_relations()
 }

@@ -8,6 +8,7 @@ use pgrx::pg_sys::{CommandTag, WaitEventIO};
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
+use crate::ffi;
 
 thread_local! {
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -211,4 +212,9 @@ pub fn discard_pending_cancel() {
             (&raw mut pg_sys::QueryCancelPending).write_volatile(0);
         }
     }
+}
+
+pub fn handle_interrupts() {
+    // SAFETY: may exit the process, which holds no shared state.
+    unsafe { ffi::HandleStartupProcInterrupts() };
 }

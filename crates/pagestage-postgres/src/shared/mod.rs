@@ -1,10 +1,16 @@
 //! The shared memory, and what each process needs to use it.
 
 pub mod build_table;
+pub mod control_file;
 pub mod interrupt;
 pub mod local_file;
+pub mod locks;
 pub mod memory_reserve;
+pub mod mount_table;
 pub mod node;
 pub mod participant;
+pub mod read_only;
 pub mod relation;
 pub mod settings;
+pub mod store_client;
+pub mod wal_progress;

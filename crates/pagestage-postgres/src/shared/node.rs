@@ -1,20 +1,21 @@
 //! The compute node in the server's shared memory, and each process's attachment to it.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagestage::{NodeConfig, ReadOnlyConfig, StorageManager};
 use pagestage_shmem::{Region, Shared, shared_struct};
+use pgrx::pg_sys;
 use pgrx::prelude::*;
 
 use crate::error::{Error, PathContext, Result};
 use crate::ffi;
 use crate::shared::build_table::BuildTable;
-use crate::shared::{interrupt, memory_reserve};
-use crate::standby::{self, ReceiverProgress};
-use crate::storage::disks::MountTable;
-use crate::wal::shipper::WalProgress;
+use crate::shared::mount_table::MountTable;
+use crate::shared::wal_progress::WalProgress;
+use crate::shared::{interrupt, memory_reserve, read_only};
 
 /// How often the startup process checks for a shutdown request while the service starts.
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
@@ -97,6 +98,10 @@ impl Node {
         self.header.tablespace.load(Ordering::Acquire).into()
     }
 
+    pub fn owns_tablespace(&self, tablespace: pg_sys::Oid) -> bool {
+        tablespace != pg_sys::Oid::INVALID && tablespace == self.get_tablespace()
+    }
+
     pub fn set_tablespace(&self, tablespace: pg_sys::Oid) {
         self.header
             .tablespace
@@ -149,7 +154,7 @@ fn attach_manager() -> Result<StorageManager> {
     memory_reserve::restore_reserve()?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(interrupt::is_interrupted);
-    standby::attach_process(node, &manager)?;
+    read_only::attach_process(node, &manager)?;
     reserve_descriptors(node);
     raise_heap_trim_threshold();
     MANAGER.set(Some(manager.clone()));
@@ -180,7 +185,7 @@ fn reserve_descriptors(node: &Node) {
 /// Releases this process's slot in the storage manager.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn detach_manager() {
-    standby::detach_node();
+    read_only::detach_node();
     MANAGER.take();
 }
 
@@ -200,4 +205,22 @@ pub fn wait_for_flag(flag: Flag) -> Result<()> {
         std::thread::sleep(SHUTDOWN_CHECK_INTERVAL);
     }
     Ok(())
+}
+
+shared_struct! {
+    pub struct ReceiverProgress {
+        /// The end of the WAL in `pg_wal`.
+        pub received_end: AtomicU64,
+        /// The LSN up to which the startup process has fetched the WAL.
+        pub fetched_lsn: AtomicU64,
+        /// A `StartingBase`.
+        pub starting_base: AtomicU64,
+        /// When the store last answered, in milliseconds since 1970.
+        pub contact_time_ms: AtomicU64,
+    }
+}
+
+/// Discards the base copies in progress or to come whose redo would start before `position`.
+pub fn require_redo_position(position: u64) {
+    (get_node().header.min_redo_position).fetch_max(position, SeqCst);
 }

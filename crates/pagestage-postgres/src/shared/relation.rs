@@ -4,13 +4,13 @@ use std::ffi::CStr;
 use std::path::PathBuf;
 
 use pagestage::{Persistence, RelationDescriptor, StorageManager};
+use pagestage_pgdata::state_file;
 use pagestage_proto::{Fork, RelationId, RelationNumber};
-use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
+use pgrx::pg_sys;
+use pgrx::pg_sys::{Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, Result};
-use crate::shared::{node, participant};
-use crate::standby;
-use crate::storage::tablespace;
+use crate::shared::{node, participant, read_only};
 
 /// Returns the database OID in the high 32 bits and the file number in the low 32 bits.
 ///
@@ -61,7 +61,7 @@ pub fn get_database_directory(database: Oid) -> PathBuf {
 
 /// Returns whether the relation exists, also on a standby.
 pub fn exists(number: RelationNumber) -> Result<bool> {
-    match standby::run_read_only(|standby| Ok(standby.lookup_relation(number))) {
+    match read_only::run_read_only(|standby| Ok(standby.lookup_relation(number))) {
         Some(descriptor) => Ok(descriptor.is_some()),
         None => Ok(node::get_manager()?.lookup_relation(number)?.is_some()),
     }
@@ -118,7 +118,18 @@ pub fn iterate_dirty_buffers() -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::
                 (&raw const (*descriptor).state.value).read_volatile(),
             )
         };
-        (state & pg_sys::BM_DIRTY != 0 && tablespace::is_owned(tag.spcOid))
+        (state & pg_sys::BM_DIRTY != 0 && node::get_node().owns_tablespace(tag.spcOid))
             .then_some((index + 1, tag))
     })
+}
+
+/// Returns the OID and the file number of each catalog in the relation map of `directory`.
+pub fn read_relation_map(directory: &std::path::Path) -> Result<Vec<(pg_sys::Oid, pg_sys::Oid)>> {
+    let bytes = state_file::read_file(&directory.join("pg_filenode.map"))?.unwrap_or_default();
+    // After an 8-byte header come the pairs; unused ones are zero.
+    let pairs = bytes.as_chunks().0.as_chunks().0.iter().skip(1);
+    let decode = |field| pg_sys::Oid::from(u32::from_ne_bytes(field));
+    Ok(Vec::from_iter(pairs.map(|&[oid, file_number]| {
+        (decode(oid), decode(file_number))
+    })))
 }

@@ -1,26 +1,20 @@
 //! The `pagestage.*` configuration parameters.
 
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, CString};
 use std::net::SocketAddr;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
 use pagestage_client::bulk::get_descriptor_limit;
-use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{layout, state_file};
 use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use pgrx::prelude::*;
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum, pg_sys};
 
 use crate::error::{Error, PathContext, Result};
-use crate::recovery::base_copy;
-use crate::shared::node;
-use crate::storage::tablespace;
-use crate::wal::admission;
+use crate::shared::wal_progress;
 
 type TextSetting = GucSetting<Option<CString>>;
 type IntegerSetting = GucSetting<i32>;
@@ -222,31 +216,6 @@ pub fn get_max_relations() -> u32 {
     MAX_RELATIONS.get().unsigned_abs()
 }
 
-pub fn get_server_paths() -> ServerPaths {
-    // SAFETY: the server has set these variables to C strings, which are copied.
-    let [config_file, hba_file, ident_file, log_directory] = unsafe {
-        [
-            pg_sys::ConfigFileName,
-            pg_sys::HbaFileName,
-            pg_sys::IdentFileName,
-            pg_sys::Log_directory,
-        ]
-        .map(|text| Path::new(OsStr::from_bytes(CStr::from_ptr(text).to_bytes())).to_owned())
-    };
-    let mut emptied_directories = node::get_node().config.get_staging_directories();
-    emptied_directories.extend(node::get_node().config.get_page_cache_directories());
-    emptied_directories.extend(std::path::absolute(log_directory));
-    ServerPaths {
-        config_file,
-        hba_file,
-        ident_file,
-        emptied_directories,
-        private_key: (node::get_node().config.store.tls.as_ref())
-            .map(|tls| tls.private_key.clone()),
-        tablespace_version_name: tablespace::get_version_name(),
-    }
-}
-
 pub fn get_monitoring_address() -> Result<Option<SocketAddr>> {
     let parse_address = |text: String| {
         text.parse().map_err(|_| Error::InvalidSetting {
@@ -277,7 +246,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     );
     config.host_checks_read_lease = true;
     config.limits.max_processes = max_processes;
-    config.limits.max_relations = get_max_relations() + base_copy::RESERVED_RELATION_COUNT;
+    config.limits.max_relations = get_max_relations() + RESERVED_RELATION_COUNT;
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);
     config.limits.max_builds = get_integer(&MAX_BUILDS);
     // SAFETY: reads a setting that is fixed at server start.
@@ -297,7 +266,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     // This server never reads the WAL and the base copies back while it runs.
     config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
-        + ByteSize((admission::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
+        + ByteSize((wal_progress::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
     (config.pacing, config.publish.rate_cap) = get_rates();
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config
@@ -356,3 +325,6 @@ fn load_client_config() -> Result<ClientConfig> {
 fn get_text(setting: &TextSetting) -> Option<String> {
     Some(setting.get()?.to_string_lossy().into_owned()).filter(|text| !text.is_empty())
 }
+
+/// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
+pub const RESERVED_RELATION_COUNT: u32 = 16_384;

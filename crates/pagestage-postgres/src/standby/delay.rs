@@ -18,7 +18,7 @@ use pagestage_proto::{
 use pgrx::pg_sys;
 
 use crate::error::Result;
-use crate::recovery::base_copy;
+use crate::shared::control_file;
 use crate::shared::node::Node;
 
 /// Has the ID of the lease. It exists while the standby is delayed.
@@ -105,7 +105,7 @@ impl DelayLease {
         let Some(leased_lsn) = self.renew(client, Lsn(0))? else {
             return Ok(None);
         };
-        let control_file = base_copy::read_control_file()?.1;
+        let control_file = control_file::read_control_file()?.1;
         let replayed_end = control_file.minRecoveryPoint.max(control_file.checkPoint);
         let lsns = leased_lsn..=client.get_latest_lsn(self.database)?;
         find_last_lsn(&client.get_history(self.database)?, lsns, |lsn| {

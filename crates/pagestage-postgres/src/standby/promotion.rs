@@ -16,13 +16,14 @@ use pagestage_proto::ReaderLease;
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::hooks::lifecycle;
-use crate::recovery::startup::{create_client, handle_interrupts, retry_on_timeout};
-use crate::recovery::{base_copy, redo, replay};
+use crate::recovery::{redo, replay, startup};
+use crate::shared::interrupt::handle_interrupts;
 use crate::shared::node::{self, Flag};
+use crate::shared::store_client::{create_client, retry_on_timeout};
+use crate::shared::{control_file, read_only};
 use crate::standby::reset;
 use crate::standby::startup::get_control;
-use crate::storage::{disks, tablespace, unpatched_redo};
+use crate::storage::{disks, recovery_guard, tablespace};
 use crate::wal;
 use crate::wal::files::WalFiles;
 use crate::wal::scan::WalSummary;
@@ -60,7 +61,7 @@ fn check_replay_settings() -> Result<()> {
     if target != pg_sys::RecoveryTargetType::RECOVERY_TARGET_UNSET {
         Err(Error::IncompleteReplay)
     } else if is_hot_standby {
-        super::check_required_settings(&base_copy::read_control_file()?.1)
+        super::check_required_settings(&control_file::read_control_file()?.1)
     } else {
         Ok(())
     }
@@ -77,7 +78,7 @@ fn get_restorable_control(snapshot: &Snapshot, system_id: u64) -> Result<Control
 ///
 /// Reads only the records that follow those of the `previous` result.
 fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
-    let control_file = base_copy::read_control_file()?.1;
+    let control_file = control_file::read_control_file()?.1;
     let checkpoint = control_file.checkPointCopy;
     let files = WalFiles::new(checkpoint.ThisTimeLineID, control_file.xlog_seg_size.into());
     // SAFETY: the timeline is optional. The position is 0 until redo begins.
@@ -181,7 +182,7 @@ fn fence_primary() -> Result<Fence> {
     pagestage_fault::hit("postgres.promotion.checked");
     retry_on_timeout(|| Ok(check_store_space(&mut client, database)?))?;
     // The service may not have noticed yet that its lease has expired.
-    let base_lsn = super::get_attachment()?.get_statistics().base_lsn;
+    let base_lsn = read_only::get_attachment()?.get_statistics().base_lsn;
     LEASE.set(Some(retry_on_timeout(|| {
         let lease =
             client.acquire_reader_lease(database, Some(base_lsn), "promotion", LEASE_TIMEOUT);
@@ -249,7 +250,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     node.header.run_id.store(state.run_id.0, SeqCst);
     node.header.wal.initialize(wal_end, replayed_end);
     // The store may have reclaimed the WAL of the last restartpoint.
-    base_copy::require_redo_position(replayed_end);
+    node::require_redo_position(replayed_end);
     node.set_flag(Flag::DirectoryAccepted);
     // The service starts only if no other standby has been promoted since.
     node::get_manager()?;
@@ -270,7 +271,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
         // After an error, the lease expires by itself.
         let _ = create_client()?.release_reader_lease(lease);
     }
-    lifecycle::recover_relations()
+    startup::recover_relations()
 }
 
 fn remove_signal_file() -> Result<()> {
@@ -287,7 +288,7 @@ pub(super) fn recover_as_primary(state: RunState, wal_end: u64) -> Result<Infall
     // That recovery would not invalidate the slots that conflict with the remaining WAL.
     for name in state_file::list_directory(SLOT_DIRECTORY)? {
         let path = Path::new(SLOT_DIRECTORY).join(&name);
-        if !path.is_dir() || path == Path::new(unpatched_redo::RECOVERY_GUARD_PATH) {
+        if !path.is_dir() || path == Path::new(recovery_guard::RECOVERY_GUARD_PATH) {
             continue;
         }
         log!("pagestage: removing replication slot {name:?}");

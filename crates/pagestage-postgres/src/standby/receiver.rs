@@ -16,8 +16,8 @@ use pagestage_proto::{DatabaseId, Lsn, StoreError};
 use prometheus_client::registry::Registry;
 
 use crate::error::{Error, PathContext, Result};
-use crate::hooks::service;
 use crate::shared::node::{Flag, Node};
+use crate::shared::{read_only, store_client};
 use crate::standby::delay::{DelayLease, StartingBase};
 use crate::standby::statistics::StandbyCollector;
 use crate::wal;
@@ -47,9 +47,9 @@ impl Follower {
     pub fn start(node: &Node) -> Result<Self> {
         let (_, config) = node.read_only.as_ref().ok_or(Error::NotStandby)?;
         let attachment =
-            super::attach_node(node, StorageManager::attach(&node.region, node.config)?)?;
+            read_only::attach_node(node, StorageManager::attach(&node.region, node.config)?)?;
         let delay_lease = DelayLease::open(node.config.database, &config.name)?;
-        let service = service::retry_start(|| -> Result<_> {
+        let service = store_client::retry_start(|| -> Result<_> {
             let mut base_lsn = None;
             if delay_lease.is_resumable() {
                 base_lsn = delay_lease.find_base_lsn(&mut node.config.create_store_client()?)?;

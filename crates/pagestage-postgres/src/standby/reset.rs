@@ -8,8 +8,10 @@ use std::time::Duration;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
 
-use crate::recovery::startup::handle_interrupts;
+use crate::ffi;
+use crate::shared::interrupt::handle_interrupts;
 use crate::shared::node::{self, Flag};
+use crate::shared::read_only::is_standby;
 
 /// Limits the rate of resets while a disk is full.
 pub const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
@@ -68,5 +70,17 @@ pub fn reset_server() {
     while !node.has_flag(Flag::ServiceFailed) {
         handle_interrupts();
         std::thread::sleep(INTERRUPT_CHECK_INTERVAL);
+    }
+}
+
+/// A failure of the startup process would stop the server. That of the service, which follows
+/// every stop of the node, resets it, and the standby then starts from a later base.
+pub fn wait_for_reset() {
+    // SAFETY: reads a process-local variable, and may exit the process.
+    unsafe {
+        while pg_sys::MyBackendType == pg_sys::BackendType::B_STARTUP && is_standby() {
+            ffi::HandleStartupProcInterrupts();
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }

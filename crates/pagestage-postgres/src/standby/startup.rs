@@ -15,11 +15,12 @@ use pgrx::pg_sys::{ControlFileData, XLogLongPageHeaderData, XLogRecord};
 use pgrx::prelude::*;
 
 use crate::error::{Error, PathContext, Result};
-use crate::recovery::startup::{
-    DataDirectory, create_client, handle_interrupts, open_wal_files, retry_on_timeout,
-};
-use crate::recovery::{base_copy, redo, replay};
+use crate::recovery::startup::{DataDirectory, open_wal_files};
+use crate::recovery::{redo, replay};
+use crate::shared::interrupt::handle_interrupts;
 use crate::shared::node::{self, Flag};
+use crate::shared::store_client::{create_client, retry_on_timeout};
+use crate::shared::{control_file, read_only};
 use crate::standby::delay::{self, StartingBase};
 use crate::standby::{promotion, reset};
 use crate::storage::{disks, tablespace};
@@ -38,7 +39,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     // SAFETY: has no preconditions. After a crash, the postmaster starts the service only then.
     unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
     node::wait_for_flag(Flag::BaseLeased)?;
-    let attachment = super::get_attachment()?;
+    let attachment = read_only::get_attachment()?;
     let (mut client, base_lsn) = (create_client()?, attachment.get_statistics().base_lsn);
     let (database, starting_base) = (node.config.database, StartingBase::load(node));
     let snapshot = retry_on_timeout(|| {
@@ -134,7 +135,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
                 &tablespace::get_version_name(),
             )?)
         })?;
-        *control_file = base_copy::read_control_file()?.1;
+        *control_file = control_file::read_control_file()?.1;
         node.set_tablespace(tablespace::read_oid()?);
         wal = DataDirectory::open(control_file)?.wal;
         followed_run = None;

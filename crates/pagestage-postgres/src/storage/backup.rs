@@ -6,31 +6,22 @@
 //! A backup runs until its process exits, because `pg_basebackup` can receive WAL from beyond the
 //! backup's end until it disconnects.
 
-use std::cell::Cell;
 use std::ffi::{CStr, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage::{Persistence, StorageManager};
 use pagestage_pgdata::state_file;
 use pagestage_proto::{Fork, PAGE_SIZE, Page, RelationNumber, StoreError};
 use pgrx::pg_sys::ForkNumber::{MAIN_FORKNUM, Type as ForkNumber};
-use pgrx::pg_sys::{LWLockMode, Oid, RelFileLocator, SMgrBackupFork, WaitEventIO};
+use pgrx::pg_sys::{Oid, RelFileLocator, SMgrBackupFork, WaitEventIO};
 use pgrx::prelude::*;
 
 use crate::error::OrRaise;
-use crate::hooks::shared_memory;
 use crate::shared::interrupt::{self, WaitEvent};
 use crate::shared::{node, relation};
-use crate::storage::{readahead, tablespace, unpatched_redo};
-
-/// Orders the start of a backup against the WAL record of a publication.
-pub const LOCK_NAME: &CStr = c"pagestage backup";
-
-thread_local! {
-    static HAS_BEGUN_BACKUP: Cell<bool> = const { Cell::new(false) };
-}
+use crate::storage::{readahead, recovery_guard, tablespace};
+use crate::wal::consumers::register_backup;
 
 /// Precedes the backup's checkpoint.
 #[pg_guard]
@@ -41,34 +32,7 @@ pub unsafe extern "C-unwind" fn begin_backup() {
     {
         tablespace::check_link(node::get_node().get_tablespace()).or_raise();
     }
-    if !HAS_BEGUN_BACKUP.get() {
-        // SAFETY: the callback ignores its arguments.
-        unsafe { pg_sys::on_shmem_exit(Some(end_backup), 0.into()) };
-        shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_EXCLUSIVE, || {
-            node::get_node().header.backup_count.fetch_add(1, SeqCst);
-            HAS_BEGUN_BACKUP.set(true);
-        });
-    }
-}
-
-extern "C-unwind" fn end_backup(_exit_code: i32, _argument: pg_sys::Datum) {
-    if HAS_BEGUN_BACKUP.take() {
-        node::get_node().header.backup_count.fetch_sub(1, SeqCst);
-    }
-}
-
-/// Returns whether this process has begun a backup.
-pub fn has_begun_backup() -> bool {
-    HAS_BEGUN_BACKUP.get()
-}
-
-pub extern "C-unwind" fn is_backup_running() -> bool {
-    node::get_node().header.backup_count.load(SeqCst) > 0
-}
-
-/// No backup begins until `operation` returns.
-pub fn run_without_new_backup<T>(operation: impl FnOnce() -> T) -> T {
-    shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_SHARED, operation)
+    register_backup();
 }
 
 #[pg_guard]
@@ -85,7 +49,7 @@ pub unsafe extern "C-unwind" fn is_private_path(path: *const c_char) -> bool {
                 (Ok(left), Ok(right)) if left == right
             )
     };
-    path == Path::new(unpatched_redo::RECOVERY_GUARD_PATH)
+    path == Path::new(recovery_guard::RECOVERY_GUARD_PATH)
         || path
             .file_name()
             .is_some_and(pagestage_pgdata::stamps::is_stamp_name)

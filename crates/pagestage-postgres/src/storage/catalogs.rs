@@ -11,7 +11,6 @@ use pgrx::prelude::*;
 use crate::error::Result;
 use crate::ffi;
 use crate::shared::{node, relation};
-use crate::storage::resolve;
 
 /// Returns those of `numbers`, which the current transaction has created, that it may expose.
 pub fn select_exposable(mut numbers: Vec<RelationNumber>) -> Result<Vec<RelationNumber>> {
@@ -43,7 +42,7 @@ pub fn select_exposable(mut numbers: Vec<RelationNumber>) -> Result<Vec<Relation
 /// Returns the file numbers that the catalogs of the new `database` have in the store. Like
 /// CREATE DATABASE, it reads `pg_class` directly. Dead rows only add numbers that are not in use.
 fn list_copied_catalogs(database: Oid) -> Result<BTreeSet<u32>> {
-    let map = resolve::read_relation_map(&relation::get_database_directory(database))?;
+    let map = relation::read_relation_map(&relation::get_database_directory(database))?;
     let mut file_numbers = BTreeSet::from_iter(map.iter().map(|(_, number)| number.to_u32()));
     // Without a map in the store's tablespace, the database has another default tablespace.
     let Some(&(_, class_number)) = (map.iter()).find(|(oid, _)| *oid == pg_sys::RelationRelationId)

@@ -2,15 +2,14 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use pagestage_pgdata::state_file;
 use pagestage_proto::RelationNumber;
 use pgrx::prelude::*;
 
 use crate::error::Result;
 use crate::ffi;
-use crate::hooks::smgr;
-use crate::shared::{node, relation};
-use crate::storage::{tablespace, transaction};
+use crate::shared::node;
+use crate::shared::relation::{self, read_relation_map};
+use crate::storage::{exposure, removal, tablespace};
 use crate::wal::intent::{self, Intent, IntentKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +62,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
                 dropped.insert(number);
             }
             (IntentKind::Create, _) | (IntentKind::Build, Outcome::Committed) => {
-                provisional.extend(transaction::lookup_provisional(&manager, number)?);
+                provisional.extend(exposure::lookup_provisional(&manager, number)?);
             }
             (IntentKind::Copy | IntentKind::Hidden | IntentKind::Build | IntentKind::Drop, _) => {}
         }
@@ -71,7 +70,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
     }
     drop_relations(dropped, phase)?;
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
-    transaction::expose_relations(&manager, &provisional)?;
+    exposure::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
     // Nor may it bring back an init fork. Each change of the store's directories has an intent.
     tablespace::sync_directories(!(resolved.is_empty() && pending.is_empty()))?;
@@ -157,7 +156,7 @@ pub fn drop_relations(
     existing.into_iter().try_for_each(|number| {
         // SAFETY: the handle is valid.
         let locator = unsafe { (*relation::open_handle(number)).smgr_rlocator };
-        smgr::remove_storage(locator, phase == Phase::Startup, None)
+        removal::remove_storage(locator, phase == Phase::Startup, None)
     })
 }
 
@@ -169,15 +168,4 @@ fn is_mapped_catalog(number: RelationNumber) -> Result<bool> {
     let locator = relation::get_locator(number);
     let map = read_relation_map(&relation::get_database_directory(locator.dbOid))?;
     Ok((map.iter()).any(|(_, file_number)| *file_number == locator.relNumber))
-}
-
-/// Returns the OID and the file number of each catalog in the relation map of `directory`.
-pub fn read_relation_map(directory: &std::path::Path) -> Result<Vec<(pg_sys::Oid, pg_sys::Oid)>> {
-    let bytes = state_file::read_file(&directory.join("pg_filenode.map"))?.unwrap_or_default();
-    // After an 8-byte header come the pairs; unused ones are zero.
-    let pairs = bytes.as_chunks().0.as_chunks().0.iter().skip(1);
-    let decode = |field| pg_sys::Oid::from(u32::from_ne_bytes(field));
-    Ok(Vec::from_iter(pairs.map(|&[oid, file_number]| {
-        (decode(oid), decode(file_number))
-    })))
 }

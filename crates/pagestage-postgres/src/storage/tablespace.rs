@@ -3,12 +3,12 @@
 //! The tablespace is chosen by name when it is created. From then on its OID, kept in a file,
 //! identifies it, because recovery and the checkpointer cannot read catalogs.
 
-mod catalog;
+pub mod catalog;
 pub mod databases;
 pub mod locations;
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::{CStr, OsStr, c_void};
+use std::ffi::{CStr, OsStr};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
@@ -18,29 +18,17 @@ use pagestage::RelationDescriptor;
 use pagestage_pgdata::archive::{self, TABLESPACE_DIRECTORY};
 use pagestage_pgdata::{TablespaceMapping, layout, state_file};
 use pagestage_proto::{PAGE_SIZE, RelationNumber};
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
-use pgrx::pg_sys::{ObjectAccessType, Oid};
+use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
-use crate::recovery::base_copy;
-use crate::shared::{interrupt, node, relation, settings};
-use crate::storage::{disks, drop_cascade};
+use crate::ffi;
+use crate::shared::{interrupt, node, read_only, relation, settings};
+use crate::storage::disks;
 use crate::wal::scan::WalSummary;
 use crate::wal::{admission, intent, record};
-use crate::{ffi, standby};
 
 const FILE_NAME: &str = "tablespace";
-
-static mut PREVIOUS_HOOK: pg_sys::object_access_hook_type = None;
-
-pub fn install_hook() {
-    // SAFETY: hooks are installed while the postmaster loads the library.
-    unsafe {
-        PREVIOUS_HOOK = pg_sys::object_access_hook;
-        pg_sys::object_access_hook = Some(handle_object_access);
-    }
-}
 
 /// Returns the OID of the tablespace, or the invalid OID if it was never created.
 pub fn read_oid() -> Result<Oid> {
@@ -48,42 +36,12 @@ pub fn read_oid() -> Result<Oid> {
 }
 
 pub extern "C-unwind" fn is_owned(tablespace: Oid) -> bool {
-    tablespace != Oid::INVALID && tablespace == node::get_node().get_tablespace()
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn handle_object_access(
-    access: ObjectAccessType::Type,
-    class: Oid,
-    object: Oid,
-    sub_id: i32,
-    argument: *mut c_void,
-) {
-    // SAFETY: forwards the server's arguments.
-    unsafe {
-        if let Some(previous_hook) = PREVIOUS_HOOK {
-            pg_guard_ffi_boundary(|| previous_hook(access, class, object, sub_id, argument));
-        }
-    }
-    if access == ObjectAccessType::OAT_POST_CREATE && class == pg_sys::TableSpaceRelationId {
-        locations::check_moves_stored().or_raise();
-        register_tablespace(object).or_raise();
-        // The link does not exist yet.
-        pgrx::register_xact_callback(pgrx::PgXactCallbackEvent::PreCommit, move || {
-            locations::save_link(object).or_raise()
-        });
-        disks::track_creation(object);
-    } else if access == ObjectAccessType::OAT_DROP {
-        if class == pg_sys::TableSpaceRelationId {
-            disks::track_drop(object).or_raise();
-        }
-        drop_cascade::record_drop(class, object);
-    }
+    node::get_node().owns_tablespace(tablespace)
 }
 
 /// Records the OID of a new tablespace if it has the configured name. If its creation then fails,
 /// the OID refers to nothing, as it does after DROP TABLESPACE.
-fn register_tablespace(tablespace: Oid) -> Result<()> {
+pub fn register_tablespace(tablespace: Oid) -> Result<()> {
     let node = node::get_node();
     let previous = node.get_tablespace();
     // SAFETY: the command counter makes the new catalog row visible, so its name is not null.
@@ -104,7 +62,7 @@ fn register_tablespace(tablespace: Oid) -> Result<()> {
         // Redo must not meet records of the previous OID, which it would apply to local files.
         wait_for_checkpoint();
         // SAFETY: reads shared memory.
-        base_copy::require_redo_position(unsafe { pg_sys::GetRedoRecPtr() });
+        node::require_redo_position(unsafe { pg_sys::GetRedoRecPtr() });
     }
     record::log_tablespace(tablespace, || save_oid(tablespace))
 }
@@ -196,7 +154,7 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
             mapping.check_unused(Path::new(""), location)?;
         }
         // A restored primary without a mapping tries the redo, because it may be the only server left.
-        let is_exclusive = !mapping.is_empty() || standby::is_active();
+        let is_exclusive = !mapping.is_empty() || read_only::is_standby();
         if is_exclusive && locations.values().any(|other| *other == new_location) {
             Err(pagestage_pgdata::Error::SharedTablespaceDirectory(
                 new_location.into(),
@@ -453,7 +411,7 @@ fn is_in_database(number: RelationNumber, database: Oid) -> bool {
 }
 
 pub fn list_relations(database: Oid) -> Result<Vec<RelationDescriptor>> {
-    let mut descriptors = match standby::run_read_only(|standby| Ok(standby.list_relations())) {
+    let mut descriptors = match read_only::run_read_only(|standby| Ok(standby.list_relations())) {
         Some(descriptors) => descriptors,
         None => node::get_manager()?.list_relations()?,
     };

@@ -14,17 +14,16 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_void;
 
-use pagestage::{Persistence, StorageManager};
-use pagestage_proto::{RelationId, RelationNumber, Visibility};
+use pagestage_proto::RelationNumber;
 use pgrx::pg_sys::{RelFileLocator, TransactionId, XactEvent};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
-use crate::hooks::commit_wait;
-use crate::shared::{interrupt, node, participant, relation};
+use crate::shared::{interrupt, participant, relation};
+use crate::storage::exposure::{expose_committed, finish_exposure};
 use crate::storage::{catalogs, tablespace};
 use crate::wal::intent::{self, Intent, IntentKind};
-use crate::wal::{admission, record};
+use crate::wal::record;
 
 thread_local! {
     /// Relations that the current transaction exposes when it commits, each with the
@@ -227,57 +226,4 @@ unsafe fn select_owned_relations(
         .filter(|locator| tablespace::is_owned(locator.spcOid))
         .map(relation::get_number)
         .collect()
-}
-
-/// Waits until other nodes see the relations. A cancel request ends the wait, not the commit.
-fn expose_committed(numbers: &[RelationNumber]) {
-    if numbers.is_empty() {
-        return;
-    }
-    pagestage_fault::hit("postgres.commit.recorded");
-    let expose_all = || -> Result<()> {
-        let manager = node::get_manager()?;
-        let mut relations = Vec::new();
-        for &number in numbers {
-            relations.extend(lookup_provisional(&manager, number)?);
-        }
-        if relations.is_empty() {
-            return Ok(());
-        }
-        expose_relations(&manager, &relations)
-    };
-    finish_exposure(expose_all());
-    pagestage_fault::hit("postgres.commit.exposed");
-}
-
-/// Reports the `result` of a wait for an exposure, which cannot fail the committed transaction.
-pub fn finish_exposure(result: Result<()>) {
-    interrupt::discard_pending_cancel();
-    result.or_warn("The transaction has committed. Other nodes see its relations after the next checkpoint at the latest.");
-}
-
-pub fn lookup_provisional(
-    manager: &StorageManager,
-    number: RelationNumber,
-) -> Result<Option<RelationId>> {
-    Ok(manager
-        .lookup_relation(number)?
-        .filter(|descriptor| {
-            descriptor.persistence == Persistence::Permanent
-                && descriptor.visibility == Visibility::Provisional
-        })
-        .map(|descriptor| descriptor.relation))
-}
-
-/// Exposes `relations`, and waits until the node's log is durable.
-pub fn expose_relations(manager: &StorageManager, relations: &[RelationId]) -> Result<()> {
-    for &relation in relations {
-        admission::prepare_change(manager)?;
-        match manager.expose(relation) {
-            // A later transaction has dropped or replaced it.
-            Ok(()) | Err(pagestage::Error::RelationNotFound(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    commit_wait::flush_log(manager)
 }

@@ -4,88 +4,22 @@
 //! WAL lacks. It has the tablespace's relations only if it starts from a base backup, so it must not
 //! recover this server's own data directory.
 
-use std::io::ErrorKind;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pagestage::RelationDescriptor;
-use pagestage_pgdata::state_file;
 use pagestage_proto::{Fork, PAGE_SIZE};
-use pgrx::pg_sys::{Oid, ReplicationSlotInvalidationCause, TransactionId};
+use pgrx::pg_sys::TransactionId;
 use pgrx::prelude::*;
 
-use crate::error::{PathContext, Result};
+use crate::error::Result;
 use crate::shared::{interrupt, node, relation, settings};
 use crate::storage::backup;
-use crate::wal::{self, record};
-
-/// A server without the extension takes this directory for a replication slot, and fails before
-/// redo because it has no state file. A base backup omits it.
-pub const RECOVERY_GUARD_PATH: &str = "pg_replslot/recovery-needs-pagestage";
+use crate::wal::record;
 
 /// The copy of an index is at most twice this many records ahead of the store, and so of a commit.
 const BATCH_RECORD_COUNT: usize = 4;
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Precedes redo and the first WAL record of a run.
-pub fn create_recovery_guard() -> Result<()> {
-    let path = Path::new(RECOVERY_GUARD_PATH);
-    std::fs::create_dir_all(path).with_path("create", path)?;
-    Ok(state_file::sync_directory(path.with_file_name(""))?)
-}
-
-/// Belongs to a shutdown checkpoint, after which no redo is needed.
-pub fn remove_recovery_guard() -> Result<()> {
-    let path = Path::new(RECOVERY_GUARD_PATH);
-    match std::fs::remove_dir(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        result => result.with_path("remove", path)?,
-    }
-    Ok(state_file::sync_directory(path.with_file_name(""))?)
-}
-
-/// Returns the reason for which the WAL must have the pages of published indexes, if there is one.
-pub fn find_wal_consumer() -> Option<&'static str> {
-    if wal::archive::is_enabled() {
-        Some("archive_mode is enabled")
-    } else if has_physical_slot() {
-        Some("a physical replication slot exists")
-    } else if wal::streams::is_stream_resumable(node::get_node()) {
-        Some("a client has streamed WAL that pg_wal still has")
-    } else if backup::is_backup_running() {
-        Some("a base backup is running")
-    } else {
-        None
-    }
-}
-
-/// The extension's standbys use no slot, so such a slot belongs to `pg_receivewal` or an unpatched
-/// server. It takes no lock: the consumer of a slot that it misses stops at the publication.
-fn has_physical_slot() -> bool {
-    // SAFETY: the array has `max_replication_slots` elements in shared memory, or is null.
-    unsafe {
-        (0..pg_sys::max_replication_slots as usize).any(|index| {
-            let slot = (&raw const (*pg_sys::ReplicationSlotCtl).replication_slots)
-                .cast::<pg_sys::ReplicationSlot>()
-                .add(index);
-            (&raw const (*slot).in_use).read_volatile()
-                && (&raw const (*slot).data.database).read_volatile() == Oid::INVALID
-                && (&raw const (*slot).data.invalidated).read_volatile()
-                    == ReplicationSlotInvalidationCause::RS_INVAL_NONE
-        })
-    }
-}
-
-pub fn log_cost_of_copies() {
-    if let Some(reason) = find_wal_consumer() {
-        log!(
-            "pagestage: {reason}, so each index build also copies its index to the WAL; that writes \
-             the index's size in WAL, sends the index to the store a second time, and makes the \
-             build wait for both"
-        );
-    }
-}
 
 /// Logs the main fork of an index that has just been published, and that nothing else uses yet.
 pub fn log_published_pages(descriptor: &RelationDescriptor) -> Result<()> {

@@ -12,16 +12,8 @@ use pgrx::prelude::*;
 
 use crate::error::{OrRaise, Result};
 use crate::shared::interrupt::{self, WaitEvent};
-use crate::shared::{node, relation};
-use crate::standby;
-use crate::storage::tablespace;
-
-/// An admitted write takes two pages, so 256 processes can be between admission and append. Any
-/// others wait in the append.
-pub const WRITE_HEADROOM_PAGE_COUNT: usize = 512;
-
-/// Log space beyond `pagestage.log_capacity`: for admitted writes, and for the WAL that precedes them.
-pub const HEADROOM_PAGE_COUNT: usize = WRITE_HEADROOM_PAGE_COUNT + 1536;
+use crate::shared::wal_progress::HEADROOM_PAGE_COUNT;
+use crate::shared::{node, read_only, relation};
 
 /// Unacknowledged records in the node's log beyond which hint bits dirty no page. An evicted page
 /// is one record, and commits queue behind it.
@@ -45,8 +37,8 @@ pub fn install_hook() {
 /// Keeps a scan that sets hint bits from being limited by the log, and from filling a standby's
 /// overlay. A later scan sets them again. It is called under a buffer lock, and cannot panic.
 unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool {
-    tablespace::is_owned(tablespace)
-        && (standby::is_active()
+    node::get_node().owns_tablespace(tablespace)
+        && (read_only::is_standby()
             || node::get_attached_manager().is_some_and(|manager| {
                 manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT
             }))
@@ -54,7 +46,7 @@ unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait: bool) -> bool {
-    if standby::is_active() {
+    if read_only::is_standby() {
         return true;
     }
     let manager = node::get_manager().or_raise();

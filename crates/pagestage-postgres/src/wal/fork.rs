@@ -17,10 +17,10 @@ use pgrx::pg_sys::BackendType;
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
-use crate::recovery::startup::{create_client, retry_on_timeout};
+use crate::ffi;
 use crate::shared::node::{self, Flag, Node};
-use crate::storage::backup;
-use crate::{ffi, wal};
+use crate::shared::store_client::{create_client, retry_on_timeout};
+use crate::wal::{self, consumers, streams};
 
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -101,8 +101,8 @@ pub fn check_export() -> Result<()> {
     let node = node::get_node();
     // SAFETY: reads a process-local variable.
     let is_archiver = unsafe { pg_sys::MyBackendType } == BackendType::B_ARCHIVER;
-    let is_backup_stream = || backup::is_backup_running() && wal::streams::has_temporary_slot();
-    let is_exporter = || is_archiver || (wal::streams::is_stream_sender() && !is_backup_stream());
+    let is_backup_stream = || consumers::is_backup_running() && streams::has_temporary_slot();
+    let is_exporter = || is_archiver || (streams::is_stream_sender() && !is_backup_stream());
     match node.has_flag(Flag::TimelineForked) && is_exporter() {
         true => Err(Error::TimelineForked(node.header.timeline.load(SeqCst))),
         false => Ok(()),

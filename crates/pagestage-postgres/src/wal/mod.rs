@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod archive;
+pub mod consumers;
 pub mod files;
 pub mod fork;
 pub mod intent;

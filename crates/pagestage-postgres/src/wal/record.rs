@@ -10,7 +10,7 @@ use pgrx::pg_sys::{Oid, RelFileLocator, RmgrIds, XLogReaderState};
 use pgrx::prelude::*;
 
 use crate::error::Result;
-use crate::storage::{backup, unpatched_redo};
+use crate::wal::consumers;
 use crate::wal::intent::Intent;
 
 const RESOURCE_MANAGER_ID: u8 = pg_sys::RM_EXPERIMENTAL_ID as u8;
@@ -300,8 +300,8 @@ pub fn log_publication(publication: Publication) -> bool {
         sizes.join(" ")
     );
     // Nothing outside the WAL depends on this record, so it is not flushed.
-    backup::run_without_new_backup(|| {
-        let is_skippable = unpatched_redo::find_wal_consumer().is_some();
+    consumers::run_without_new_backup(|| {
+        let is_skippable = consumers::find_wal_consumer().is_some();
         insert_record(PUBLICATION_RECORD, &text, is_skippable);
         is_skippable
     })

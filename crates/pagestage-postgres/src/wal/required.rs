@@ -6,32 +6,19 @@
 use std::ffi::CStr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_pgdata::state_file;
-use pagestage_shmem::shared_struct;
 use pgrx::pg_sys::LWLockMode;
 use pgrx::prelude::*;
 
 use crate::error::{Error, PathContext, Result};
-use crate::hooks::shared_memory;
-use crate::shared::{local_file, node};
+use crate::shared::{local_file, locks, node};
 
 /// Orders the writes of the file.
 pub const LOCK_NAME: &CStr = c"pagestage required WAL";
 
 const PATH: &str = "pagestage/required-wal";
-
-shared_struct! {
-    /// Positions in the WAL.
-    pub struct RequiredWal {
-        /// The end of the last record whose transaction's outcome can be in a hint bit.
-        outcome_end: AtomicU64,
-        /// The position in the file.
-        recorded_end: AtomicU64,
-    }
-}
 
 /// The length is fixed, so an update overwrites a part of one sector, and needs no space.
 fn format_position(position: u64) -> String {
@@ -91,7 +78,7 @@ pub unsafe extern "C-unwind" fn require_wal(end: u64, flushed_end: u64) {
     if is_covered() {
         return;
     }
-    shared_memory::run_with_lock(LOCK_NAME, LWLockMode::LW_EXCLUSIVE, || {
+    locks::run_with_lock(LOCK_NAME, LWLockMode::LW_EXCLUSIVE, || {
         // As for the control file: the caller may have committed, and a failed sync is not repeatable.
         if !is_covered()
             && let Err(error) = write_position(flushed_end)

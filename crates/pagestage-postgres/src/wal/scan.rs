@@ -2,6 +2,7 @@
 
 mod pending;
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::c_char;
 use std::io::ErrorKind;
@@ -13,7 +14,6 @@ use pgrx::pg_sys::{Oid, XLOG_BLCKSZ, XLogReaderState};
 use pgrx::prelude::*;
 
 use crate::error::{OrRaise, PathContext, Result};
-use crate::recovery::redo;
 use crate::shared::{node, relation};
 use crate::wal::files::WalFiles;
 use crate::wal::record::{self, Publication, Record};
@@ -68,7 +68,7 @@ pub fn scan_wal(files: WalFiles, redo_position: u64) -> Result<WalSummary> {
 pub fn scan_range(files: WalFiles, positions: Range<u64>) -> Result<WalSummary> {
     let summary = WalSummary {
         last_record_end: positions.start,
-        pending: redo::get_pending_transactions(),
+        pending: get_pending_transactions(),
         ..WalSummary::default()
     };
     scan_records(files, summary, positions.end)
@@ -245,4 +245,14 @@ unsafe extern "C-unwind" fn read_page(
             XLOG_BLCKSZ as i32
         }
     }
+}
+
+thread_local! {
+    /// The state at the current redo position.
+    pub static PENDING_TRANSACTIONS: RefCell<PendingTransactions> = RefCell::default();
+}
+
+/// Returns the state at the current redo position.
+pub fn get_pending_transactions() -> PendingTransactions {
+    PENDING_TRANSACTIONS.with_borrow(Clone::clone)
 }

@@ -16,8 +16,8 @@ use pgrx::pg_sys::{self, BackendType, ReplicationSlotPersistency};
 
 use crate::error::Result;
 use crate::shared::node::{self, Flag, Node};
-use crate::storage::backup;
-use crate::wal::{self, files::WalFiles};
+use crate::wal::files::WalFiles;
+use crate::wal::{self, consumers};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,7 +25,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub fn is_stream_sender() -> bool {
     // SAFETY: reads process-local variables.
     (unsafe { pg_sys::MyBackendType == BackendType::B_WAL_SENDER && !pg_sys::am_db_walsender })
-        && !backup::has_begun_backup()
+        && !consumers::has_begun_backup()
 }
 
 /// `pg_basebackup` streams through such a slot, and does not continue afterwards.

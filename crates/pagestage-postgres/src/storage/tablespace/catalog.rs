@@ -1,5 +1,6 @@
 //! Reads `pg_tablespace` from its file, because the startup process has no catalog access.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::fs::File;
 use std::mem::offset_of;
@@ -13,7 +14,7 @@ use pgrx::prelude::*;
 
 use crate::error::Result;
 use crate::ffi;
-use crate::recovery::{base_copy, redo};
+use crate::shared::control_file;
 
 /// The commit log has two bits per transaction, and 32 pages per file.
 const TRANSACTIONS_PER_SEGMENT: u32 = 4 * PAGE_SIZE as u32 * 32;
@@ -22,10 +23,10 @@ const TRANSACTIONS_PER_SEGMENT: u32 = 4 * PAGE_SIZE as u32 * 32;
 /// create it, and the file can be torn, so the result must not decide a removal.
 pub fn may_exist_before_redo(tablespace: Oid) -> Result<bool> {
     // The file may lack the rows since the last checkpoint.
-    if redo::has_created_tablespace(tablespace) {
+    if has_created_tablespace(tablespace) {
         return Ok(true);
     }
-    let next_xid = base_copy::read_control_file()?.1.checkPointCopy.nextXid;
+    let next_xid = control_file::read_control_file()?.1.checkPointCopy.nextXid;
     let tablespaces = list_tablespaces(get_file_number(), next_xid)?;
     // The redo of a rewrite switches the relation map before the new file has its pages.
     Ok(tablespaces.contains(&tablespace) || !tablespaces.contains(&pg_sys::DEFAULTTABLESPACE_OID))
@@ -144,4 +145,13 @@ fn is_live(header: &HeapTupleHeaderData, next_xid: TransactionId) -> bool {
             || is_committed(fields.t_xmax, next_xid) == Some(true))
     };
     is_inserted && !is_deleted()
+}
+
+thread_local! {
+    /// The tablespaces that redo has created and not dropped, with their original locations.
+    pub static CREATED_TABLESPACES: RefCell<Vec<(Oid, Option<PathBuf>)>> = RefCell::default();
+}
+
+fn has_created_tablespace(tablespace: Oid) -> bool {
+    CREATED_TABLESPACES.with_borrow(|created| created.iter().any(|(oid, _)| *oid == tablespace))
 }

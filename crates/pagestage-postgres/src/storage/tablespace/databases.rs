@@ -12,7 +12,7 @@ use pagestage_proto::PAGE_SIZE;
 use pgrx::pg_sys::{self, FormData_pg_database};
 
 use crate::error::{Error, Result};
-use crate::storage::resolve;
+use crate::shared::relation;
 use crate::storage::tablespace::{catalog, get_version_name};
 use crate::wal::scan::WalSummary;
 
@@ -70,7 +70,7 @@ fn list_live_oids(
     wal: &WalSummary,
     is_valid: impl Fn(&[u8]) -> bool,
 ) -> Result<BTreeSet<u32>> {
-    let mapped_files = resolve::read_relation_map(Path::new("global"))?;
+    let mapped_files = relation::read_relation_map(Path::new("global"))?;
     let Some((_, file_number)) = (mapped_files.iter()).find(|(relation, _)| *relation == catalog)
     else {
         return Ok(BTreeSet::new());

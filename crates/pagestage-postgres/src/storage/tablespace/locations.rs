@@ -12,9 +12,8 @@ use pagestage_pgdata::{Snapshot, TablespaceMapping, normalize_path};
 use pgrx::pg_sys::{self, Oid};
 
 use crate::error::{Error, Result};
-use crate::shared::interrupt;
 use crate::shared::node::{self, Flag};
-use crate::standby;
+use crate::shared::{interrupt, read_only};
 use crate::storage::tablespace::{get_directory, list_links};
 
 /// Exists from a standby's start, or an upgrade, until the first base copy as a primary. Meanwhile, the
@@ -58,7 +57,7 @@ pub fn save_link(tablespace: Oid) -> Result<()> {
 
 /// Records the links that have no file, as after a restore, and removes the files that have no link.
 pub fn reconcile_files() -> Result<()> {
-    if standby::is_active() {
+    if read_only::is_standby() {
         mark_base_copy_foreign()?;
     }
     for name in state_file::list_directory(state_file::DIRECTORY)? {
