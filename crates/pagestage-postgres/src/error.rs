@@ -1,5 +1,6 @@
 //! Errors of the extension, and their conversion to server errors.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use pagestage::ErrorKind;
@@ -9,9 +10,16 @@ use pagestage_proto::{AbortReason, DatabaseId, RelationNumber};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::prelude::*;
 
-use crate::standby;
-
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+thread_local! {
+    static STOP_HANDLER: Cell<fn()> = const { Cell::new(|| ()) };
+}
+
+/// Makes this process call `handler` before it raises the error of a stopped node.
+pub fn set_stop_handler(handler: fn()) {
+    STOP_HANDLER.set(handler);
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -194,7 +202,7 @@ impl Error {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
             raise_pending_cancel();
         } else if matches!(self, Self::Manager(pagestage::Error::NodeStopped { .. })) {
-            standby::reset::wait_for_reset();
+            STOP_HANDLER.get()();
         }
         ereport!(ERROR, self.get_sql_state(), format!("pagestage: {self}"));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
 
-use crate::ffi;
+use crate::error;
 use crate::shared::interrupt::handle_interrupts;
 use crate::shared::node::{self, Flag};
 use crate::shared::read_only::is_standby;
@@ -23,8 +23,9 @@ thread_local! {
     static PREVIOUS_LOG_HOOK: Cell<pg_sys::emit_log_hook_type> = const { Cell::new(None) };
 }
 
-/// Makes a full disk reset the server. It affects only the calling process.
+/// Makes a full disk or a stopped node reset the server. It affects only the calling process.
 pub fn install_hooks() {
+    error::set_stop_handler(wait_for_reset);
     // SAFETY: the startup process has one thread, and the callbacks have no preconditions.
     unsafe {
         PREVIOUS_LOG_HOOK.set(pg_sys::emit_log_hook);
@@ -75,12 +76,9 @@ pub fn reset_server() {
 
 /// A failure of the startup process would stop the server. That of the service, which follows
 /// every stop of the node, resets it, and the standby then starts from a later base.
-pub fn wait_for_reset() {
-    // SAFETY: reads a process-local variable, and may exit the process.
-    unsafe {
-        while pg_sys::MyBackendType == pg_sys::BackendType::B_STARTUP && is_standby() {
-            ffi::HandleStartupProcInterrupts();
-            std::thread::sleep(Duration::from_millis(10));
-        }
+fn wait_for_reset() {
+    while is_standby() {
+        handle_interrupts();
+        std::thread::sleep(INTERRUPT_CHECK_INTERVAL);
     }
 }
