@@ -1,6 +1,12 @@
 //! Page contents as a function of a seed, a block and a version, so that any process can
 //! recompute and check any page.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
 use pagestage_proto::{BlockNumber, PAGE_SIZE, Page};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
@@ -10,18 +16,27 @@ use crate::random::derive_seed;
 
 const TUPLE_WORDS: usize = 8;
 const TUPLE_SIZE: usize = TUPLE_WORDS * size_of::<u64>();
-/// The seed, block and version, which identify a misplaced or stale page in an error message.
-const HEADER_SIZE: usize = size_of::<u128>();
+/// Where a page has its seed, block and version, which identify a misplaced or stale page in an
+/// error message. These offsets leave the fields intact that describe a PostgreSQL page's layout.
+const KEY_OFFSETS: [usize; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 20, 21, 22, 23];
 
-/// The compressibility of a relation's pages.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// The source of a relation's pages.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = "expected \"spatial\", \"vector\", \"incompressible\" or { fill, repetition, entropy }"
+    expecting = "expected \"spatial\", \"vector\", \"incompressible\", { file } or { fill, repetition, entropy }"
 )]
 pub enum Content {
     Preset(ContentPreset),
     Custom(ContentParameters),
+    File(ContentFile),
+}
+
+/// A file of pages, such as a relation of PostgreSQL. It repeats to fill a larger relation.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ContentFile {
+    pub file: PathBuf,
 }
 
 /// Parameters that reproduce the per-page compression ratios of real PostgreSQL indexes.
@@ -55,14 +70,12 @@ impl Default for Content {
     }
 }
 
-impl Content {
-    /// Returns the parameters, resolving a preset.
-    pub fn get_parameters(self) -> ContentParameters {
+impl ContentPreset {
+    fn get_parameters(self) -> ContentParameters {
         let (fill, repetition, entropy) = match self {
-            Self::Custom(parameters) => return parameters,
-            Self::Preset(ContentPreset::Spatial) => (0.89, 0.36, 0.79),
-            Self::Preset(ContentPreset::Vector) => (0.92, 0.14, 0.93),
-            Self::Preset(ContentPreset::Incompressible) => (1.0, 0.0, 1.0),
+            Self::Spatial => (0.89, 0.36, 0.79),
+            Self::Vector => (0.92, 0.14, 0.93),
+            Self::Incompressible => (1.0, 0.0, 1.0),
         };
         ContentParameters {
             fill,
@@ -82,14 +95,17 @@ pub struct PageKey {
 }
 
 impl PageKey {
-    fn encode(self) -> [u8; HEADER_SIZE] {
+    fn write_to(self, page: &mut Page) {
         let position = u64::from(self.block.0) << 32 | u64::from(self.version);
-        (u128::from(self.seed) << 64 | u128::from(position)).to_le_bytes()
+        let bytes = (u128::from(self.seed) << 64 | u128::from(position)).to_le_bytes();
+        for (offset, byte) in KEY_OFFSETS.into_iter().zip(bytes) {
+            page[offset] = byte;
+        }
     }
 
     /// Returns the key in the header of `page`, without checking the rest of the page.
     pub fn decode(page: &Page) -> Self {
-        let header = u128::from_le_bytes(std::array::from_fn(|index| page[index]));
+        let header = u128::from_le_bytes(KEY_OFFSETS.map(|offset| page[offset]));
         Self {
             seed: (header >> 64) as u64,
             block: BlockNumber((header >> 32) as u32),
@@ -108,7 +124,30 @@ pub struct PageMismatch {
 
 /// Generates and checks pages of one [`Content`].
 #[derive(Debug, Clone)]
-pub struct PageGenerator {
+pub struct PageGenerator(PageSource);
+
+#[derive(Debug, Clone)]
+enum PageSource {
+    Tuples(TupleGenerator),
+    File { file: Arc<File>, page_count: u64 },
+}
+
+impl PageSource {
+    fn open_file(path: &Path) -> io::Result<Self> {
+        let file = Arc::new(File::open(path)?);
+        let metadata = file.metadata()?;
+        let (size, page_count) = (metadata.len(), metadata.len() / PAGE_SIZE as u64);
+        if !metadata.is_file() || page_count == 0 || !size.is_multiple_of(PAGE_SIZE as u64) {
+            return Err(io::Error::other(format!(
+                "it must be a file of one or more pages of {PAGE_SIZE} bytes, and has {size} bytes"
+            )));
+        }
+        Ok(Self::File { file, page_count })
+    }
+}
+
+#[derive(Debug, Clone)]
+struct TupleGenerator {
     tuple_count: usize,
     /// Per tuple word, the bits of the common prefix.
     prefix_masks: [u64; TUPLE_WORDS],
@@ -116,14 +155,13 @@ pub struct PageGenerator {
     random_masks: [u64; TUPLE_WORDS],
 }
 
-impl PageGenerator {
-    /// Precomputes the tuple layout of `content`.
-    pub fn new(content: Content) -> Self {
+impl TupleGenerator {
+    fn new(parameters: ContentParameters) -> Self {
         let ContentParameters {
             fill,
             repetition,
             entropy,
-        } = content.get_parameters();
+        } = parameters;
         let prefix_size = (repetition * TUPLE_SIZE as f64).round() as usize;
         let count_random_bits =
             |byte_count: usize| (byte_count as f64 * entropy * 8.0).round() as u32;
@@ -144,12 +182,7 @@ impl PageGenerator {
         generator
     }
 
-    /// Overwrites `page` with the contents that `key` names.
-    pub fn fill_page(&self, key: PageKey, page: &mut Page) {
-        if key.version == 0 {
-            page.fill(0);
-            return;
-        }
+    fn fill_page(&self, key: PageKey, page: &mut Page) {
         let seed = derive_seed([key.seed, key.block.0.into(), key.version.into()]);
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let prefix = self.prefix_masks.map(|mask| rng.next_u64() & mask);
@@ -160,7 +193,43 @@ impl PageGenerator {
             }
         }
         free_space.fill(0);
-        page[..HEADER_SIZE].copy_from_slice(&key.encode());
+    }
+}
+
+impl PageGenerator {
+    /// Fails if the file of `content` is unreadable or does not consist of whole pages.
+    pub fn new(content: &Content) -> io::Result<Self> {
+        Ok(Self(match content {
+            Content::Preset(preset) => {
+                PageSource::Tuples(TupleGenerator::new(preset.get_parameters()))
+            }
+            Content::Custom(parameters) => PageSource::Tuples(TupleGenerator::new(*parameters)),
+            Content::File(ContentFile { file }) => {
+                PageSource::open_file(file).map_err(|error| {
+                    io::Error::other(format!("content.file {}: {error}", file.display()))
+                })?
+            }
+        }))
+    }
+
+    /// Overwrites `page` with the contents that `key` names.
+    ///
+    /// # Panics
+    /// If the content's file has become unreadable or shorter.
+    pub fn fill_page(&self, key: PageKey, page: &mut Page) {
+        if key.version == 0 {
+            page.fill(0);
+            return;
+        }
+        match &self.0 {
+            PageSource::Tuples(generator) => generator.fill_page(key, page),
+            PageSource::File { file, page_count } => {
+                let index = (u64::from(key.block.0) + u64::from(key.version)) % page_count;
+                (file.read_exact_at(page, index * PAGE_SIZE as u64))
+                    .expect("content.file does not change during a run");
+            }
+        }
+        key.write_to(page);
     }
 
     /// Compares every byte of `page` with the contents that `key` names.
@@ -189,13 +258,15 @@ mod tests {
 
     fn generate_page(preset: ContentPreset, key: PageKey) -> Page {
         let mut page = [0xaa; PAGE_SIZE];
-        PageGenerator::new(Content::Preset(preset)).fill_page(key, &mut page);
+        PageGenerator::new(&Content::Preset(preset))
+            .unwrap()
+            .fill_page(key, &mut page);
         page
     }
 
     #[test]
     fn check_detects_stale_misplaced_and_corrupt_pages() {
-        let generator = PageGenerator::new(Content::Preset(ContentPreset::Spatial));
+        let generator = PageGenerator::new(&Content::default()).unwrap();
         let page = generate_page(ContentPreset::Spatial, KEY);
         assert_eq!(generator.check_page(KEY, &page), Ok(()));
         for expected in [
@@ -219,6 +290,32 @@ mod tests {
             let mut corrupt_page = page;
             corrupt_page[offset] ^= 1;
             assert!(generator.check_page(KEY, &corrupt_page).is_err());
+        }
+    }
+
+    #[test]
+    fn file_content_repeats_its_pages_and_keeps_their_layout_fields() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let content = Content::File(ContentFile {
+            file: file.path().into(),
+        });
+        for invalid_size in [0, PAGE_SIZE + 1] {
+            std::fs::write(&file, vec![0; invalid_size]).unwrap();
+            let message = PageGenerator::new(&content).unwrap_err().to_string();
+            assert!(message.contains(&format!("has {invalid_size} bytes")));
+        }
+        std::fs::write(&file, [[7; PAGE_SIZE], [8; PAGE_SIZE]].concat()).unwrap();
+        let generator = PageGenerator::new(&content).unwrap();
+        for (block, expected_byte) in [(0, 7), (1, 8), (2, 7)] {
+            let key = PageKey {
+                block: BlockNumber(block),
+                ..KEY
+            };
+            let mut page = [0; PAGE_SIZE];
+            generator.fill_page(key, &mut page);
+            assert_eq!(page[12..20], [expected_byte; 8]);
+            assert_eq!(page[24..], [expected_byte; PAGE_SIZE - 24]);
+            assert_eq!(generator.check_page(KEY, &page).unwrap_err().actual, key);
         }
     }
 

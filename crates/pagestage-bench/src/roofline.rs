@@ -11,12 +11,12 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use memmap2::{Advice, MmapMut};
 use pagestage_client::bulk::{Replication, UploadConfig};
-use pagestage_proto::extent_format::{Codec, ExtentEncoder};
+use pagestage_proto::extent_format::{Codec, ExtentEncoder, ExtentIndex};
 use pagestage_proto::{
     BlockNumber, BuildId, DatabaseId, ExtentId, Fork, Generation, PAGE_SIZE, Page, hash_page,
 };
 use procfs::{Current, Meminfo};
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Content, PageGenerator, PageKey};
@@ -52,7 +52,8 @@ pub struct Roofline {
     pub core_count: usize,
     /// From the page cache if the indexes fit in available memory, and otherwise from the disk.
     pub local_read_rate: f64,
-    /// Hashing and compressing the workload's pages on all cores, with the best mix of codecs.
+    /// Hashing and compressing the workload's pages with the best mix of codecs, and the checks of
+    /// the three copies by the store, on the cores that each has.
     pub cpu_rate: f64,
     pub network_rate: f64,
     pub store_disk_rate: f64,
@@ -102,7 +103,7 @@ pub fn probe_roofline(
     let disk = probe
         .probe_disk(directory, fits_in_memory)
         .with_context(|| format!("cannot probe the disk of {}", directory.display()))?;
-    let sample = generate_sample(indexes, index_bytes);
+    let sample = generate_sample(indexes, index_bytes)?;
     let configured_codec = probe.probe_cpu(upload.codec, &sample)?;
     let fast_codec = match upload.adaptive_codec && upload.codec == Codec::Zstd {
         true => probe.probe_cpu(Codec::Lz4, &sample)?,
@@ -128,8 +129,12 @@ pub fn probe_roofline(
         let mix_rates = |configured: f64, fast: f64| {
             ((1.0 - fast_share) / configured + fast_share / fast).recip()
         };
-        let cpu_rate = mix_rates(configured_codec.0, fast_codec.0);
-        let compression_ratio = mix_rates(configured_codec.1, fast_codec.1);
+        let cpu_rate = combine_cpu_rates(
+            spec,
+            mix_rates(configured_codec.encode_rate, fast_codec.encode_rate),
+            mix_rates(configured_codec.check_rate, fast_codec.check_rate),
+        );
+        let compression_ratio = mix_rates(configured_codec.ratio, fast_codec.ratio);
         let (limiting_resource, publish_rate) = [
             (Resource::LocalRead, disk.read_rate),
             (Resource::Cpu, cpu_rate),
@@ -162,26 +167,47 @@ pub fn probe_roofline(
         .expect("the range is not empty"))
 }
 
+/// Returns the limit that the CPUs of all nodes set. Both rates are those of this node's cores.
+fn combine_cpu_rates(spec: &RooflineSpec, encode_rate: f64, check_rate: f64) -> f64 {
+    match (spec.store_core_count, spec.network_rate) {
+        (Some(store_core_count), _) => {
+            encode_rate.min(check_rate * f64::from(store_core_count.get()) / count_cores() as f64)
+        }
+        // The store is on other machines, whose cores are unknown.
+        (None, Some(_)) => encode_rate,
+        (None, None) => (encode_rate.recip() + check_rate.recip()).recip(),
+    }
+}
+
 /// Returns [`IO_SIZE`] of pages in which each content has the share that it has of `index_bytes`.
-fn generate_sample(indexes: &[(Content, u64)], index_bytes: u64) -> Vec<Page> {
+fn generate_sample(indexes: &[(Content, u64)], index_bytes: u64) -> Result<Vec<Page>> {
     const PAGE_COUNT: u64 = (IO_SIZE / PAGE_SIZE) as u64;
     let generate_page = |page_index: u64| {
         let offset = index_bytes * page_index / PAGE_COUNT;
         let mut end = 0;
-        let content = indexes.iter().find_map(|&(content, size)| {
+        let content = indexes.iter().find_map(|(content, size)| {
             end += size;
             (offset < end).then_some(content)
         });
         let key = PageKey {
             seed: 0,
-            block: BlockNumber(page_index as u32),
+            block: BlockNumber((offset / PAGE_SIZE as u64) as u32),
             version: 1,
         };
         let mut page = [0; PAGE_SIZE];
-        PageGenerator::new(content.unwrap_or_default()).fill_page(key, &mut page);
-        page
+        PageGenerator::new(content.unwrap_or(&Content::default()))?.fill_page(key, &mut page);
+        Ok(page)
     };
     (0..PAGE_COUNT).map(generate_page).collect()
+}
+
+/// Rates in index bytes per second, on all cores of this node.
+#[derive(Clone, Copy)]
+struct CodecRates {
+    encode_rate: f64,
+    /// One holder decodes every page, and the others check the frames' checksums.
+    check_rate: f64,
+    ratio: f64,
 }
 
 struct DiskRates {
@@ -234,12 +260,9 @@ impl Probe {
 
     fn probe_disk(&self, directory: &Path, reads_from_cache: bool) -> Result<DiskRates> {
         let file_size = (self.io_count.div_ceil(DISK_THREAD_COUNT) * IO_SIZE) as u64;
-        let mut files = Vec::new();
-        for _ in 0..DISK_THREAD_COUNT {
-            let file = tempfile::tempfile_in(directory)?;
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, file_size)?;
-            files.push(file);
-        }
+        let mut files = (0..DISK_THREAD_COUNT)
+            .map(|_| tempfile::tempfile_in(directory))
+            .collect::<Result<Vec<_>, _>>()?;
         let set_flags = |files: &[File], flags| {
             files
                 .iter()
@@ -247,8 +270,9 @@ impl Probe {
         };
 
         let is_direct = set_flags(&files, OFlags::DIRECT).is_ok();
+        // Each repetition appends: a store writes new blocks, which is slower than overwriting.
         let write_rate = self.measure_rate(&mut files, |file, buffer, offset| {
-            file.write_all_at(buffer, offset)?;
+            file.write_all(buffer)?;
             if offset + IO_SIZE as u64 == file_size {
                 file.sync_data()?;
             }
@@ -268,9 +292,9 @@ impl Probe {
         })
     }
 
-    /// Returns the rate and the compression ratio of encoding `pages` as extents.
-    fn probe_cpu(&self, codec: Codec, pages: &[Page]) -> Result<(f64, f64)> {
-        let encode_extent = |encoder: &mut ExtentEncoder| {
+    /// Encodes `pages` as extents, and checks those as their holders do.
+    fn probe_cpu(&self, codec: Codec, pages: &[Page]) -> Result<CodecRates> {
+        fn encode_extent<'a>(encoder: &'a mut ExtentEncoder, pages: &[Page]) -> &'a [u8] {
             let build = BuildId {
                 database: DatabaseId(0),
                 generation: Generation(1),
@@ -283,17 +307,27 @@ impl Probe {
             pages
                 .iter()
                 .for_each(|page| extent.push_page(page, hash_page(page)));
-            black_box(extent.finish().1).len()
-        };
+            black_box(extent.finish().1)
+        }
         let mut encoders: Vec<_> = (0..count_cores())
             .map(|_| ExtentEncoder::new(codec))
             .collect();
-        let compression_ratio = IO_SIZE as f64 / encode_extent(&mut encoders[0]) as f64;
-        let rate = self.measure_rate(&mut encoders, |encoder, _, _| {
-            encode_extent(encoder);
+        let extent = encode_extent(&mut encoders[0], pages).to_vec();
+        let encode_rate = self.measure_rate(&mut encoders, |encoder, _, _| {
+            encode_extent(encoder, pages);
             Ok(())
         })?;
-        Ok((rate, compression_ratio))
+        let check_rate = self.measure_rate(&mut encoders, |_, _, _| {
+            for verify_pages in [true, false, false] {
+                ExtentIndex::validate(&extent, verify_pages)?;
+            }
+            Ok(())
+        })?;
+        Ok(CodecRates {
+            encode_rate,
+            check_rate,
+            ratio: IO_SIZE as f64 / extent.len() as f64,
+        })
     }
 
     fn probe_loopback(&self) -> Result<f64> {
@@ -324,11 +358,23 @@ mod tests {
     use crate::content::ContentPreset;
 
     #[test]
+    fn cpu_rate_includes_the_store_on_shared_and_on_separate_cores() {
+        let mut spec = RooflineSpec::default();
+        assert_eq!(combine_cpu_rates(&spec, 8.0, 8.0), 4.0);
+        spec.network_rate = Some(ByteSize(1));
+        assert_eq!(combine_cpu_rates(&spec, 8.0, 1.0), 8.0);
+        spec.store_core_count = std::num::NonZero::new(2 * count_cores() as u32);
+        assert_eq!(combine_cpu_rates(&spec, 8.0, 1.0), 2.0);
+        assert_eq!(combine_cpu_rates(&spec, 8.0, 5.0), 8.0);
+    }
+
+    #[test]
     fn roofline_accounts_for_copies_and_compression() {
         let spec = RooflineSpec {
             probe_size: ByteSize::mib(8),
             network_rate: None,
             store_disk_rate: Some(ByteSize(900)),
+            store_core_count: None,
         };
         let directory = tempfile::tempdir().unwrap();
         // Equal sizes at ratios 2 and 1 give 4/3.

@@ -137,18 +137,18 @@ impl IndexModel {
     pub(super) fn add_to_layout(
         layout: &mut Layout,
         index: &IndexPlan,
-    ) -> impl FnOnce(&Region) -> Self + use<> {
+    ) -> std::io::Result<impl FnOnce(&Region) -> Self + use<>> {
         let page_count = index.get_max_page_count() as usize;
         let placements = [(); 2].map(|()| (layout.add(), layout.add_slice(page_count)));
-        let (node, content) = (index.node, index.spec.content);
-        move |region| Self {
+        let (node, generator) = (index.node, PageGenerator::new(&index.spec.content)?);
+        Ok(move |region: &Region| Self {
             generations: placements.map(|(state, versions)| IndexGeneration {
                 state: region.view(state),
                 versions: region.view(versions),
                 node,
-                generator: PageGenerator::new(content),
+                generator: generator.clone(),
             }),
-        }
+        })
     }
 
     /// Returns a generation in `stage`. The caller must know that no other process changes stages.

@@ -133,7 +133,7 @@ impl Model {
             .indexes
             .iter()
             .map(|index| IndexModel::add_to_layout(&mut layout, index))
-            .collect();
+            .collect::<io::Result<_>>()?;
 
         let (region, backing) = map_region(layout.size())?;
         let nodes = nodes.into_iter().map(|(generations, versions)| NodeModel {
@@ -148,7 +148,7 @@ impl Model {
                 .into_iter()
                 .map(|create_view| create_view(&region))
                 .collect(),
-            table_generator: PageGenerator::new(plan.workload.relations.content),
+            table_generator: PageGenerator::new(&plan.workload.relations.content)?,
             plan,
         };
         Ok((model, backing))

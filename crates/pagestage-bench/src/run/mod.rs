@@ -255,12 +255,16 @@ impl<'a> Run<'a> {
         let indexes: Vec<_> = plan
             .indexes
             .iter()
-            .map(|index| (index.spec.content, index.spec.size.0))
+            .map(|index| (index.spec.content.clone(), index.spec.size.0))
             .collect();
         let node = &plan.nodes[plan.indexes.first().map_or(0, |index| index.node)];
         let upload = &monitor.get_config().upload;
+        let mut spec = plan.workload.roofline.clone();
+        if let Some(cores) = plan.workload.topology.cores {
+            spec.store_core_count = std::num::NonZero::new(cores.store);
+        }
         let roofline = run_on_cores(&plan.workload, CoreGroup::Compute(node.database.0), || {
-            probe_roofline(&plan.workload.roofline, &node.directory, upload, &indexes)
+            probe_roofline(&spec, &node.directory, upload, &indexes)
         })?;
         let builder_rooflines = peers.exchange((!indexes.is_empty()).then(|| roofline.clone()))?;
         let roofline =

@@ -3,6 +3,7 @@
 mod load;
 mod validate;
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -448,6 +449,8 @@ pub struct RooflineSpec {
     pub network_rate: Option<ByteSize>,
     /// Replaces the disk write probe with the sum over all store disks.
     pub store_disk_rate: Option<ByteSize>,
+    /// The cores of all store nodes, if they are not those of the compute nodes.
+    pub store_core_count: Option<NonZero<u32>>,
 }
 
 impl Default for RooflineSpec {
@@ -456,6 +459,7 @@ impl Default for RooflineSpec {
             probe_size: ByteSize::gib(2),
             network_rate: None,
             store_disk_rate: None,
+            store_core_count: None,
         }
     }
 }

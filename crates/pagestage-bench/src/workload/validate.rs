@@ -11,7 +11,7 @@ use pagestage_proto::{MAX_READ_BLOCKS, PAGE_SIZE};
 use super::{
     BuildSpec, FaultSpec, FaultTrigger, Foreground, Mix, Phase, Relations, Schedule, Workload,
 };
-use crate::content::Content;
+use crate::content::{Content, PageGenerator};
 use crate::report::MIN_GROWTH_CYCLES;
 
 const PROBABILITY: RangeInclusive<f64> = 0.0..=1.0;
@@ -131,7 +131,7 @@ fn validate_relations(relations: &Relations) -> Result<()> {
         1..=1 << 62,
     )?;
     check_range("relations.churn_rate", relations.churn_rate, 0.0..=1e6)?;
-    validate_content(relations.content).context("relations")
+    validate_content(&relations.content).context("relations")
 }
 
 fn validate_foreground(foreground: &Foreground) -> Result<()> {
@@ -207,7 +207,7 @@ fn validate_build(build: &BuildSpec, node_count: u32) -> Result<()> {
         (fraction_sum - 1.0).abs() < 1e-6,
         "the fractions of phases sum to {fraction_sum}, and must sum to 1"
     );
-    validate_content(build.content)
+    validate_content(&build.content)
 }
 
 fn validate_phase(phase: &Phase) -> Result<()> {
@@ -229,8 +229,10 @@ fn validate_phase(phase: &Phase) -> Result<()> {
     }
 }
 
-fn validate_content(content: Content) -> Result<()> {
-    let parameters = content.get_parameters();
+fn validate_content(content: &Content) -> Result<()> {
+    let Content::Custom(parameters) = content else {
+        return Ok(PageGenerator::new(content).map(drop)?);
+    };
     check_range("content.fill", parameters.fill, 0.01..=1.0)?;
     check_range("content.repetition", parameters.repetition, PROBABILITY)?;
     check_range("content.entropy", parameters.entropy, PROBABILITY)

@@ -13,6 +13,8 @@ enum Command {
     /// Measure many servers that rebuild at the same time, on one machine or on several.
     #[command(subcommand)]
     Night(bench::night::NightCommand),
+    /// Write indexes and tables to files, whose pages `pagestage bench run` can publish.
+    Pages(bench::pages::PagesOptions),
     /// Measure the standbys of a running primary.
     StandbyBench(standby_bench::StandbyBenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
@@ -28,6 +30,7 @@ fn main() -> anyhow::Result<()> {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Bench(options) => bench::run_bench(&options),
         Command::Night(command) => command.run(),
+        Command::Pages(options) => bench::pages::write_pages(&options),
         Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
         Command::Schedules(options) => differential::run_schedules(&options),

@@ -89,13 +89,13 @@ impl Deployment {
         Ok(Self { server, directory })
     }
 
-    fn create_stock(settings: &str) -> Result<Self> {
+    pub fn create_stock(settings: &str) -> Result<Self> {
         let mut deployment = Self::create(settings)?;
         deployment.server.use_unpatched_program();
         Ok(deployment)
     }
 
-    fn start(mut self) -> Result<Self> {
+    pub fn start(mut self) -> Result<Self> {
         self.server.start().map(|()| self)
     }
 }

@@ -3,6 +3,7 @@
 mod deployment;
 pub mod night;
 mod operations;
+pub mod pages;
 mod phases;
 mod rebuild;
 mod report;
