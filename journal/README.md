@@ -23,6 +23,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 
 - [How extents are uploaded and stored](extent-storage.md)
 - [The compression of extents](extent-codec.md)
+- [A codec that knows the page layout](layout-codec.md)
 - [Reading an extent in one round trip](extent-reads.md)
 - [How extents get their redundancy](replication-scheme.md)
 - [Uploading while the build runs](overlapped-upload.md)

@@ -4,8 +4,8 @@ use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    AppendRequest, AppendResponse, Backlog, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, RelationId,
-    Request, StoreError, StoreNodeId, WriterEpoch,
+    AppendRequest, AppendResponse, Backlog, Codec, DatabaseId, Lsn, MAX_APPEND_BYTES, Record,
+    RelationId, Request, StoreError, StoreNodeId, WriterEpoch,
 };
 use pagestage_transport::{Channel, Connection, Refusal, TransportError, Waker, wait_readable};
 
@@ -60,7 +60,7 @@ impl LogAppender {
         client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
         Self {
             client,
-            compressor: LogCompressor::new(),
+            compressor: LogCompressor::new(Codec::default()),
             database: writer.database,
             log: SubmittedLog::new(writer, last_lsn),
             submitted_lsn: last_lsn,
@@ -75,6 +75,11 @@ impl LogAppender {
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
         }
+    }
+
+    /// Changes the codec of the page images that are submitted from now on.
+    pub fn set_codec(&mut self, codec: Codec) {
+        self.compressor = LogCompressor::new(codec);
     }
 
     /// Returns the LSN up to which the store has acknowledged all records.

@@ -16,9 +16,9 @@ const PAGES_PER_TASK: usize = 16;
 pub(crate) struct LogCompressor(Vec<PageCompressor>);
 
 impl LogCompressor {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(codec: Codec) -> Self {
         let cpu_count = thread::available_parallelism().map_or(1, NonZero::get);
-        let create_compressor = |_| PageCompressor::new(Codec::Zstd);
+        let create_compressor = |_| PageCompressor::new(codec);
         Self(Vec::from_iter(
             (0..cpu_count.min(MAX_THREAD_COUNT)).map(create_compressor),
         ))
@@ -70,7 +70,7 @@ mod tests {
                 block.to_le_bytes().repeat(PAGE_SIZE / 4).into(),
             )],
         };
-        let mut compressor = LogCompressor::new();
+        let mut compressor = LogCompressor::new(Codec::Zstd);
         for page_count in [0, 1, 31, 32, 33, 500] {
             let expected = Vec::from_iter((0..page_count).map(create_record));
             let mut records = expected.clone();

@@ -11,6 +11,7 @@ mod frames;
 mod generator;
 mod images;
 mod input;
+mod layout;
 mod messages;
 mod store;
 
@@ -19,6 +20,7 @@ pub use database::{create_commands_target, create_snapshots_target};
 pub use extents::create_extents_target;
 pub use frames::create_frames_target;
 pub use images::create_images_target;
+pub use layout::create_layout_target;
 pub use messages::create_messages_target;
 pub use store::{create_data_directory_target, create_requests_target};
 

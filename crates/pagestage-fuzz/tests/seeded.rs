@@ -52,6 +52,11 @@ fn damaged_images_yield_no_wrong_page() {
 }
 
 #[test]
+fn layout_codec_survives_damage_and_changes_no_page() {
+    run_target(create_layout_target, 20_000);
+}
+
+#[test]
 fn generated_commands_apply_and_survive_a_snapshot() {
     run_target(create_commands_target, 50);
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::compression::{MAX_COMPRESSED_BYTES, decode_payload};
+use crate::compression::{ENCODING_LAYOUT, MAX_COMPRESSED_BYTES, decode_payload};
 use crate::{BlockNumber, Fork, PageCompressor};
 
 /// Size of a page in bytes.
@@ -96,6 +96,14 @@ impl PageImage {
         if let Some((encoding, payload_bytes)) =
             compressor.try_compress_page(&self.data, self.hash, &mut buffer[1..])
         {
+            // The store rejects an image that does not decode, so a defect of this encoder would
+            // stop the log for good. A holder decodes an extent's pages before it acknowledges.
+            let payload = &buffer[1..][..payload_bytes];
+            if encoding == ENCODING_LAYOUT
+                && !decode_payload(encoding, payload, self.hash, &mut [0; PAGE_SIZE])
+            {
+                return;
+            }
             buffer[0] = encoding;
             let body = &buffer[..=payload_bytes];
             self.data = [body, &self.compute_checksum(body)].concat().into();

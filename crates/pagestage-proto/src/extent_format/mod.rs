@@ -7,6 +7,9 @@
 //! padding       zeros, to a multiple of EXTENT_ALIGNMENT
 //! ```
 //!
+//! The encodings are 0 for a zero page, 1 for raw, 2 for lz4, 3 for zstd and 4 for
+//! [`pagestage_codec`].
+//!
 //! Integers are little-endian and checksums are XXH3-64. Each page is compressed by itself, so a
 //! single-page read is one small disk read. A frame's checksum also covers the extent's identifier
 //! and the block number, which detects a frame that is intact but at the wrong position.
@@ -29,8 +32,9 @@ use crate::{
 };
 pub use encoder::{ExtentEncoder, ExtentWriter};
 
-/// Version of the format that this module reads and writes.
-pub const EXTENT_FORMAT_VERSION: u32 = 1;
+/// Version of the format that this module writes. Version 1, which it reads too, differs only in
+/// that no frame has the layout encoding.
+pub const EXTENT_FORMAT_VERSION: u32 = 2;
 /// An extent's size is a multiple of this, as direct I/O requires.
 pub const EXTENT_ALIGNMENT: usize = 4096;
 /// Most pages in one extent.
@@ -57,7 +61,9 @@ const fn get_frames_offset(block_count: u32) -> usize {
 pub enum ExtentFormatError {
     #[error("the extent header or length table is missing or damaged")]
     InvalidHeader,
-    #[error("extent format version {0} is unknown; the known version is {EXTENT_FORMAT_VERSION}")]
+    #[error(
+        "extent format version {0} is unknown; the known versions are 1 to {EXTENT_FORMAT_VERSION}"
+    )]
     UnknownVersion(u32),
     #[error("the extent has {actual} bytes, and its header declares {declared}")]
     SizeMismatch { declared: u32, actual: usize },
@@ -130,7 +136,7 @@ impl ExtentHeader {
             .ok_or(ExtentFormatError::InvalidHeader)?;
         // The complement tells another version, whose layout is unknown, from a damaged field.
         let (version, complement) = (fields.get_u32_le(), fields.get_u32_le());
-        if version != EXTENT_FORMAT_VERSION && version == !complement {
+        if !(1..=EXTENT_FORMAT_VERSION).contains(&version) && version == !complement {
             return Err(ExtentFormatError::UnknownVersion(version));
         }
         strip_trailing_checksum(&input[..HEADER_BYTES]).ok_or(ExtentFormatError::InvalidHeader)?;

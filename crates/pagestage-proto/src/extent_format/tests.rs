@@ -36,7 +36,7 @@ fn encode_extent(id: ExtentId, codec: Codec, pages: &[Page]) -> Vec<u8> {
 proptest! {
     #[test]
     fn any_block_range_round_trips(
-        codec in prop::sample::select(&[Codec::None, Codec::Lz4, Codec::Zstd][..]),
+        codec in prop::sample::select(&[Codec::None, Codec::Lz4, Codec::Zstd, Codec::Layout][..]),
         word_counts in prop::collection::vec(prop_oneof![Just(0), 0..1024usize, Just(1024)], 1..40),
         range_start: prop::sample::Index,
         range_length: prop::sample::Index,
@@ -64,7 +64,7 @@ proptest! {
 fn incompressible_pages_fill_the_largest_extent() {
     let pages =
         Vec::from_iter((0..MAX_EXTENT_PAGES as usize).map(|seed| generate_page(seed, 1024)));
-    for codec in [Codec::None, Codec::Lz4, Codec::Zstd] {
+    for codec in [Codec::None, Codec::Lz4, Codec::Zstd, Codec::Layout] {
         let extent = encode_extent(EXTENT_ID, codec, &pages);
         assert_eq!(extent.len(), MAX_EXTENT_BYTES);
         ExtentIndex::validate(&extent, true).unwrap();
@@ -96,6 +96,42 @@ fn every_damaged_byte_and_truncation_is_detected() {
         merge_copies(&mut damaged, &extent);
         assert!(damaged == extent, "offset {offset}");
     }
+}
+
+#[test]
+fn extent_of_version_1_is_read_and_repaired_and_a_later_version_is_refused() {
+    let create_extent = |version: u32| {
+        let mut extent = encode_extent(EXTENT_ID, Codec::Zstd, &[generate_page(1, 20)]);
+        extent[8..16].copy_from_slice([version, !version].map(u32::to_le_bytes).as_flattened());
+        write_trailing_checksum(&mut extent[..HEADER_BYTES]);
+        extent
+    };
+    let (extent, mut damaged) = (create_extent(1), create_extent(1));
+    damaged[8] ^= 3;
+    assert_eq!(
+        ExtentIndex::parse(&damaged),
+        Err(ExtentFormatError::InvalidHeader)
+    );
+    merge_copies(&mut damaged, &extent);
+    assert!(damaged == extent);
+    ExtentIndex::validate(&extent, true).unwrap();
+    for version in [0, EXTENT_FORMAT_VERSION + 1] {
+        let result = ExtentIndex::parse(&create_extent(version));
+        assert_eq!(result, Err(ExtentFormatError::UnknownVersion(version)));
+    }
+}
+
+#[test]
+fn page_in_the_layout_encoding_is_readable_alone() {
+    let page = crate::compression::tests::create_sequence_page();
+    let extent = encode_extent(EXTENT_ID, Codec::Layout, &[generate_page(1, 20), page]);
+    let index = ExtentIndex::validate(&extent, true).unwrap();
+    let range = index
+        .locate_blocks(BlockNumber(FIRST_BLOCK + 1), 1)
+        .unwrap();
+    let images = range.to_images(&extent[range.bytes.clone()]).unwrap();
+    assert_eq!(images[0].data[0], crate::compression::ENCODING_LAYOUT);
+    assert!(images[0].decompress().unwrap().data == page[..]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Configuration of the node's log.
 
 use bytesize::ByteSize;
-use pagestage_proto::PAGE_SIZE;
+use pagestage_proto::{Codec, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -15,6 +15,8 @@ pub struct LogConfig {
     pub foreground_capacity: ByteSize,
     /// Capacity for the pages of builds. It bounds the build data ahead of any foreground record.
     pub bulk_capacity: ByteSize,
+    /// How logged pages are compressed.
+    pub codec: Codec,
 }
 
 impl Default for LogConfig {
@@ -22,6 +24,7 @@ impl Default for LogConfig {
         Self {
             foreground_capacity: ByteSize::mib(16),
             bulk_capacity: ByteSize::mib(16),
+            codec: Codec::default(),
         }
     }
 }

@@ -17,6 +17,7 @@ const CAPACITY: usize = 8;
 const CONFIG: LogConfig = LogConfig {
     foreground_capacity: ByteSize((CAPACITY * PAGE_SIZE) as u64),
     bulk_capacity: ByteSize((CAPACITY * PAGE_SIZE) as u64),
+    codec: pagestage_proto::Codec::Zstd,
 };
 const PROCESS_CAPACITY: usize = 16;
 const REGION_SIZE: usize = 1 << 20;

@@ -288,7 +288,8 @@ impl Core {
         client.set_name_resolver(node.store_addresses.clone());
         client.set_descriptor_reclaimer(|| DescriptorBudget::get_current().release_descriptor());
         let mut filter = LateRecordFilter::new(&node.catalog, &relations);
-        let appender = LogAppender::new(&client, writer, last_lsn);
+        let mut appender = LogAppender::new(&client, writer, last_lsn);
+        appender.set_codec(node.config.log.codec);
         let submitted_log = appender.get_submitted_log();
         let log_writer = LogWriter::start(&node.log, appender, move |record| {
             filter.filter_record(record)

@@ -132,7 +132,7 @@ fn unknown_format_version_is_refused_untouched() {
     let extent = cluster.upload_pages(8).get_extents().remove(0);
     cluster.stop_node(0);
     let (file, ..) = cluster.locate_copy(0, extent.id);
-    let version = 2u32;
+    let version = pagestage_proto::extent_format::EXTENT_FORMAT_VERSION + 1;
     file.write_all_at(
         &[version.to_le_bytes(), (!version).to_le_bytes()].concat(),
         8,

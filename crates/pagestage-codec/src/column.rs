@@ -1,0 +1,420 @@
+//! A column of 32-bit integers: each is predicted, and the errors are bit-packed.
+//!
+//! ```text
+//! tag u8      bits 0-2: the length of base. Bits 3-4: the predictor, or 3 for a constant column,
+//!             which ends after base. Bit 5: errors are zigzag-coded. Bit 6: rotation is present.
+//! base        0 to 4 bytes
+//! rotation    u8
+//! argument    u32 for `PreviousRow`: the value before the first row;
+//!             u8 for `Reference`: the index of an earlier column
+//! blocks      see packing.rs
+//! ```
+//!
+//! `rotate_left(value) = rotate_left(prediction) + base + error`, modulo 2^32.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, f32x16, i32x16, u8x64, u32x16};
+
+use crate::input::{Input, append_prefix};
+use crate::packing::{BLOCK_LENGTH, pack_block, unpack_block};
+
+const LANE_COUNT: usize = 16;
+const BASE_LENGTH_MASK: u8 = 7;
+const PREDICTOR_SHIFT: u8 = 3;
+const CONSTANT_COLUMN: u8 = 3;
+const IS_ZIGZAG: u8 = 1 << 5;
+const IS_ROTATED: u8 = 1 << 6;
+
+/// Integers, padded to whole blocks.
+#[derive(Default)]
+pub struct Column {
+    padded_values: Vec<u32>,
+    row_count: usize,
+}
+
+impl Column {
+    #[inline]
+    pub fn set_values(&mut self, values: impl Iterator<Item = u32>) {
+        self.padded_values.clear();
+        self.padded_values.extend(values);
+        self.row_count = self.padded_values.len();
+        // A repeated value changes neither the minimum nor the set of bits that vary.
+        let last_value = self.padded_values.last().copied().unwrap_or(0);
+        self.padded_values.extend([last_value; BLOCK_LENGTH]);
+        (self.padded_values).truncate(self.row_count.next_multiple_of(BLOCK_LENGTH));
+    }
+
+    #[inline]
+    pub fn get_values(&self) -> &[u32] {
+        &self.padded_values[..self.row_count]
+    }
+
+    /// Leaves the values unspecified.
+    #[inline]
+    fn set_row_count(&mut self, row_count: usize) {
+        self.row_count = row_count;
+        (self.padded_values).resize(row_count.next_multiple_of(BLOCK_LENGTH), 0);
+    }
+
+    #[inline(always)]
+    fn get_vectors(&self) -> &[[u32; LANE_COUNT]] {
+        self.padded_values.as_chunks().0
+    }
+
+    #[inline(always)]
+    fn get_vectors_mut(&mut self) -> &mut [[u32; LANE_COUNT]] {
+        self.padded_values.as_chunks_mut().0
+    }
+
+    /// Returns the values at a quarter, a half and three quarters of the rows, sorted.
+    #[inline(always)]
+    fn sample_values(&self) -> [i32; 3] {
+        let [first, second, third] =
+            [1, 2, 3].map(|quarter| self.padded_values[self.row_count * quarter / 4] as i32);
+        let (low, high) = (first.min(second), first.max(second));
+        [low.min(third), third.max(low).min(high), high.max(third)]
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Predictor {
+    Zero = 0,
+    PreviousRow = 1,
+    Reference = 2,
+}
+
+/// How [`ColumnCoder::write_column`] will encode a column.
+#[derive(Clone, Copy)]
+pub struct ColumnPlan {
+    /// `None` for a constant column.
+    predictor: Option<Predictor>,
+    base: u32,
+    is_zigzag: bool,
+    rotation: u32,
+    reference_index: u8,
+    /// The mean of log2(1 + error).
+    pub bits_per_row: f32,
+}
+
+impl ColumnPlan {
+    pub fn is_constant(&self) -> bool {
+        self.predictor.is_none()
+    }
+}
+
+pub struct ColumnCoder {
+    level: Level,
+    /// For each predictor, the rotated values minus their predictions.
+    differences: [Column; 3],
+}
+
+#[inline(always)]
+fn rotate_left<S: Simd>(vector: u32x16<S>, rotation: u32) -> u32x16<S> {
+    vector << (rotation % 32) | vector >> (rotation.wrapping_neg() % 32)
+}
+
+#[inline(always)]
+fn encode_zigzag<S: Simd>(vector: u32x16<S>) -> u32x16<S> {
+    vector << 1 ^ (vector.bitcast::<i32x16<S>>() >> 31).bitcast::<u32x16<S>>()
+}
+
+/// Returns all ones in the lanes of vector `vector_index` that hold one of `row_count` rows.
+#[inline(always)]
+fn mask_rows<S: Simd>(simd: S, vector_index: usize, row_count: usize) -> u32x16<S> {
+    let lanes = i32x16::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
+    ((lanes + ((vector_index * LANE_COUNT) as i32 - row_count as i32)) >> 31).bitcast()
+}
+
+/// Returns log2(1 + error) in units of 1/8 bit, from the exponent and mantissa of a float.
+#[inline(always)]
+fn estimate_size<S: Simd>(errors: u32x16<S>) -> u32x16<S> {
+    let floats: f32x16<S> = errors
+        .min(i32::MAX as u32)
+        .bitcast::<i32x16<S>>()
+        .to_float();
+    ((floats + 1.0).bitcast::<u32x16<S>>() - 1f32.to_bits()) >> 20
+}
+
+/// Returns the rotation that moves the longest run of constant bits to the top. That suits fields
+/// that are not aligned with the column, and block numbers, whose two halves are swapped.
+#[inline(always)]
+fn choose_rotation(varying_bits: u32) -> u32 {
+    let (mut run_ends, mut longer_run_ends) = (u32::MAX, !varying_bits);
+    while longer_run_ends != 0 {
+        run_ends = longer_run_ends;
+        longer_run_ends &= longer_run_ends.rotate_left(1);
+    }
+    run_ends.leading_zeros()
+}
+
+impl ColumnCoder {
+    pub fn new(level: Level) -> Self {
+        Self {
+            level,
+            differences: Default::default(),
+        }
+    }
+
+    /// Appends a column that has no reference. An empty one takes no bytes.
+    pub fn encode_column(&mut self, column: &Column, output: &mut Vec<u8>) {
+        if column.row_count > 0 {
+            let plan = self.plan_column(column, None);
+            self.write_column(column, plan, output);
+        }
+    }
+
+    /// Chooses the predictor of a non-empty `column`. `reference` has the same number of rows.
+    pub fn plan_column(&mut self, column: &Column, reference: Option<(u8, &Column)>) -> ColumnPlan {
+        dispatch!(self.level, simd => self.plan_with(simd, column, reference))
+    }
+
+    #[inline(always)]
+    fn plan_with<S: Simd>(
+        &mut self,
+        simd: S,
+        column: &Column,
+        reference: Option<(u8, &Column)>,
+    ) -> ColumnPlan {
+        let first_value = column.padded_values[0];
+        let varying_bits =
+            (column.padded_values.iter()).fold(0, |bits, value| bits | value ^ first_value);
+        let mut best = ColumnPlan {
+            predictor: None,
+            base: first_value,
+            is_zigzag: false,
+            rotation: 0,
+            reference_index: reference.map_or(0, |(index, _)| index),
+            bits_per_row: 0.0,
+        };
+        if varying_bits == 0 {
+            return best;
+        }
+        let (rotation, row_count) = (choose_rotation(varying_bits), column.row_count);
+        let mut best_size = u32::MAX;
+        for predictor in [
+            Predictor::Zero,
+            Predictor::PreviousRow,
+            Predictor::Reference,
+        ] {
+            let other = match (predictor, reference) {
+                (Predictor::Reference, None) => break,
+                (Predictor::Reference, Some((_, other))) => other,
+                _ => column,
+            };
+            let differences = &mut self.differences[predictor as usize];
+            differences.set_row_count(row_count);
+            let initial_value = get_initial_value(column, rotation);
+            let mut previous = u32x16::splat(simd, initial_value);
+            let mut minima = i32x16::splat(simd, i32::MAX);
+            let inputs = column.get_vectors().iter().zip(other.get_vectors());
+            for (index, (result, (values, others))) in differences
+                .get_vectors_mut()
+                .iter_mut()
+                .zip(inputs)
+                .enumerate()
+            {
+                let values = rotate_left(u32x16::load_array_ref(simd, values), rotation);
+                let vector = match predictor {
+                    Predictor::Zero => values,
+                    Predictor::PreviousRow => values - previous.slide::<15>(values),
+                    Predictor::Reference => {
+                        values - rotate_left(u32x16::load_array_ref(simd, others), rotation)
+                    }
+                };
+                previous = values;
+                let mask = mask_rows(simd, index, row_count);
+                minima = minima.min((vector & mask | !mask >> 1).bitcast::<i32x16<S>>());
+                *result = vector.to_array();
+            }
+            let minimum = minima.reduce_min() as u32;
+            let center = match differences.sample_values() {
+                // The differences of a random walk are centered at zero.
+                [low, _, high] if low < 0 && high > 0 && predictor != Predictor::Zero => 0,
+                [_, median, _] => median as u32,
+            };
+            let (mut sizes, mut zigzag_sizes) = (u32x16::splat(simd, 0), u32x16::splat(simd, 0));
+            for (index, vector) in differences.get_vectors().iter().enumerate() {
+                let vector = u32x16::load_array_ref(simd, vector);
+                let mask = mask_rows(simd, index, row_count);
+                sizes += estimate_size((vector - minimum) & mask);
+                zigzag_sizes += estimate_size(encode_zigzag(vector - center) & mask);
+            }
+            let argument_size = [0, 4 * 64, 64][predictor as usize];
+            // Errors around a center vary more in width, which the estimate does not see.
+            for (size, base, is_zigzag) in [
+                (sizes.reduce_sum(), minimum, false),
+                (zigzag_sizes.reduce_sum() / 16 * 17, center, true),
+            ] {
+                if size + argument_size < best_size {
+                    best_size = size + argument_size;
+                    (best.predictor, best.base, best.is_zigzag) =
+                        (Some(predictor), base, is_zigzag);
+                }
+            }
+        }
+        ColumnPlan {
+            rotation,
+            bits_per_row: best_size as f32 / (8 * row_count) as f32,
+            ..best
+        }
+    }
+
+    /// Estimates the bits per row of a coder of single bytes, from how often a byte equals the one
+    /// in the previous row or the row before that.
+    pub fn estimate_byte_entropy(&self, column: &Column) -> f32 {
+        dispatch!(self.level, simd => {
+            let mut previous = u32x16::splat(simd, !column.padded_values[0]);
+            // One counter for each byte of each lane. A column has at most 64 vectors.
+            let mut counts = u8x64::splat(simd, 0);
+            for (index, vector) in column.get_vectors().iter().enumerate() {
+                let vector = u32x16::load_array_ref(simd, vector);
+                let padding = !mask_rows(simd, index, column.row_count);
+                for earlier in [previous.slide::<15>(vector), previous.slide::<14>(vector)] {
+                    let changes: u8x64<_> = (vector ^ earlier | padding).bitcast();
+                    counts += changes.min(1) ^ 1;
+                }
+                previous = vector;
+            }
+            let counts: u32x16<_> = counts.bitcast();
+            let [even, odd] = [counts, counts >> 8].map(|counts| (counts & 0x00ff_00ff).reduce_sum());
+            let pair_count = 2.0 * column.row_count as f32;
+            let probability: f32 = [even & 0xffff, even >> 16, odd & 0xffff, odd >> 16]
+                .map(|count| (count as f32 / pair_count).max(1.0 / 256.0))
+                .iter()
+                .product();
+            -probability.log2()
+        })
+    }
+
+    /// Appends `column`. `plan` is the result of the latest call of [`Self::plan_column`].
+    pub fn write_column(&mut self, column: &Column, plan: ColumnPlan, output: &mut Vec<u8>) {
+        let base_length = 4 - plan.base.leading_zeros() as u8 / 8;
+        let predictor_number = plan
+            .predictor
+            .map_or(CONSTANT_COLUMN, |predictor| predictor as u8);
+        output.push(
+            base_length
+                | predictor_number << PREDICTOR_SHIFT
+                | (u8::from(plan.is_zigzag) * IS_ZIGZAG)
+                | (u8::from(plan.rotation != 0) * IS_ROTATED),
+        );
+        append_prefix(output, &plan.base.to_le_bytes(), base_length.into());
+        let Some(predictor) = plan.predictor else {
+            return;
+        };
+        output.extend((plan.rotation != 0).then_some(plan.rotation as u8));
+        match predictor {
+            Predictor::Zero => {}
+            Predictor::PreviousRow => {
+                output.extend_from_slice(&get_initial_value(column, plan.rotation).to_le_bytes());
+            }
+            Predictor::Reference => output.push(plan.reference_index),
+        }
+        let errors = &mut self.differences[predictor as usize];
+        dispatch!(self.level, simd => {
+            for (index, values) in errors.get_vectors_mut().iter_mut().enumerate() {
+                let mut vector = u32x16::load_array_ref(simd, values) - plan.base;
+                if plan.is_zigzag {
+                    vector = encode_zigzag(vector);
+                }
+                *values = (vector & mask_rows(simd, index, column.row_count)).to_array();
+            }
+            for (index, block) in errors.padded_values.as_chunks().0.iter().enumerate() {
+                let count = BLOCK_LENGTH.min(column.row_count - index * BLOCK_LENGTH);
+                pack_block(simd, block, count, output);
+            }
+        })
+    }
+
+    /// Reads a column of `row_count` rows. Each of `references` must have as many.
+    pub fn decode_column(
+        &self,
+        input: &mut Input,
+        row_count: usize,
+        references: &[Column],
+        column: &mut Column,
+    ) -> Option<()> {
+        column.set_row_count(row_count);
+        if row_count == 0 {
+            return Some(());
+        }
+        dispatch!(self.level, simd => decode_values(simd, input, references, column))
+    }
+}
+
+/// Returns a predecessor of the first row that makes its difference equal to the second row's.
+#[inline(always)]
+fn get_initial_value(column: &Column, rotation: u32) -> u32 {
+    let [first, second] = [0, 1].map(|row| column.padded_values[row].rotate_left(rotation));
+    first.wrapping_mul(2).wrapping_sub(second)
+}
+
+#[inline(always)]
+fn decode_values<S: Simd>(
+    simd: S,
+    input: &mut Input,
+    references: &[Column],
+    column: &mut Column,
+) -> Option<()> {
+    let tag = input
+        .read_u8()
+        .filter(|tag| tag & BASE_LENGTH_MASK <= 4 && *tag < 128)?;
+    let base = input.read_integer((tag & BASE_LENGTH_MASK).into())?;
+    let predictor = match tag >> PREDICTOR_SHIFT & 3 {
+        0 => Predictor::Zero,
+        1 => Predictor::PreviousRow,
+        2 => Predictor::Reference,
+        _ => {
+            column.get_vectors_mut().fill([base; LANE_COUNT]);
+            return Some(());
+        }
+    };
+    let rotation = input.read_integer(usize::from(tag & IS_ROTATED != 0))?;
+    let (initial_value, others) = match predictor {
+        Predictor::Zero => (0, &[][..]),
+        Predictor::PreviousRow => (input.read_integer(4)?, &[][..]),
+        Predictor::Reference => (
+            0,
+            references.get(usize::from(input.read_u8()?))?.get_vectors(),
+        ),
+    };
+    let row_count = column.row_count;
+    for (index, block) in column
+        .padded_values
+        .as_chunks_mut()
+        .0
+        .iter_mut()
+        .enumerate()
+    {
+        unpack_block(
+            input,
+            BLOCK_LENGTH.min(row_count - index * BLOCK_LENGTH),
+            block,
+        )?;
+    }
+    let (zero, mut previous_value) = (u32x16::splat(simd, 0), initial_value);
+    for (index, values) in column.get_vectors_mut().iter_mut().enumerate() {
+        let mut vector = u32x16::load_array_ref(simd, values);
+        if tag & IS_ZIGZAG != 0 {
+            vector = vector >> 1 ^ (zero - (vector & 1));
+        }
+        vector += base;
+        match predictor {
+            Predictor::Zero => {}
+            Predictor::PreviousRow => {
+                vector += zero.slide::<15>(vector);
+                vector += zero.slide::<14>(vector);
+                vector += zero.slide::<12>(vector);
+                vector += zero.slide::<8>(vector);
+                let sum = vector[LANE_COUNT - 1];
+                vector += previous_value;
+                previous_value = previous_value.wrapping_add(sum);
+            }
+            Predictor::Reference => {
+                vector += rotate_left(u32x16::load_array_ref(simd, others.get(index)?), rotation);
+            }
+        }
+        *values = rotate_left(vector, rotation.wrapping_neg()).to_array();
+    }
+    Some(())
+}

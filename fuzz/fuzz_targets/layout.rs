@@ -1,0 +1,3 @@
+#![no_main]
+
+pagestage_libfuzzer::define_target!(create_layout_target);
