@@ -44,6 +44,11 @@ impl DatabaseHistory {
         (self.starts.last()).map_or(HistoryId::ORIGINAL, |start| start.id)
     }
 
+    /// Returns whether no writer has attached since the last override.
+    pub fn awaits_first_attach(&self) -> bool {
+        (self.starts.last()).is_some_and(|start| start.skipped_lsns.is_none())
+    }
+
     /// Returns the LSN up to which this log has the records of `other`, or `None` if that is this
     /// history. It is 0 for a history that is no ancestor.
     pub fn find_fork_lsn(&self, other: HistoryId) -> Option<Lsn> {

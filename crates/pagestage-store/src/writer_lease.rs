@@ -33,6 +33,8 @@ pub(crate) struct WriterLease {
     controls: Vec<(BuildId, BuildControl)>,
     /// Outlasts `epoch`, but not `term`.
     read_lease: ReadLease,
+    /// The end of every read lease that an earlier leader has granted.
+    inherited_lease_end_time: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -56,14 +58,22 @@ impl DatabaseReplica {
         let term = self.group.check_leadership()?;
         Ok(MutexGuard::map(self.lease.lock(), |lease| {
             let previous = lease.take_if(|lease| (lease.term, lease.epoch) < (term, epoch));
-            lease.get_or_insert_with(|| WriterLease {
-                term,
-                epoch,
-                renewal_time: Instant::now(),
-                progress: HashMap::new(),
-                controls: Vec::new(),
-                read_lease: (previous.filter(|previous| previous.term == term))
-                    .map_or_else(|| ReadLease::new(None), |previous| previous.read_lease),
+            lease.get_or_insert_with(|| {
+                let inherited_lease = ReadLease::new(None);
+                let (read_lease, inherited_lease_end_time) =
+                    match previous.filter(|previous| previous.term == term) {
+                        Some(previous) => (previous.read_lease, previous.inherited_lease_end_time),
+                        None => (inherited_lease, inherited_lease.end_time),
+                    };
+                WriterLease {
+                    term,
+                    epoch,
+                    renewal_time: Instant::now(),
+                    progress: HashMap::new(),
+                    controls: Vec::new(),
+                    read_lease,
+                    inherited_lease_end_time,
+                }
             })
         }))
     }
@@ -125,6 +135,12 @@ impl DatabaseReplica {
     ) -> Result<Response, StoreError> {
         {
             let mut lease = self.lock_latest_lease(deadline)?;
+            // The holder can be a writer whose attach an override has lost (R14).
+            if self.database.get_history().0.awaits_first_attach()
+                && Instant::now() < lease.inherited_lease_end_time
+            {
+                return Err(StoreError::ReadLeaseLive(self.id));
+            }
             if lease.epoch == Epoch(0) {
                 lease.read_lease.end_time = Instant::now();
             }
