@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::consensus::{
     Context, Entrance, Group, History, Origin, StoredReplica, Target, open_machine,
 };
-use crate::data_directory::remove_directory;
+use crate::data_directory::{remove_directory, set_aside};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
@@ -39,8 +39,15 @@ type DatabaseMap = BTreeMap<DatabaseId, Arc<DatabaseReplica>>;
 /// A replica whose files a reader may still use.
 struct ClosedReplica {
     database: Arc<Database>,
-    /// How it starts again in another history. With `None` its files are deleted.
-    entrance: Option<Entrance>,
+    disposal: Disposal,
+}
+
+/// What happens to the files of a closed replica.
+enum Disposal {
+    Delete,
+    SetAside,
+    /// The replica starts again in another history.
+    Reopen(Entrance),
 }
 
 /// All Raft groups of a node. Every member has a replica of the metadata group.
@@ -287,9 +294,17 @@ impl Groups {
         deadline: Instant,
     ) -> Result<(), StoreError> {
         let state = self.metadata.get_state();
-        let is_placed = state.placements.contains_key(&GroupId::Database(database));
-        if is_placed || self.get_database(database).is_some() {
-            return Ok(());
+        match self.get_database(database) {
+            Some(replica)
+                if self.get_metadata_group().is_serving()
+                    && !state.has_creation(database, &replica.group.history) =>
+            {
+                return Err(build_unavailable_error(format!(
+                    "the metadata lacks the creation of this node's replica of database {database}"
+                )));
+            }
+            None if !state.placements.contains_key(&GroupId::Database(database)) => {}
+            _ => return Ok(()),
         }
         // The database's first writes could otherwise be acknowledged within one zone (R11).
         if !self.collect_unrecorded_zones(&state).is_empty() {
@@ -382,6 +397,13 @@ impl Groups {
 
         // A quarantined copy may come from an old disk, and name placements that ended long ago.
         let is_current = self.get_metadata_group().is_serving();
+        if self.has_current_metadata.load(Ordering::Relaxed) {
+            for replica in self.list_databases() {
+                if !state.has_creation(replica.id, &replica.group.history) {
+                    self.remove_replica(&replica, Disposal::SetAside);
+                }
+            }
+        }
         let probed_databases = std::mem::take(&mut *self.probed_databases.lock());
         for (database, placement) in state.iterate_databases() {
             match (
@@ -395,17 +417,11 @@ impl Groups {
                     self.create_replica(database, placement)
                 }
                 (Some(replica), false) if is_current && replica.group.is_excluded() => {
-                    self.remove_replica(&replica)
+                    self.remove_replica(&replica, Disposal::Delete)
                 }
                 _ => {}
             }
             if let Some(replica) = self.get_database(database) {
-                let first_history = state.get_first_history(database);
-                if self.has_current_metadata.load(Ordering::Relaxed)
-                    && !replica.group.history.is_descendant_of(&first_history)
-                {
-                    replica.group.request_history_change(first_history);
-                }
                 replica
                     .group
                     .set_target(self.build_target(&zones, &placement.replicas));
@@ -483,18 +499,18 @@ impl Groups {
         }
     }
 
-    fn remove_replica(&self, replica: &DatabaseReplica) {
+    fn remove_replica(&self, replica: &DatabaseReplica, disposal: Disposal) {
         tracing::info!(database = %replica.id, "removing the replica");
         // The tombstone precedes the unlink, so that a crash leaves no log without its checkpoint.
         if replica.group.remove_replica() {
-            self.record_closed_replica(replica, None);
+            self.record_closed_replica(replica, disposal);
         }
     }
 
-    fn record_closed_replica(&self, replica: &DatabaseReplica, entrance: Option<Entrance>) {
+    fn record_closed_replica(&self, replica: &DatabaseReplica, disposal: Disposal) {
         self.update_databases(|databases| databases.remove(&replica.id));
         let database = replica.database.clone();
-        (self.closed_replicas.lock()).insert(replica.id, ClosedReplica { database, entrance });
+        (self.closed_replicas.lock()).insert(replica.id, ClosedReplica { database, disposal });
     }
 
     /// Closes the replicas that have stopped for a change of history (R13). Then deletes or opens each
@@ -516,22 +532,29 @@ impl Groups {
             )?);
         }
         for replica in self.list_databases() {
-            if let entrance @ Some(_) = replica.group.close_for_history_change() {
-                self.record_closed_replica(&replica, entrance);
+            if let Some(entrance) = replica.group.close_for_history_change() {
+                self.record_closed_replica(&replica, Disposal::Reopen(entrance));
             }
         }
         let mut closed_replicas = self.closed_replicas.lock();
-        for (id, ClosedReplica { database, entrance }) in
+        for (id, ClosedReplica { database, disposal }) in
             closed_replicas.extract_if(.., |_, closed| Arc::strong_count(&closed.database) == 1)
         {
             // This stops its maintenance thread, which could otherwise write a new checkpoint.
             drop(database);
-            if let Some(entrance) = entrance {
-                let replica = reopen_database(&self.context, &self.config, id, entrance)?;
-                self.update_databases(|databases| databases.insert(id, replica));
-            } else {
-                pagestage_fault::hit("store.replica.unlink");
-                self.delete_replica_files(id);
+            match disposal {
+                Disposal::Delete => {
+                    pagestage_fault::hit("store.replica.unlink");
+                    self.delete_replica_files(id);
+                }
+                Disposal::SetAside => {
+                    let saved_path = set_aside(&self.context.directory.get_database_path(id))?;
+                    tracing::warn!(database = %id, saved_path = %saved_path.display(), "an override has lost the creation of the database");
+                }
+                Disposal::Reopen(entrance) => {
+                    let replica = reopen_database(&self.context, &self.config, id, entrance)?;
+                    self.update_databases(|databases| databases.insert(id, replica));
+                }
             }
         }
         Ok(())

@@ -65,7 +65,7 @@ impl Group {
         origin: Origin,
         entrance: Entrance,
     ) -> Result<Arc<Self>, NodeError> {
-        let mut log = recover_log(context, id, &*machine, origin)?;
+        let mut log = recover_log(context, id, &*machine, &history, origin)?;
         log.storage.state.history = history.clone();
         let quarantine = if log.is_complete || is_mutated(Mutation::VoteFromOldDisk) {
             Quarantine::Released
@@ -503,11 +503,6 @@ impl Group {
             let tombstone = StoredReplica::Removed(summary, self.history.clone());
             (tombstone, Some(Removal::All))
         })
-    }
-
-    /// Makes the replica leave its history for `history`, in which its database was created again.
-    pub(crate) fn request_history_change(&self, history: History) {
-        self.update_replica(|replica| replica.request_history_change(history, Entrance::Isolated));
     }
 
     /// If the replica has stopped for a change of history, closes it and makes its log durable in that

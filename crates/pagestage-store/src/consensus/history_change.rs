@@ -72,7 +72,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn request_history_change(&mut self, history: History, entrance: Entrance) {
+    fn request_history_change(&mut self, history: History, entrance: Entrance) {
         if self.quarantine != Quarantine::Stopped {
             self.quarantine = Quarantine::Stopped;
             let raft = &mut self.node.raft;

@@ -103,7 +103,14 @@ impl TestLog {
         let (config, space) = Default::default();
         let database = Database::open(path.path(), DatabaseId(0), &config, space).unwrap();
         database.apply_entry(compacted_index, &[]).unwrap().unwrap();
-        let recovered = recover_log(&log.context, GROUP, &database, Origin::Joiner).unwrap();
+        let recovered = recover_log(
+            &log.context,
+            GROUP,
+            &database,
+            &Default::default(),
+            Origin::Joiner,
+        )
+        .unwrap();
         log.storage = recovered.storage;
         log.write_log(GROUP, recovered.removal, Vec::new());
         log

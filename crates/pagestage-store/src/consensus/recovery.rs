@@ -86,9 +86,10 @@ pub(super) fn recover_log(
     context: &Context,
     group: GroupId,
     machine: &dyn StateMachine,
+    history: &History,
     origin: Origin,
 ) -> Result<RecoveredLog, NodeError> {
-    let log = load_log(context, group, machine, origin)?;
+    let log = load_log(context, group, machine, history, origin)?;
     let (applied_index, last_index) = (machine.get_applied_index(), log.storage.last_index()?);
     // Only a peer's snapshot takes a state machine past its log. It would ignore the new entries.
     if applied_index > last_index && !context.has_peers() {
@@ -104,11 +105,16 @@ fn load_log(
     context: &Context,
     group: GroupId,
     machine: &dyn StateMachine,
+    history: &History,
     origin: Origin,
 ) -> Result<RecoveredLog, NodeError> {
     let mut state = DurableState::default();
     let mut is_complete = false;
-    match (context.log.read_state(group)?, origin) {
+    // The tombstone of a database whose creation an override has lost is that of another group.
+    let stored_replica = context.log.read_state(group)?.filter(|stored| {
+        !matches!(stored, StoredReplica::Removed(_, removed) if !removed.is_descendant_of(history))
+    });
+    match (stored_replica, origin) {
         (Some(StoredReplica::Live(stored)), _) => {
             match replay_log(context, group, machine, stored.clone()) {
                 // An empty log is the oldest possible disk, which the quarantine makes safe (R7).

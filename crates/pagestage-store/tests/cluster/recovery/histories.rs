@@ -2,13 +2,13 @@
 
 use std::fs;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pagestage_client::{ClientError, LogAppender, Route};
+use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
 use pagestage_proto::admin::ReplicaRole;
 use pagestage_proto::{
-    DatabaseId, Epoch, Generation, HistoryId, Lsn, ReadPoint, Record, RelationId, RelationNumber,
-    Request, Response, StoreError, StoreNodeId, Visibility, WriterId,
+    DatabaseId, Epoch, Generation, HistoryId, Lsn, READ_LEASE_WAIT, ReadPoint, Record, RelationId,
+    RelationNumber, Request, Response, StoreError, StoreNodeId, Visibility, WriterId,
 };
 use pagestage_store::testing::{TestCluster, wait_until};
 
@@ -18,6 +18,18 @@ const KEPT_NUMBERS: Range<u64> = 1..5;
 const LOST_NUMBERS: Range<u64> = 100..120;
 /// The new log becomes longer than the lost one.
 const NEW_NUMBERS: Range<u64> = 200..240;
+const LOST_DATABASE: DatabaseId = DatabaseId(1);
+const SIX_NODES: [usize; 6] = [0, 1, 2, 3, 4, 5];
+
+fn build_creation(epoch: Epoch, number: u64) -> Record {
+    Record::CreateRelation {
+        relation: RelationId {
+            number: RelationNumber(number),
+            generation: Generation::new(epoch, number as u32),
+        },
+        visibility: Visibility::Public,
+    }
+}
 
 /// Creates each relation with its own entry, in a new epoch. Returns that and the last LSN.
 fn create_relations(
@@ -25,17 +37,18 @@ fn create_relations(
     database: DatabaseId,
     numbers: Range<u64>,
 ) -> (Epoch, Lsn) {
-    let mut client = create_client(cluster);
+    create_relations_with_client(create_client(cluster), database, numbers)
+}
+
+fn create_relations_with_client(
+    mut client: StoreClient,
+    database: DatabaseId,
+    numbers: Range<u64>,
+) -> (Epoch, Lsn) {
     let (writer, mut lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
     let mut appender = LogAppender::new(&client, writer, lsn);
     for number in numbers {
-        let record = Record::CreateRelation {
-            relation: RelationId {
-                number: RelationNumber(number),
-                generation: Generation::new(writer.epoch, number as u32),
-            },
-            visibility: Visibility::Public,
-        };
+        let record = build_creation(writer.epoch, number);
         lsn = appender.append_records(vec![record], TIMEOUT).unwrap();
     }
     (writer.epoch, lsn)
@@ -235,7 +248,6 @@ fn a_new_history_tolerates_an_empty_or_old_disk_without_an_operator() {
 
 #[test]
 fn a_database_that_is_created_again_does_not_continue_the_lost_one() {
-    const LOST_DATABASE: DatabaseId = DatabaseId(1);
     let mut cluster = start_with_relations();
     let (lost_epoch, _) = lose_writes(&mut cluster, |cluster| {
         create_relations(cluster, LOST_DATABASE, LOST_NUMBERS)
@@ -273,6 +285,97 @@ fn a_replica_without_a_quorum_gives_no_final_refusal() {
         matches!(result, Err(ClientError::Timeout { .. })),
         "{result:?}"
     );
+}
+
+/// Loses the creation of `database`, whose three replicas miss the override and then return.
+fn lose_database_of_absent_nodes(database: DatabaseId) -> TestCluster {
+    let mut cluster = TestCluster::start(6);
+    create_relations(&cluster, DATABASE, KEPT_NUMBERS);
+    wait_for_full_replication(&cluster, &SIX_NODES);
+    let backups = [0, 1, 2].map(|node| back_up_disk(&mut cluster, node));
+    wait_for_full_replication(&cluster, &SIX_NODES);
+    create_relations(&cluster, database, LOST_NUMBERS);
+    let map = wait_for_full_replication(&cluster, &SIX_NODES);
+    assert!(map.placements[&database].iter().all(|node| node.0 >= 3));
+    (3..6).for_each(|node| cluster.stop_node(node));
+    restart_with_disks(&mut cluster, &[0, 1, 2], &backups);
+    recover_with_overrides(&cluster, &[0, 1, 2]);
+    (3..6).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_ready();
+    cluster
+}
+
+#[test]
+fn the_returning_replicas_of_a_lost_database_acknowledge_no_write_that_is_lost_later() {
+    let mut cluster = lose_database_of_absent_nodes(LOST_DATABASE);
+    for (node, numbers) in [(3, 200..220), (0, 220..240)] {
+        let addresses = vec![cluster.list_addresses().swap_remove(node)];
+        let mut client =
+            StoreClient::new(&ClientConfig::new(cluster.cluster_id(), addresses)).unwrap();
+        client.set_timeout(Some(TIMEOUT));
+        client.set_leader_hint(LOST_DATABASE, StoreNodeId(node as u32));
+        create_relations_with_client(client, LOST_DATABASE, numbers);
+    }
+    let map = wait_for_full_replication(&cluster, &SIX_NODES);
+    let nodes = Vec::from_iter(map.placements[&LOST_DATABASE].iter().map(|node| node.0));
+    assert_relations(&cluster, LOST_DATABASE, &nodes, &[NEW_NUMBERS]);
+    for node in 3..6 {
+        assert_eq!(count_saved_replicas(&mut cluster, node), 1);
+    }
+}
+
+#[test]
+fn a_lost_database_is_created_again_on_the_nodes_of_its_old_replicas() {
+    let cluster = lose_database_of_absent_nodes(LOST_DATABASE);
+    let mut client = create_client(&cluster);
+    client.set_leader_hint(LOST_DATABASE, StoreNodeId(0));
+    create_relations_with_client(client, LOST_DATABASE, NEW_NUMBERS);
+    assert_relations(&cluster, LOST_DATABASE, &[3, 4, 5], &[NEW_NUMBERS]);
+}
+
+#[test]
+fn a_replica_of_a_lost_database_does_not_block_a_drain() {
+    drain_node(&lose_database_of_absent_nodes(LOST_DATABASE), 5);
+}
+
+#[test]
+fn an_attach_waits_for_the_read_lease_of_a_writer_whose_attach_is_lost() {
+    // Writer 1 is the last one that the new history knows, or the database is new to it.
+    for database in [DATABASE, LOST_DATABASE] {
+        let mut cluster = start_with_relations();
+        let send_time = lose_writes(&mut cluster, |cluster| {
+            let mut client = create_client(cluster);
+            let (writer, _) = client.attach_writer(database, WriterId(2), true).unwrap();
+            let send_time = Instant::now();
+            client.send_heartbeat(writer, Vec::new()).unwrap();
+            send_time
+        });
+        create_relations(&cluster, database, NEW_NUMBERS);
+        let elapsed = send_time.elapsed();
+        assert!(
+            elapsed >= READ_LEASE_WAIT,
+            "database {database}: {elapsed:?}"
+        );
+    }
+}
+
+/// A known issue: see `journal/bugs/surviving-writer-reuses-lsns.md`.
+#[test]
+#[should_panic(expected = "a read at a lost LSN returned")]
+fn known_issue_a_surviving_writer_uses_the_lsns_of_its_lost_successor() {
+    let mut cluster = start_with_relations();
+    let mut client = create_client(&cluster);
+    let (writer, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    let (_, lost_lsn) = lose_writes(&mut cluster, create_lost_relations);
+    // A store that refuses the writer is correct too.
+    let _ = LogAppender::new(&client, writer, last_lsn).append_records(
+        Vec::from_iter(NEW_NUMBERS.map(|number| build_creation(writer.epoch, number))),
+        TIMEOUT,
+    );
+    client.set_timeout(Some(STALL_DURATION));
+    let result = client.list_relations(DATABASE, ReadPoint::At(lost_lsn));
+    assert!(result.is_err(), "a read at a lost LSN returned {result:?}");
 }
 
 #[test]
