@@ -1,7 +1,7 @@
 //! Missing, stale, duplicate and late pages never become visible (R1, R3, S5).
 
 use pagestage::{BuildReport, Error, PublishMode};
-use pagestage_client::{LogAppender, Route};
+use pagestage_client::{ClientError, LogAppender, Route};
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Rule};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
@@ -185,9 +185,15 @@ pub fn check_late_attempt(cluster: &TestCluster, point: &str) {
         token: 0,
     };
     let mut appender = LogAppender::new(&cluster.get_client(), late_writer, last_lsn);
-    appender
-        .append_records(late_records, TIMEOUT)
-        .expect_err("R1 violated");
+    // The token is not that of the late writer, which is refused with another error in an open epoch.
+    let result = appender.append_records(late_records, TIMEOUT);
+    assert!(
+        matches!(
+            result,
+            Err(ClientError::Store(StoreError::EpochEnded { .. }))
+        ),
+        "R1 violated: {result:?}"
+    );
     cluster.assert_stored(relation, &[2; 20]);
 }
 
