@@ -202,7 +202,12 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
     if !unrecorded_zones.is_empty() {
         return Some(MetadataCommand::SetZones(unrecorded_zones));
     }
-    let leaders = groups.liveness.collect_leader_reports();
+    let mut leaders = groups.liveness.collect_leader_reports();
+    // The leader of a lost creation would end the founding of its successor (R13).
+    leaders.retain(|group, leader| match group {
+        GroupId::Metadata => true,
+        GroupId::Database(database) => state.has_creation(*database, &leader.history),
+    });
     groups
         .create_planner(&state)
         .plan_move(|group| Some(leaders.get(&group)?.voters.clone()))

@@ -171,6 +171,7 @@ pub(crate) struct NodeReport {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct LeaderReport {
     pub(crate) group: GroupId,
+    pub(crate) history: History,
     pub(crate) term: u64,
     /// Sorted.
     pub(crate) voters: Vec<StoreNodeId>,

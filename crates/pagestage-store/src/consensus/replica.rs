@@ -489,6 +489,7 @@ impl Replica {
         Some(LeaderReport {
             replicated_index: self.get_replicated_index()?,
             group: self.id,
+            history: self.get_history().clone(),
             term: self.node.raft.term,
             voters: self.get_configuration().voters.clone(),
         })
