@@ -153,6 +153,7 @@ impl Groups {
         metadata_changes: Sender<()>,
     ) -> Result<Self, NodeError> {
         let (metadata, history) = open_metadata(&context, &metadata_changes)?;
+        (context.network).set_founding_id(metadata.get_state().get_founding_id());
         let metadata = Arc::new(metadata);
         let origin = match list_founders(&config) {
             voters if voters.contains(&config.node_id) => Origin::Founder {

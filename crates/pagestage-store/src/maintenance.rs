@@ -10,7 +10,7 @@ use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 
 use crate::NodeError;
-use crate::consensus::{LeaderReport, NodeReport, PeerMessage, PeerRequest};
+use crate::consensus::{FoundingId, LeaderReport, NodeReport, PeerMessage, PeerRequest};
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
@@ -172,6 +172,7 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
 fn run_placement(groups: &Groups, wakeups: &Receiver<()>) {
     while groups.context.lifecycle.receive_item(wakeups).is_some() {
         let state = groups.metadata.get_state();
+        (groups.context.network).set_founding_id(state.get_founding_id());
         let member_addresses = (state.members.iter()).map(|(node, member)| (node, &member.address));
         for (node, address) in member_addresses.chain(&state.former_addresses) {
             groups.context.network.set_address(*node, address.clone());
@@ -193,9 +194,10 @@ fn run_placement(groups: &Groups, wakeups: &Receiver<()>) {
 fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
     let state = groups.metadata.get_state();
     if state.members.is_empty() {
-        return Some(MetadataCommand::Initialize {
+        return Some(MetadataCommand::Found {
             members: groups.config.members.clone(),
             voters: list_founders(&groups.config),
+            founding_id: FoundingId(rand::random()),
         });
     }
     let unrecorded_zones = groups.collect_unrecorded_zones(&state);

@@ -15,7 +15,7 @@ use pagestage_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
-use crate::consensus::{History, SnapshotWriter, StateMachine};
+use crate::consensus::{FoundingId, History, SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
 use crate::placement::choose_replicas;
@@ -30,7 +30,7 @@ const MAX_GROUP_COUNT: usize = 4096;
 /// One entry of the metadata log. Entries are persisted by variant position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MetadataCommand {
-    /// Records the founding members. No effect once there are members.
+    /// The form of [`Self::Found`] in the logs of earlier releases.
     Initialize {
         members: Vec<StoreAddress>,
         voters: Vec<StoreNodeId>,
@@ -61,6 +61,12 @@ pub(crate) enum MetadataCommand {
     },
     /// Adds a member, or changes one's address and cancels its drain.
     AddNode(StoreAddress),
+    /// Records the founding members. No effect once there are members.
+    Found {
+        members: Vec<StoreAddress>,
+        voters: Vec<StoreNodeId>,
+        founding_id: FoundingId,
+    },
 }
 
 /// The nodes that should hold a group. Its leader changes the Raft configuration to match.
@@ -87,6 +93,7 @@ pub(crate) struct ClusterState {
     history: HistoryId,
     /// The value of `history` at the creation of each database. Format version 3 has none.
     creation_histories: BTreeMap<DatabaseId, HistoryId>,
+    founding_id: FoundingId,
 }
 
 fn decode_version_3(body: &[u8]) -> Result<ClusterState, NodeError> {
@@ -149,19 +156,14 @@ impl ClusterState {
 
     pub(crate) fn apply_command(&mut self, command: MetadataCommand) -> Result<(), StoreError> {
         match command {
-            MetadataCommand::Initialize { members, voters } if self.members.is_empty() => {
-                members
-                    .into_iter()
-                    .for_each(|member| self.insert_member(member));
-                self.placements.insert(
-                    GroupId::Metadata,
-                    Placement {
-                        replicas: voters,
-                        founders: None,
-                    },
-                );
+            MetadataCommand::Initialize { members, voters } => {
+                self.found_cluster(members, voters, FoundingId::default())
             }
-            MetadataCommand::Initialize { .. } => {}
+            MetadataCommand::Found {
+                members,
+                voters,
+                founding_id,
+            } => self.found_cluster(members, voters, founding_id),
             _ if self.members.is_empty() => {
                 return Err(build_unavailable_error("the cluster is initializing"));
             }
@@ -221,6 +223,28 @@ impl ClusterState {
             }
         }
         Ok(())
+    }
+
+    fn found_cluster(
+        &mut self,
+        members: Vec<StoreAddress>,
+        voters: Vec<StoreNodeId>,
+        founding_id: FoundingId,
+    ) {
+        if self.members.is_empty() {
+            (members.into_iter()).for_each(|member| self.insert_member(member));
+            let placement = Placement {
+                replicas: voters,
+                founders: None,
+            };
+            self.placements.insert(GroupId::Metadata, placement);
+            self.founding_id = founding_id;
+        }
+    }
+
+    /// Returns `None` until this copy has the cluster's founding.
+    pub(crate) fn get_founding_id(&self) -> Option<FoundingId> {
+        (!self.members.is_empty()).then_some(self.founding_id)
     }
 
     fn insert_member(&mut self, StoreAddress { id, address }: StoreAddress) {

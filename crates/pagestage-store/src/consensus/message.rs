@@ -11,7 +11,7 @@ use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::history::History;
-use super::process_registry::StartTimes;
+use super::process_registry::{FoundingId, StartTimes};
 use super::quarantine::Quarantine;
 use super::recovery::INITIAL_POSITION;
 use super::storage::{Configuration, LogPosition};
@@ -62,7 +62,7 @@ pub(crate) enum PeerMessage {
     Group(GroupMessage),
     Report(NodeReport),
     /// Begins each connection, and precedes the first message after each change.
-    StartTimes(StartTimes),
+    StartTimes(StartTimes, Option<FoundingId>),
 }
 
 /// A message between two replicas of a group.

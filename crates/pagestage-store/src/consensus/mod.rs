@@ -56,6 +56,7 @@ pub(crate) use log_store::StoredReplica;
 pub use member_lists::MemberSource;
 pub(crate) use membership::Target;
 pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, PeerRequest};
+pub(crate) use process_registry::FoundingId;
 pub(crate) use recovery::Origin;
 pub(crate) use snapshot::receive_snapshot;
 pub(crate) use witness::abandon_pending_writes;

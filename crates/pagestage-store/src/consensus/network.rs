@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use super::member_lists::MemberLists;
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
-use super::process_registry::{NodeReplaced, ProcessRegistry, StartTimes};
+use super::process_registry::{FoundingId, NodeReplaced, ProcessRegistry, StartTimes};
 use crate::data_directory::DataDirectory;
 use crate::lifecycle::Lifecycle;
 use crate::{NodeError, StoreConfig};
@@ -135,6 +135,16 @@ impl Network {
                 self.node_id
             )),
         }
+    }
+
+    /// Sets the founding that this node's disk belongs to.
+    pub(crate) fn set_founding_id(&self, founding_id: Option<FoundingId>) {
+        self.registry.set_founding_id(founding_id);
+    }
+
+    /// Returns whether a peer with `founding_id` belongs to another founding than this node.
+    pub(crate) fn is_foreign_founding(&self, founding_id: Option<FoundingId>) -> bool {
+        (self.registry.get_founding_id().zip(founding_id)).is_some_and(|(own, other)| own != other)
     }
 
     /// Returns whether a process of `node` has started after `start_time`.

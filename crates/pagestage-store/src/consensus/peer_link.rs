@@ -141,9 +141,10 @@ impl PeerLink {
         {
             let version = self.registry.get_version();
             if std::mem::replace(&mut open.registry_version, version) != version {
-                let start_times = self.registry.get_start_times();
-                open.connection
-                    .enqueue(&PeerMessage::StartTimes(start_times))?;
+                open.connection.enqueue(&PeerMessage::StartTimes(
+                    self.registry.get_start_times(),
+                    self.registry.get_founding_id(),
+                ))?;
             }
             open.connection.enqueue(&message)?;
         }
@@ -270,7 +271,7 @@ mod tests {
     fn receive_sequence(connection: &mut Connection) -> u64 {
         match connection.receive(Instant::now() + TIMEOUT).unwrap() {
             PeerMessage::Report(report) => report.process_incarnation,
-            PeerMessage::StartTimes(_) => receive_sequence(connection),
+            PeerMessage::StartTimes(..) => receive_sequence(connection),
             message => panic!("received {message:?}"),
         }
     }

@@ -15,6 +15,7 @@ use crossbeam_channel::{Receiver, Sender};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 
 use super::start_time_files::StartTimeFiles;
 use crate::NodeError;
@@ -31,6 +32,11 @@ const MAX_START_TIME_INCREMENT: u64 = 1 << 24;
 /// Microseconds since the Unix epoch. Only the values of one node id are compared.
 pub(crate) type StartTimes = BTreeMap<StoreNodeId, u64>;
 
+/// Drawn at a bootstrap, and zero in the cluster of an earlier release. A second bootstrap keeps the
+/// cluster ID and uses the same terms and indexes, so nodes of different foundings ignore each other.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FoundingId(pub(crate) u64);
+
 /// A later process has this node's id.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct NodeReplaced;
@@ -40,6 +46,7 @@ pub(super) struct ProcessRegistry {
     /// The entry of `node_id` is always that of this process.
     start_times: RwLock<StartTimes>,
     saved_times: RwLock<StartTimes>,
+    founding_id: RwLock<Option<FoundingId>>,
     version: AtomicU64,
     has_merged: AtomicBool,
     /// Holds a signal while the table has a change that is not being saved.
@@ -53,6 +60,7 @@ impl ProcessRegistry {
             node_id,
             start_times: RwLock::new([(node_id, start_time)].into()),
             saved_times: RwLock::default(),
+            founding_id: RwLock::default(),
             version: AtomicU64::new(1),
             has_merged: AtomicBool::new(false),
             changes: crossbeam_channel::bounded(1),
@@ -99,9 +107,19 @@ impl ProcessRegistry {
         }
     }
 
-    /// Returns a positive number that changes with the table.
+    /// Returns a positive number that changes with the table and with the founding ID.
     pub(super) fn get_version(&self) -> u64 {
         self.version.load(Ordering::Acquire)
+    }
+
+    pub(super) fn get_founding_id(&self) -> Option<FoundingId> {
+        *self.founding_id.read()
+    }
+
+    pub(super) fn set_founding_id(&self, founding_id: Option<FoundingId>) {
+        if std::mem::replace(&mut *self.founding_id.write(), founding_id) != founding_id {
+            self.version.fetch_add(1, Ordering::Release);
+        }
     }
 
     pub(super) fn get_start_times(&self) -> StartTimes {

@@ -85,20 +85,30 @@ impl Service {
         sender: StoreNodeId,
     ) -> Result<(), NodeError> {
         let mut carries_reports = false;
-        let mut start_time = 0;
+        let (mut start_time, mut founding_id) = (0, None);
         let network = &self.groups.context.network;
         let activity = self.groups.peer_activities.get_activity(sender);
         while !self.is_stopping() {
             let message = connection.receive(Instant::now() + IDLE_TIMEOUT);
-            if let Ok(PeerMessage::StartTimes(start_times)) = &message {
+            if let Ok(PeerMessage::StartTimes(start_times, sender_founding_id)) = &message {
+                founding_id = *sender_founding_id;
+                if network.is_foreign_founding(founding_id) {
+                    tracing::warn!(%sender, "ignoring a store node whose disk is from another bootstrap");
+                }
                 start_time = start_times.get(&sender).copied().unwrap_or_default();
                 network.merge_start_times(start_times);
             }
             if message.is_ok() && network.is_replaced(sender, start_time) {
                 continue;
             }
+            if let Ok(message) = &message
+                && network.is_foreign_founding(founding_id)
+            {
+                self.handle_foreign_message(sender, message);
+                continue;
+            }
             match message.inspect(|_| activity.record_message()) {
-                Ok(PeerMessage::StartTimes(_)) => {}
+                Ok(PeerMessage::StartTimes(..)) => {}
                 Ok(PeerMessage::Group(message)) => self.deliver_message(sender, message)?,
                 Ok(PeerMessage::Report(mut report)) => {
                     if let Some(address) = report
@@ -124,6 +134,21 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    /// Stops a node that has started beside a running cluster of another founding (R7). That cluster's
+    /// replicas would tell it to reclaim its extents, and its clients would upload to it.
+    fn handle_foreign_message(&self, sender: StoreNodeId, message: &PeerMessage) {
+        if let PeerMessage::Report(report) = message
+            && (report.led_groups.iter()).any(|leader| leader.group == GroupId::Metadata)
+            && !self.groups.get_metadata_group().is_serving()
+        {
+            self.groups.context.lifecycle.report_failure(format!(
+                "the cluster of store node {sender} and the data in {} were founded separately; start \
+                 this node with an empty data directory, or all nodes with the disks of one bootstrap",
+                self.groups.config.data_directory.display()
+            ));
+        }
     }
 
     fn deliver_message(&self, sender: StoreNodeId, message: GroupMessage) -> Result<(), NodeError> {

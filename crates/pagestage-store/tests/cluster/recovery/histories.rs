@@ -379,6 +379,30 @@ fn known_issue_a_surviving_writer_uses_the_lsns_of_its_lost_successor() {
 }
 
 #[test]
+fn a_disk_of_an_earlier_founding_does_not_replace_the_writes_of_the_second_one() {
+    let mut cluster = start_with_relations();
+    create_lost_relations(&cluster);
+    let paths = restart_with_empty_disks(&mut cluster, &[0, 1, 2]);
+    (0..3).for_each(|node| cluster.get_node(node).request_bootstrap());
+    cluster.wait_until_ready();
+    create_relations(&cluster, DATABASE, NEW_NUMBERS);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    restart_with_disks(&mut cluster, &[0], &paths);
+    std::thread::sleep(STALL_DURATION);
+    assert_relations(&cluster, DATABASE, &[1, 2], &[NEW_NUMBERS]);
+    wait_until(|| match cluster.get_node(0).check_readiness() {
+        Err(reason) if reason.contains("founded separately") => Ok(()),
+        readiness => Err(readiness),
+    });
+
+    cluster.stop_node(0);
+    fs::remove_dir_all(&cluster.get_config_mut(0).data_directory).unwrap();
+    cluster.start_node(0);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    assert_relations(&cluster, DATABASE, &[0, 1, 2], &[NEW_NUMBERS]);
+}
+
+#[test]
 fn a_lost_lsn_or_epoch_is_not_used_again() {
     let mut cluster = start_with_relations();
     let mut client = create_client(&cluster);
