@@ -378,6 +378,78 @@ fn known_issue_a_surviving_writer_uses_the_lsns_of_its_lost_successor() {
     assert!(result.is_err(), "a read at a lost LSN returned {result:?}");
 }
 
+/// A known issue: see `journal/bugs/checkpoint-outside-its-log.md`.
+#[test]
+#[should_panic(expected = "the replicas differ")]
+fn known_issue_a_leader_whose_checkpoint_is_not_of_its_log_differs_from_its_followers() {
+    let mut cluster = start_with_relations();
+    let backups = [0, 1, 2].map(|node| back_up_disk(&mut cluster, node));
+    let leader_status = wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Leader
+    });
+    let mut client = create_client(&cluster);
+    let (writer, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+    let mut appender = LogAppender::new(&client, writer, last_lsn);
+    (appender.append_records(vec![build_creation(writer.epoch, 99)], TIMEOUT)).unwrap();
+    let log_path = cluster.get_config_mut(0).data_directory.join("log");
+    let saved_log_path = backups[0].with_extension("log");
+    // Node 0 gets a long uncommitted suffix, which a later leader replaces.
+    std::thread::scope(|scope| {
+        for node in [1, 2].map(|node| cluster.take_node(node)) {
+            scope.spawn(move || drop(node));
+        }
+    });
+    for number in LOST_NUMBERS {
+        appender.submit_records(vec![build_creation(writer.epoch, number)]);
+    }
+    wait_for_replica(&cluster, 0, GROUP, |replica| {
+        replica.last_index >= leader_status.last_index + LOST_NUMBERS.count() as u64
+    });
+    std::thread::sleep(Duration::from_millis(500));
+    cluster.stop_node(0);
+    copy_directory(&log_path, &saved_log_path);
+    copy_directory(&backups[0], &cluster.get_config_mut(0).data_directory);
+    (0..3).for_each(|node| cluster.start_node(node));
+    let (_, lsn) = create_relations(&cluster, DATABASE, 200..203);
+    wait_for_checkpoint(&cluster, 0, lsn);
+
+    // This is the disk of node 0 after a crash between a snapshot's installation and its log write.
+    cluster.stop_node(0);
+    copy_directory(&saved_log_path, &log_path);
+    restart_with_disks(&mut cluster, &[1, 2], &backups[1..]);
+    cluster.start_node(0);
+    recover_with_overrides(&cluster, &[0, 1, 2]);
+    wait_for_full_replication(&cluster, &[0, 1, 2]);
+    let request = Request::ListRelations {
+        database: DATABASE,
+        after: None,
+        at: ReadPoint::At(lsn),
+    };
+    let [first, second] = [0, 1].map(|node| {
+        let response = client.send_request(Route::Nodes(&[StoreNodeId(node)]), &request);
+        format!("{:?}", response.ok())
+    });
+    assert_eq!(first, second, "the replicas differ");
+}
+
+/// A known issue: see `journal/history-identifier.md`.
+#[test]
+#[should_panic(expected = "the group waits for an override")]
+fn known_issue_a_node_that_missed_an_override_and_an_empty_disk_stop_the_group() {
+    let mut cluster = start_with_relations();
+    (1..3).for_each(|node| cluster.stop_node(node));
+    cluster.start_node(1);
+    recover_with_overrides(&cluster, &[0, 1]);
+    restart_with_empty_disks(&mut cluster, &[1]);
+    cluster.start_node(2);
+    let mut client = create_client(&cluster);
+    client.set_timeout(Some(3 * STALL_DURATION));
+    let result = client.get_latest_lsn(DATABASE);
+    recover_with_overrides(&cluster, &[0, 1, 2]);
+    assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS]);
+    result.expect("the group waits for an override");
+}
+
 #[test]
 fn a_disk_of_an_earlier_founding_does_not_replace_the_writes_of_the_second_one() {
     let mut cluster = start_with_relations();
