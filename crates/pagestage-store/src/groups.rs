@@ -231,6 +231,14 @@ impl Groups {
         deadline: Instant,
     ) -> Result<Arc<DatabaseReplica>, StoreError> {
         if let Some(replica) = self.get_database(database) {
+            // Such a replica is removed shortly.
+            if (self.metadata.get_state()).has_lost_creation(database, &replica.group.history)
+                && self.get_metadata_group().is_serving()
+            {
+                return Err(build_unavailable_error(format!(
+                    "an override has lost the creation of this node's replica of database {database}"
+                )));
+            }
             return Ok(replica);
         }
         let find_preferred_leader = || {
@@ -295,17 +303,9 @@ impl Groups {
         deadline: Instant,
     ) -> Result<(), StoreError> {
         let state = self.metadata.get_state();
-        match self.get_database(database) {
-            Some(replica)
-                if self.get_metadata_group().is_serving()
-                    && !state.has_creation(database, &replica.group.history) =>
-            {
-                return Err(build_unavailable_error(format!(
-                    "the metadata lacks the creation of this node's replica of database {database}"
-                )));
-            }
-            None if !state.placements.contains_key(&GroupId::Database(database)) => {}
-            _ => return Ok(()),
+        let is_placed = state.placements.contains_key(&GroupId::Database(database));
+        if is_placed || self.get_database(database).is_some() {
+            return Ok(());
         }
         // The database's first writes could otherwise be acknowledged within one zone (R11).
         if !self.collect_unrecorded_zones(&state).is_empty() {
@@ -400,7 +400,7 @@ impl Groups {
         let is_current = self.get_metadata_group().is_serving();
         if self.has_current_metadata.load(Ordering::Relaxed) {
             for replica in self.list_databases() {
-                if !state.has_creation(replica.id, &replica.group.history) {
+                if state.has_lost_creation(replica.id, &replica.group.history) {
                     self.remove_replica(&replica, Disposal::SetAside);
                 }
             }

@@ -208,7 +208,7 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
     // The leader of a lost creation would end the founding of its successor (R13).
     leaders.retain(|group, leader| match group {
         GroupId::Metadata => true,
-        GroupId::Database(database) => state.has_creation(*database, &leader.history),
+        GroupId::Database(database) => !state.has_lost_creation(*database, &leader.history),
     });
     groups
         .create_planner(&state)

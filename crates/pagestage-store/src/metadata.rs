@@ -324,10 +324,11 @@ impl ClusterState {
         )
     }
 
-    /// Returns false if a replica of `database` in `history` is of a creation that an override has lost.
-    pub(crate) fn has_creation(&self, database: DatabaseId, history: &History) -> bool {
-        self.placements.contains_key(&GroupId::Database(database))
-            && history.is_descendant_of(&self.get_first_history(database))
+    /// Returns whether a replica of `database` in `history` is of a creation that an override has lost.
+    pub(crate) fn has_lost_creation(&self, database: DatabaseId, history: &History) -> bool {
+        self.history != HistoryId::ORIGINAL
+            && !(self.placements.contains_key(&GroupId::Database(database))
+                && history.is_descendant_of(&self.get_first_history(database)))
     }
 
     pub(crate) fn build_zone_map(&self) -> ZoneMap {
