@@ -408,6 +408,10 @@ fn known_issue_a_leader_whose_checkpoint_is_not_of_its_log_differs_from_its_foll
     std::thread::sleep(Duration::from_millis(500));
     cluster.stop_node(0);
     copy_directory(&log_path, &saved_log_path);
+    // These backups adjoin that suffix, so their nodes need no snapshot from node 0.
+    for node in [1, 2] {
+        copy_directory(&cluster.get_config_mut(node).data_directory, &backups[node]);
+    }
     copy_directory(&backups[0], &cluster.get_config_mut(0).data_directory);
     (0..3).for_each(|node| cluster.start_node(node));
     let (_, lsn) = create_relations(&cluster, DATABASE, 200..203);
