@@ -1,5 +1,6 @@
 //! The node's Raft log: one `raft-engine` instance, so that one fsync serves all groups.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::PermissionsExt;
@@ -230,7 +231,8 @@ impl LogStore {
             witness_file: witness_file.clone(),
             batch_marker,
             has_foreground_entry: false,
-            has_database_command: false,
+            databases_with_command: BTreeSet::new(),
+            has_new_database: false,
         };
         let latency = writer.latency.clone();
         lifecycle.spawn_thread("raft-log-write", || writer.run())?;
@@ -370,8 +372,12 @@ struct LogWriter {
     witness_file: Arc<WitnessFile>,
     batch_marker: BatchMarker,
     has_foreground_entry: bool,
-    /// The mutation skips syncs only from then on. A cluster without any log would not start.
-    has_database_command: bool,
+    /// The databases that have logged a command. It stays empty without the mutation, which skips
+    /// syncs only after the first command.
+    databases_with_command: BTreeSet<GroupId>,
+    /// The batch has a write of another database. The mutation syncs it, because a group without
+    /// any log would not start.
+    has_new_database: bool,
 }
 
 impl LogWriter {
@@ -397,7 +403,7 @@ impl LogWriter {
         self.latency.lock().write_start = Some(start);
         // This fsync precedes every acknowledgement and vote, so that they survive power loss (P5).
         let must_sync =
-            !(self.has_database_command && is_mutated(Mutation::AcknowledgeBeforeFsync));
+            std::mem::take(&mut self.has_new_database) || self.databases_with_command.is_empty();
         let written_bytes = call_engine(&self.lifecycle, || {
             self.engine.write(&mut self.batch, must_sync)
         })?;
@@ -414,8 +420,12 @@ impl LogWriter {
 
     fn add_write(&mut self, mut write: LogWrite) -> Result<Job, NodeError> {
         let region = to_region_id(write.group);
-        self.has_database_command |= write.group != GroupId::Metadata
-            && (write.entries.iter()).any(|entry| !entry.data.is_empty());
+        if is_mutated(Mutation::AcknowledgeBeforeFsync) && write.group != GroupId::Metadata {
+            if (write.entries.iter()).any(|entry| !entry.data.is_empty()) {
+                self.databases_with_command.insert(write.group);
+            }
+            self.has_new_database |= !self.databases_with_command.contains(&write.group);
+        }
         self.has_foreground_entry |=
             (write.entries.iter()).any(|entry| FOREGROUND_ENTRY_BYTES.contains(&entry.data.len()));
         match write.removal {

@@ -57,9 +57,8 @@ pub fn run_mutation_schedule(
                 delay_late_write(testbed, "manager.write.state_rechecked", is_active)
             }),
             Mutation::SkipCachePin => repeat_fault(testbed, miss_cache_during_build),
-            Mutation::AcknowledgeBeforeFsync
-            | Mutation::CommitBeforeExtentsDurable
-            | Mutation::SkipExtentDirectorySync => {
+            Mutation::AcknowledgeBeforeFsync => read_after_power_loss(testbed),
+            Mutation::CommitBeforeExtentsDurable | Mutation::SkipExtentDirectorySync => {
                 testbed.wait_for_commits(12)?;
                 testbed.cut_all_power(false).map(drop)
             }
@@ -180,9 +179,29 @@ fn write_after_replacement(testbed: &mut Testbed) -> Result<()> {
     testbed.kill_nodes(&[old_node]).map(drop)
 }
 
+/// Cuts the power of all nodes, and then looks up a relation that was created just before.
+fn read_after_power_loss(testbed: &mut Testbed) -> Result<()> {
+    read_last_change_after(testbed, |testbed| testbed.cut_all_power(false).map(drop))
+}
+
 /// Fails a read in the recovery of each store node, and then looks up a relation that was created
-/// just before. The load could replace a lost relation of its own before it reads that one again.
+/// just before.
 fn read_after_failed_recovery(testbed: &mut Testbed) -> Result<()> {
+    let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
+    read_last_change_after(testbed, |testbed| {
+        testbed.fail_recovery_reads(rule.with_skip_count(READ_SKIP_COUNT))
+    })
+}
+
+/// Creates a relation, calls `inject_fault`, and looks the relation up at its durable LSN while the
+/// returned guard is alive.
+///
+/// The load alone may not expose a loss. It can replace a lost relation before it reads that one
+/// again, and no writer attaches if the metadata group has lost applied entries.
+fn read_last_change_after<Guard>(
+    testbed: &mut Testbed,
+    inject_fault: impl FnOnce(&mut Testbed) -> Result<Guard>,
+) -> Result<()> {
     testbed.wait_for_commits(12)?;
     let mut store = StoreReader {
         client: testbed.create_client()?,
@@ -191,8 +210,7 @@ fn read_after_failed_recovery(testbed: &mut Testbed) -> Result<()> {
     let number = RelationNumber(1);
     let (database, durable_lsn) = create_durable_relation(testbed, &mut store.recorder, number)?;
 
-    let rule = Rule::once(Action::Error(Errno::IO.raw_os_error()));
-    let _errors = testbed.fail_recovery_reads(rule.with_skip_count(READ_SKIP_COUNT))?;
+    let _fault = inject_fault(testbed)?;
     let has_answer = testbed.run_until(testbed.timeout, |_| {
         let result = store.lookup_relation(database, number, ReadPoint::At(durable_lsn), None);
         !matches!(result, Err(Error::StoreUnavailable { .. }))
