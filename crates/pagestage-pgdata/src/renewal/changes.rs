@@ -14,6 +14,8 @@ use super::transactions::TransactionChanges;
 /// From `storage/bufpage.h`.
 const PAGE_CHECKSUM_OFFSET: usize = 8;
 const PAGE_UPPER_OFFSET: usize = 14;
+/// `GistBuildLSN` from `access/gist.h`. Like 0, it marks a page that no record has written.
+const GIST_BUILD_LSN: u64 = 1;
 
 /// Returns the checksum of a page that is not new, at a block number.
 pub type ChecksumFunction = fn(&Page, u32) -> u16;
@@ -39,6 +41,15 @@ struct BlockChanges {
     is_replaced: bool,
 }
 
+/// The truncations and drops of a relation number.
+#[derive(Debug, Clone, Copy)]
+struct Removal {
+    /// The lowest block that one of them has removed.
+    first_block: u32,
+    /// The position of the last one's record.
+    position: u64,
+}
+
 #[derive(Debug, Default)]
 struct RelationChanges {
     lifecycle: Lifecycle,
@@ -46,6 +57,16 @@ struct RelationChanges {
     truncation: Option<u32>,
     /// The blocks that were written, and not truncated afterwards.
     blocks: BTreeMap<u32, BlockChanges>,
+    removal: Option<Removal>,
+}
+
+impl RelationChanges {
+    /// Returns the position of the last removal if `block` was removed and not written again, or 0.
+    fn get_removal_position(&self, block: u32) -> u64 {
+        (self.removal)
+            .filter(|removal| block >= removal.first_block && !self.blocks.contains_key(&block))
+            .map_or(0, |removal| removal.position)
+    }
 }
 
 /// Where a new base copy takes a block from.
@@ -54,9 +75,15 @@ pub enum BlockSource {
     PreviousCopy,
     /// The WAL has written it, so it must exist, and have an LSN of at least this value.
     WrittenFile(u64),
-    /// It is new, and need not exist.
-    File,
-    UnverifiedFile,
+    /// It is new, and need not exist. A page that a record before `removal_position` has written
+    /// comes from a file that lacks a truncation or drop.
+    File {
+        removal_position: u64,
+    },
+    /// Like `File`, without a test of its checksum.
+    UncommittedFile {
+        removal_position: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -85,12 +112,18 @@ impl BlockSource {
         block: u32,
         compute_checksum: Option<ChecksumFunction>,
     ) -> Option<Defect> {
-        let (page, lsn_bound) = match (self, page) {
-            (Self::PreviousCopy | Self::UnverifiedFile, _) | (Self::File, None) => return None,
-            (Self::WrittenFile(_), None) => return Some(Defect::Missing),
-            (Self::WrittenFile(lsn_bound), Some(page)) => (page, lsn_bound),
-            (Self::File, Some(page)) => (page, 0),
+        let (outdated_lsns, compute_checksum) = match self {
+            Self::PreviousCopy => return None,
+            Self::WrittenFile(_) if page.is_none() => return Some(Defect::Missing),
+            Self::WrittenFile(lsn_bound) => (0..lsn_bound, compute_checksum),
+            Self::File { removal_position } => {
+                (GIST_BUILD_LSN + 1..removal_position, compute_checksum)
+            }
+            Self::UncommittedFile { removal_position } => {
+                (GIST_BUILD_LSN + 1..removal_position, None)
+            }
         };
+        let page = page?;
         let read_word = |index: usize| u64::from(u32::from_ne_bytes(page.as_chunks().0[index]));
         let read_field = |offset: usize| u16::from_ne_bytes(page.as_chunks().0[offset / 2]);
         // A new page has no checksum, and consists of zeros.
@@ -101,7 +134,8 @@ impl BlockSource {
         if compute_checksum.is_some_and(is_corrupt) {
             Some(Defect::WrongChecksum)
         } else {
-            (read_word(0) << 32 | read_word(1) < lsn_bound).then_some(Defect::Outdated)
+            let lsn = read_word(0) << 32 | read_word(1);
+            outdated_lsns.contains(&lsn).then_some(Defect::Outdated)
         }
     }
 }
@@ -148,15 +182,23 @@ impl FileChanges {
         self.transactions.apply_change(change);
         match change {
             FileChange::CreateRelation(relation)
-            | FileChange::TruncateRelation(relation, _)
-            | FileChange::DropRelation(relation)
+            | FileChange::TruncateRelation { relation, .. }
+            | FileChange::DropRelation { relation, .. }
             | FileChange::WriteBlock { relation, .. }
                 if !self.is_tracked(relation) => {}
             FileChange::CreateRelation(relation) => {
                 self.reset_relation(relation, Lifecycle::Uncommitted)
             }
-            FileChange::DropRelation(relation) => self.reset_relation(relation, Lifecycle::Dropped),
-            FileChange::TruncateRelation(relation, block_count) => {
+            FileChange::DropRelation { relation, position } => {
+                self.reset_relation(relation, Lifecycle::Dropped);
+                self.record_removal(relation, 0, position);
+            }
+            FileChange::TruncateRelation {
+                relation,
+                block_count,
+                position,
+            } => {
+                self.record_removal(relation, block_count, position);
                 let changes = self.relations.entry(relation).or_default();
                 changes.truncation = Some(changes.truncation.unwrap_or(u32::MAX).min(block_count));
                 changes.blocks.split_off(&block_count);
@@ -208,9 +250,20 @@ impl FileChanges {
     fn reset_relation(&mut self, relation: Relation, lifecycle: Lifecycle) {
         let changes = RelationChanges {
             lifecycle,
+            removal: (self.relations.get(&relation)).and_then(|changes| changes.removal),
             ..RelationChanges::default()
         };
         self.relations.insert(relation, changes);
+    }
+
+    fn record_removal(&mut self, relation: Relation, first_block: u32, position: u64) {
+        let removal = &mut self.relations.entry(relation).or_default().removal;
+        let first_block =
+            removal.map_or(first_block, |earlier| earlier.first_block.min(first_block));
+        *removal = Some(Removal {
+            first_block,
+            position,
+        });
     }
 
     fn is_directory_reset(&self, tablespace: u32, database: u32) -> bool {
@@ -282,15 +335,17 @@ impl FileChanges {
         block: u32,
         is_in_previous_copy: bool,
     ) -> BlockSource {
+        let removal_position = (self.relations.get(&relation))
+            .map_or(0, |changes| changes.get_removal_position(block));
         if self.get_lifecycle(relation) == Lifecycle::Uncommitted {
-            return BlockSource::UnverifiedFile;
+            return BlockSource::UncommittedFile { removal_position };
         }
         match (self.get_required_blocks(relation)).and_then(|blocks| blocks.get(&block)) {
             Some(changes) => BlockSource::WrittenFile(changes.lsn_bound),
             None if is_in_previous_copy && block < self.count_kept_blocks(relation) => {
                 BlockSource::PreviousCopy
             }
-            None => BlockSource::File,
+            None => BlockSource::File { removal_position },
         }
     }
 

@@ -67,9 +67,16 @@ const INVALIDATION_BYTES: usize = 16;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FileChange {
     CreateRelation(Relation),
-    /// The relation keeps this many blocks.
-    TruncateRelation(Relation, u32),
-    DropRelation(Relation),
+    /// The relation keeps `block_count` blocks. The record starts at `position`.
+    TruncateRelation {
+        relation: Relation,
+        block_count: u32,
+        position: u64,
+    },
+    DropRelation {
+        relation: Relation,
+        position: u64,
+    },
     WriteBlock {
         relation: Relation,
         block: u32,
@@ -187,7 +194,7 @@ pub fn decode_record(
         }
     }
     let main_data = Input(input.0.get(payload_bytes..)?);
-    decode_main_data(resource_manager, info, xid, main_data, consume)
+    decode_main_data(resource_manager, info, xid, position, main_data, consume)
 }
 
 /// Returns whether such a record certainly sets the LSN of each page that it names. Some records of
@@ -206,11 +213,12 @@ fn decode_main_data(
     resource_manager: u8,
     info: u8,
     xid: u32,
+    position: u64,
     mut input: Input<'_>,
     consume: &mut impl FnMut(FileChange),
 ) -> Option<()> {
     match (resource_manager, info) {
-        (RM_XACT_ID, _) => decode_outcome(info, xid, input, consume)?,
+        (RM_XACT_ID, _) => decode_outcome(info, xid, position, input, consume)?,
         (RM_SMGR_ID, XLOG_SMGR_CREATE) => {
             let relation = input.read_relation()?;
             if input.read_u32()? == MAIN_FORKNUM.into() {
@@ -220,7 +228,11 @@ fn decode_main_data(
         (RM_SMGR_ID, XLOG_SMGR_TRUNCATE) => {
             let (block_count, relation) = (input.read_u32()?, input.read_relation()?);
             if input.read_u32()? & SMGR_TRUNCATE_HEAP != 0 {
-                consume(FileChange::TruncateRelation(relation, block_count));
+                consume(FileChange::TruncateRelation {
+                    relation,
+                    block_count,
+                    position,
+                });
             }
         }
         (RM_DBASE_ID, _) => {
@@ -264,6 +276,7 @@ fn decode_main_data(
 fn decode_outcome(
     info: u8,
     mut xid: u32,
+    position: u64,
     mut input: Input<'_>,
     consume: &mut impl FnMut(FileChange),
 ) -> Option<()> {
@@ -294,7 +307,10 @@ fn decode_outcome(
     }
     if fields & XACT_XINFO_HAS_RELFILELOCATORS != 0 {
         for _ in 0..input.read_u32()? {
-            consume(FileChange::DropRelation(input.read_relation()?));
+            consume(FileChange::DropRelation {
+                relation: input.read_relation()?,
+                position,
+            });
         }
     }
     if fields & XACT_XINFO_HAS_DROPPED_STATS != 0 {

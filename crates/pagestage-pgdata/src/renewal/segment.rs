@@ -148,11 +148,18 @@ mod tests {
             }
             Operation::Truncate(block_count) => {
                 pages.truncate(block_count as usize);
-                changes.apply_change(FileChange::TruncateRelation(RELATION, pages.len() as u32));
+                changes.apply_change(FileChange::TruncateRelation {
+                    relation: RELATION,
+                    block_count: pages.len() as u32,
+                    position: position.into(),
+                });
             }
             Operation::Recreate => {
                 pages.clear();
-                changes.apply_change(FileChange::DropRelation(RELATION));
+                changes.apply_change(FileChange::DropRelation {
+                    relation: RELATION,
+                    position: position.into(),
+                });
                 changes.apply_change(FileChange::CreateRelation(RELATION));
             }
         }
@@ -245,6 +252,27 @@ mod tests {
             states.push(pages.clone());
         }
         (states, changes)
+    }
+
+    #[test]
+    fn file_from_before_a_truncation_or_drop_is_refused() {
+        for removal in [Operation::Truncate(0), Operation::Recreate] {
+            let (states, changes) = run_history(&[Operation::Write(0)], &[removal]);
+            let files = split_segments(&states[0]);
+            assert_eq!(renew_copy(&changes, &files, &files).1, [0], "{removal:?}");
+        }
+    }
+
+    #[test]
+    fn page_without_a_wal_lsn_is_accepted_after_a_truncation() {
+        let (states, changes) = run_history(&[Operation::Write(0)], &[Operation::Truncate(0)]);
+        let pages = [[0; PAGE_SIZE], create_page(1, 1)];
+        let result = renew_copy(
+            &changes,
+            &split_segments(&states[0]),
+            &split_segments(&pages),
+        );
+        assert!(result == (pages.to_vec(), Vec::new()));
     }
 
     proptest! {
