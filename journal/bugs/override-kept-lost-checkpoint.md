@@ -15,6 +15,9 @@ and skipped the new entries up to that index. Nothing in the checkpoint said whi
 **A second path.** With the identifier, the reproduction still showed the bug in one of two runs. If the emptied node counts as an old disk, as a founder of a new database does, the group needs no override, so nothing forks.
 A checkpoint beyond every log proves such a loss, so the group now waits for an override then.
 
+**A third path.** The test still failed in about one of twelve runs. A node without a log opens the replica only once its metadata is current, and until then it answered probes as an empty disk.
+Its peers could leave their quarantine on that answer. A node that has a database's files and no log now leaves the answer to the replica.
+
 **Tests.** `a_participant_discards_its_checkpoint_of_the_lost_history` and `old_files_under_a_current_log_are_rebuilt`.
 
 **Cost.** One small file per replica, written only after an override.

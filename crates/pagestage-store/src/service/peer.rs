@@ -168,7 +168,11 @@ impl Service {
         let has_saved_start_time = context.network.has_saved_start_time(sender);
         if let Some(answer) = message.answer_without_replica(summary, history, has_saved_start_time)
         {
-            context.network.send_message(sender, answer);
+            // Files that have outlasted their log can show that the peers' logs are old, so the replica
+            // that opens them must answer (R13).
+            if has_record || !context.directory.get_state_path(message.group).exists() {
+                context.network.send_message(sender, answer);
+            }
             if let (GroupId::Database(database), false) = (message.group, has_record) {
                 self.groups.probed_databases.lock().insert(database);
             }
