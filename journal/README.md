@@ -72,6 +72,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Outdated data directories, file-level tools and cancellation](postgres-safety.md)
 - [The speed of scans and builds](postgres-speed.md)
 - [Reads that miss every cache](postgres-misses.md)
+- [Parallel GiST builds without a sort or picksplit](parallel-gist-builds.md)
 
 ## Testing
 

@@ -39,6 +39,18 @@ unsafe extern "C-unwind" {
         relation: pg_sys::Oid,
     ) -> pg_sys::RelFileNumber;
 
+    pub fn BarrierInit(barrier: *mut Barrier, participant_count: c_int);
+    pub fn BarrierAttach(barrier: *mut Barrier) -> c_int;
+    pub fn smgr_bulk_start_rel(relation: pg_sys::Relation, fork: ForkNumber::Type) -> *mut c_void;
+    pub fn smgr_bulk_get_buf(writer: *mut c_void) -> *mut c_void;
+    pub fn smgr_bulk_write(
+        writer: *mut c_void,
+        block: BlockNumber,
+        buffer: *mut c_void,
+        is_standard_page: bool,
+    );
+    pub fn smgr_bulk_finish(writer: *mut c_void);
+
     pub fn DropRelationFiles(locators: *mut pg_sys::RelFileLocator, count: c_int, is_redo: bool);
     pub fn mdopen(handle: SMgrRelation);
     pub fn mdclose(handle: SMgrRelation, fork: ForkNumber::Type);
@@ -77,6 +89,18 @@ unsafe extern "C-unwind" {
     pub fn mdnblocks(handle: SMgrRelation, fork: ForkNumber::Type) -> BlockNumber;
     pub fn mdimmedsync(handle: SMgrRelation, fork: ForkNumber::Type);
     pub fn mdregistersync(handle: SMgrRelation, fork: ForkNumber::Type);
+}
+
+/// From `storage/barrier.h`.
+#[repr(C)]
+pub struct Barrier {
+    mutex: pg_sys::slock_t,
+    phase: c_int,
+    participant_count: c_int,
+    arrived_count: c_int,
+    elected_phase: c_int,
+    is_static: bool,
+    condition_variable: pg_sys::ConditionVariable,
 }
 
 /// Results of [`TransactionIdGetStatus`], from `access/clog.h`.

@@ -105,6 +105,7 @@ pub extern "C-unwind" fn _PG_init() {
     read_lease::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();
+    hooks::gist::install_hook();
     standby::install_hook();
     object_access::install_hook();
     transaction::register_callback();

@@ -65,6 +65,7 @@ unsafe extern "C-unwind" fn build_index(
     // SAFETY: the arguments are those of `ambuild`, which every index access method has.
     unsafe {
         let run_build = PREVIOUS_BUILD_HOOK
+            .or_else(|| super::gist::select_build_function(table, index))
             .or((*(*index).rd_indam).ambuild)
             .unwrap_unchecked();
         if is_small_build(table, index) {

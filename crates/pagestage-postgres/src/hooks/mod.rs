@@ -2,6 +2,7 @@
 
 pub mod build;
 pub mod commit_wait;
+pub mod gist;
 pub mod lifecycle;
 pub mod monitoring;
 pub mod object_access;

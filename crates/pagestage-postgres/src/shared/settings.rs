@@ -31,6 +31,10 @@ enum PublishModeSetting {
 
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
+/// It makes the build of a PostGIS index many times faster (journal/parallel-gist-builds.md). A wrong
+/// index is silent, so it is off until independent tests have tried to break it. Turn it on where a
+/// rebuild's time matters, and the index can be checked against its table.
+pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(false);
 pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
@@ -68,6 +72,14 @@ pub fn define_settings() {
         c"Builds indexes in local files and publishes them when they are complete.",
         c"",
         &STAGING,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_bool_guc(
+        c"pagestage.parallel_gist_build",
+        c"Builds two-dimensional PostGIS indexes with the extension's parallel algorithm.",
+        c"",
+        &PARALLEL_GIST_BUILD,
         GucContext::Userset,
         GucFlags::empty(),
     );

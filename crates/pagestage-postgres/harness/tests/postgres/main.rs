@@ -13,6 +13,7 @@ mod differential;
 mod distribution;
 mod drops;
 mod file_checks;
+mod gist_builds;
 mod index_moves;
 mod late_errors;
 mod load;
