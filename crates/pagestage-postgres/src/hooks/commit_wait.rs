@@ -9,9 +9,10 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::service;
 use crate::shared::interrupt::{self, WaitEvent};
-use crate::shared::node::{self, Flag};
+use crate::shared::node::{self};
+use crate::shared::state::Flag;
 use crate::storage::exposure::get_active_command;
-use crate::storage::resolve::{self, Phase};
+use crate::storage::resolve::{self, Occasion};
 use crate::storage::{drop_cascade, transaction};
 use crate::wal::{self, admission, streams};
 
@@ -187,7 +188,7 @@ fn wait_and_drop(end: u64, dropped: &[RelationNumber]) -> Result<()> {
         }
         // After the drops, the search could find only a batch that the store does not admit.
         progress.find_lsn(&manager, end)?;
-        resolve::drop_relations(dropped.iter().copied(), Phase::Running)?;
+        resolve::drop_relations(dropped.iter().copied(), Occasion::Running)?;
     }
     let is_dropping = get_active_command() == Some(CommandTag::CMDTAG_DROP_INDEX);
     wait_ahead_of_drops(end, is_dropping)

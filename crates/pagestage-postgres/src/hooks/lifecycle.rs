@@ -13,9 +13,9 @@ use crate::recovery::base_copy;
 use crate::recovery::startup::{
     DataDirectory, RUNNING_FILE, check_shutdown_ends_wal, recover_relations, scan_wal,
 };
-use crate::shared::node::Flag;
+use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
-use crate::storage::resolve::Phase;
+use crate::storage::resolve::Occasion;
 use crate::storage::{disks, recovery_guard, resolve, tablespace, unlogged};
 use crate::wal::scan::WalSummary;
 use crate::wal::{consumers, intent, record};
@@ -72,9 +72,9 @@ fn complete_startup() -> Result<()> {
     record::log_data_checksums();
     wal::archive::begin_run()?;
     consumers::log_cost_of_copies();
-    node::get_node().set_flag(Flag::StartupComplete);
+    node::get_node().enter_phase(Phase::StartupComplete);
     // No commit may be acknowledged before the store can restore it (P6).
-    node::wait_for_flag(Flag::BaseCopyStored)
+    node::wait_for_phase(Phase::BaseCopyStored)
 }
 
 /// Runs in the checkpointer, after it has written the buffers and before it logs the checkpoint.
@@ -88,15 +88,15 @@ fn sync_store(flags: u32) -> Result<()> {
     let is_shutdown = flags & pg_sys::CHECKPOINT_IS_SHUTDOWN != 0;
     pagestage_fault::hit("postgres.checkpoint.buffers_written");
     // In single-user mode, no process can have written. The next start stores a new base copy.
-    if node.has_flag(Flag::DirectoryAccepted) && !read_only::is_standby() {
+    if node.has_reached(Phase::DirectoryAccepted) && !read_only::is_standby() {
         if node.read_only.is_some() {
-            node::wait_for_flag(Flag::OverlayDrained)?;
+            node::wait_for_service(|node| node.has_flag(Flag::OverlayDrained))?;
         }
         record_checkpoint()?;
     }
-    // Until this flag is set, the startup process owns the intents.
-    if node.has_flag(Flag::StartupComplete) {
-        let pending_intents = resolve::resolve_intents(Phase::Running)?;
+    // Before this phase, the startup process owns the intents.
+    if node.has_reached(Phase::StartupComplete) {
+        let pending_intents = resolve::resolve_intents(Occasion::Running)?;
         if is_shutdown {
             unlogged::save_relations()?;
             recovery_guard::remove_recovery_guard()?;
@@ -168,7 +168,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         if standby::check_required_settings(control_file).is_err() {
             node::get_node().set_flag(Flag::SettingsLowered);
         }
-        node::get_node().set_flag(Flag::DirectoryAccepted);
+        node::get_node().enter_phase(Phase::DirectoryAccepted);
         if control_file.state == DBState::DB_SHUTDOWNED {
             // A later failure would count as a crash, and empty all unlogged relations.
             unlogged::load_relations().or_raise();

@@ -18,8 +18,8 @@ use pgrx::prelude::*;
 
 use crate::error::OrRaise;
 use crate::shared::interrupt::{self, WaitEvent};
-use crate::shared::node::{self, Flag};
-use crate::shared::read_only;
+use crate::shared::state::Phase;
+use crate::shared::{node, read_only};
 
 unsafe extern "C-unwind" {
     // The bindings' wrapper would strip the constraint name and the context from its errors.
@@ -198,7 +198,7 @@ pub unsafe extern "C-unwind" fn has_read_lease() -> bool {
     }
     let node = node::get_node();
     let attach = || ReadLease::attach(&node.region, node.config).ok();
-    let is_valid = node.has_flag(Flag::ServiceReady)
+    let is_valid = node.has_reached(Phase::ServiceReady)
         && LEASE.with(|lease| (lease.get_or_init(attach).as_ref()).is_some_and(ReadLease::is_valid))
         // Lets a test stay in the first seconds of an outage.
         || pagestage_fault::is_triggered("postgres.read_lease.expired");

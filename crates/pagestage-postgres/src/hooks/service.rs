@@ -14,8 +14,9 @@ use pgrx::prelude::*;
 use crate::error::{Error, Result};
 use crate::hooks::monitoring::Endpoints;
 use crate::recovery::base_copy::{self, BaseCopier};
-use crate::shared::node::{self, Flag, Node};
+use crate::shared::node::{self, Node};
 use crate::shared::settings;
+use crate::shared::state::{Flag, Phase, ServiceStatus};
 use crate::shared::store_client::retry_start;
 use crate::standby;
 use crate::standby::receiver::Follower;
@@ -78,8 +79,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     while !starter.is_finished() {
         // A standby's receiver follows `recovery_min_apply_delay`.
         reload_config_if_requested();
-        let is_following =
-            node.has_flag(Flag::WalFetched) && !node.has_flag(Flag::DirectoryAccepted);
+        let is_following = node.get_phase() == Phase::Following;
         if wait_for_shutdown(
             node,
             if is_following {
@@ -89,7 +89,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
             },
         ) {
             // A standby releases its lease, unless the store is unavailable.
-            node.set_flag(Flag::ServiceStopping);
+            node.set_service_status(ServiceStatus::Stopping);
             let start_time = Instant::now();
             while is_following && !starter.is_finished() && start_time.elapsed() < RELEASE_TIMEOUT {
                 thread::sleep(START_CHECK_INTERVAL);
@@ -107,7 +107,9 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         }
         // A standby starts again from the store's latest state, or completes its promotion.
         Err(error)
-            if node.has_flag(Flag::BaseLeased) && !matches!(error, Error::RunMismatch(_)) =>
+            if node.read_only.is_some()
+                && node.has_reached(Phase::BaseLeased)
+                && !matches!(error, Error::RunMismatch(_)) =>
         {
             FATAL!("pagestage: the standby is reset: {error}");
         }
@@ -118,7 +120,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         Err(error) => {
             // A reset would repeat the failure, so the startup process stops the server instead.
             log!("pagestage: could not start the service: {error}");
-            node.set_flag(Flag::ServiceFailed);
+            node.set_service_status(ServiceStatus::Failed);
         }
     }
 }
@@ -163,8 +165,8 @@ fn start_service(
             return Err(error);
         }
     }
-    while !node.has_flag(Flag::DirectoryAccepted) {
-        if node.has_flag(Flag::ServiceStopping) {
+    while !node.has_reached(Phase::DirectoryAccepted) {
+        if node.get_service_status() == ServiceStatus::Stopping {
             return Err(pagestage::Error::Interrupted.into());
         }
         thread::sleep(START_CHECK_INTERVAL);
@@ -193,7 +195,7 @@ fn check_run(node: &Node, client: &mut StoreClient) -> Result<()> {
 }
 
 fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<Result<()>>>) {
-    node.set_flag(Flag::ServiceReady);
+    node.enter_phase(Phase::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
         reload_config_if_requested();
         // The node's configuration has the values of the postmaster's start, also after a reset.
@@ -238,7 +240,7 @@ fn wait_for_shutdown(node: &Node, timeout: Duration) -> bool {
         pg_sys::ResetLatch(pg_sys::MyLatch);
         (&raw const pg_sys::ShutdownRequestPending).read_volatile() != 0
     };
-    if node.has_flag(Flag::ResetRequested) {
+    if node.get_service_status() == ServiceStatus::ResetRequested {
         FATAL!("pagestage: the standby is reset at the request of its startup process");
     }
     // The server discards a SIGUSR2 that arrives before the handler is installed.

@@ -30,8 +30,9 @@ use pgrx::prelude::*;
 use self::verification::Verification;
 use crate::error::{Error, PathContext, Result};
 use crate::shared::control_file::read_control_file;
-use crate::shared::node::{self, Flag, Node, require_redo_position};
+use crate::shared::node::{self, Node, require_redo_position};
 use crate::shared::settings::RESERVED_RELATION_COUNT;
+use crate::shared::state::{Flag, Phase};
 use crate::storage::tablespace::databases::{check_databases, check_tablespace_links};
 use crate::storage::tablespace::locations::{
     has_foreign_base_copy, list_moved_tablespaces, mark_base_copy_own, save_link,
@@ -108,7 +109,7 @@ impl BaseCopier {
 
     /// Runs until the node stops. The server accepts connections once the store can restore it.
     pub fn run(self) {
-        while !self.node.has_flag(Flag::StartupComplete) {
+        while !self.node.has_reached(Phase::StartupComplete) {
             thread::sleep(STARTUP_CHECK_INTERVAL);
         }
         let mut is_copy_outdated = false;
@@ -127,7 +128,7 @@ impl BaseCopier {
             Err(error) => tracing::warn!(%error, "could not renew the base copy"),
             Ok(()) => {}
         }
-        self.node.set_flag(Flag::BaseCopyStored);
+        self.node.enter_phase(Phase::BaseCopyStored);
         // Connections need not wait for this copy, because CREATE TABLESPACE checks the stored one.
         is_copy_outdated |= has_foreign_base_copy();
         while self.manager.check_health().is_ok() {

@@ -20,7 +20,7 @@ use crate::error::{Error, PathContext, Result};
 use crate::recovery::{redo, upgrade};
 use crate::shared::node::{self};
 use crate::shared::store_client::{create_client, retry_on_timeout};
-use crate::storage::resolve::{self, Phase};
+use crate::storage::resolve::{self, Occasion};
 use crate::storage::{disks, tablespace, unlogged};
 use crate::wal::files::WalFiles;
 use crate::wal::scan::WalSummary;
@@ -408,6 +408,6 @@ pub fn recover_relations() -> Result<()> {
     streams::begin_run()?;
     tablespace::remove_stale_links()?;
     disks::accept_directories()?;
-    resolve::resolve_intents(Phase::Startup)?;
+    resolve::resolve_intents(Occasion::Startup)?;
     unlogged::restore_relations()
 }

@@ -12,5 +12,6 @@ pub mod participant;
 pub mod read_only;
 pub mod relation;
 pub mod settings;
+pub mod state;
 pub mod store_client;
 pub mod wal_progress;

@@ -14,48 +14,16 @@ use crate::error::{Error, PathContext, Result};
 use crate::ffi;
 use crate::shared::build_table::BuildTable;
 use crate::shared::mount_table::MountTable;
+use crate::shared::state::{Flag, Phase, ServerState, ServiceStatus};
 use crate::shared::wal_progress::WalProgress;
 use crate::shared::{interrupt, memory_reserve, read_only};
 
 /// How often the startup process checks for a shutdown request while the service starts.
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Events in the life of a node. Each happens at most once per shared memory segment.
-#[derive(Clone, Copy)]
-pub enum Flag {
-    /// The service runs, and the store matches the data directory.
-    ServiceReady = 1,
-    ServiceFailed = 2,
-    /// Recovery has resolved the intents and restored the unlogged relations.
-    StartupComplete = 4,
-    ShutdownCheckpointComplete = 8,
-    /// The startup process has begun a run, so the service may attach.
-    DirectoryAccepted = 16,
-    /// The store has all that a restore needs.
-    BaseCopyStored = 32,
-    ServiceStopping = 64,
-    /// The service of a standby holds its lease.
-    BaseLeased = 128,
-    /// The startup process of a standby has fetched the WAL up to the leased LSN.
-    WalFetched = 256,
-    Promoted = 512,
-    /// The store has the pages that the server replayed as a standby.
-    OverlayDrained = 1024,
-    /// With the current settings, a standby could not start from the previous run's base copy.
-    SettingsLowered = 2048,
-    /// This start has found a tablespace that was moved by its link.
-    TablespaceMoved = 4096,
-    /// An archive may have other WAL at the positions that this run writes.
-    TimelineForked = 1 << 16,
-    /// A drop could not create the file that reserves its file number.
-    ReservationFailed = 1 << 20,
-    /// The startup process of a standby waits for the service to reset the server.
-    ResetRequested = 1 << 21,
-}
-
 shared_struct! {
     pub struct Header {
-        flags: AtomicU32,
+        state: ServerState,
         /// OID of the tablespace in the store, or 0.
         tablespace: AtomicU32,
         pub timeline: AtomicU32,
@@ -86,12 +54,32 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn get_phase(&self) -> Phase {
+        self.header.state.get_phase()
+    }
+
+    pub fn has_reached(&self, phase: Phase) -> bool {
+        self.get_phase() >= phase
+    }
+
+    pub fn enter_phase(&self, phase: Phase) {
+        (self.header.state).enter_phase(phase, self.read_only.is_some());
+    }
+
+    pub fn get_service_status(&self) -> ServiceStatus {
+        self.header.state.get_service_status()
+    }
+
+    pub fn set_service_status(&self, status: ServiceStatus) {
+        self.header.state.set_service_status(status);
+    }
+
     pub fn set_flag(&self, flag: Flag) {
-        self.header.flags.fetch_or(flag as u32, Ordering::Release);
+        self.header.state.set_flag(flag);
     }
 
     pub fn has_flag(&self, flag: Flag) -> bool {
-        self.header.flags.load(Ordering::Acquire) & flag as u32 != 0
+        self.header.state.has_flag(flag)
     }
 
     pub fn get_tablespace(&self) -> pg_sys::Oid {
@@ -127,11 +115,11 @@ pub fn get_node() -> &'static Node {
 /// Returns this process's storage manager, attaching on first use.
 pub fn get_manager() -> Result<StorageManager> {
     let node = get_node();
-    if !node.has_flag(Flag::ServiceReady) {
-        if node.read_only.is_some() && !node.has_flag(Flag::DirectoryAccepted) {
+    if !node.has_reached(Phase::ServiceReady) {
+        if node.read_only.is_some() && !node.has_reached(Phase::DirectoryAccepted) {
             return Err(Error::ReadOnly);
         }
-        wait_for_flag(Flag::ServiceReady)?;
+        wait_for_phase(Phase::ServiceReady)?;
     }
     get_unchecked_manager()
 }
@@ -189,15 +177,19 @@ pub unsafe extern "C-unwind" fn detach_manager() {
     MANAGER.take();
 }
 
-/// Waits for the service to set `flag`. Only startup, and a checkpoint of it, can have to wait.
-pub fn wait_for_flag(flag: Flag) -> Result<()> {
+pub fn wait_for_phase(phase: Phase) -> Result<()> {
+    wait_for_service(|node| node.has_reached(phase))
+}
+
+/// Waits for the service to make `is_done` true. Only startup, and a checkpoint of it, can have to wait.
+pub fn wait_for_service(is_done: impl Fn(&Node) -> bool) -> Result<()> {
     let node = get_node();
     // SAFETY: reads a process-local flag.
     if !unsafe { pg_sys::IsUnderPostmaster } {
         return Err(Error::SingleUserMode);
     }
-    while !node.has_flag(flag) {
-        if node.has_flag(Flag::ServiceFailed) {
+    while !is_done(node) {
+        if node.get_service_status() == ServiceStatus::Failed {
             return Err(Error::ServiceFailed);
         }
         // SAFETY: may exit the process, which is in no call of the storage manager.

@@ -6,7 +6,8 @@ use pagestage::{ReadOnlyNode, RelationDescriptor, StorageManager};
 use pagestage_proto::RelationNumber;
 
 use crate::error::{Error, OrRaise, Result};
-use crate::shared::node::{self, Flag, Node};
+use crate::shared::node::{self, Node};
+use crate::shared::state::Phase;
 
 thread_local! {
     static READ_ONLY_NODE: RefCell<Option<ReadOnlyNode>> = const { RefCell::new(None) };
@@ -41,7 +42,7 @@ pub fn detach_node() {
 /// Returns whether the server is a standby that has not been promoted.
 pub fn is_standby() -> bool {
     let node = node::get_node();
-    node.read_only.is_some() && !node.has_flag(Flag::Promoted)
+    node.read_only.is_some() && !node.has_reached(Phase::Promoted)
 }
 
 /// Runs `operation` on a standby. `None` means that the caller must use the storage manager.

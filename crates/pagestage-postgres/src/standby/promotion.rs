@@ -18,9 +18,9 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::recovery::{redo, replay, startup};
 use crate::shared::interrupt::handle_interrupts;
-use crate::shared::node::{self, Flag};
+use crate::shared::state::Phase;
 use crate::shared::store_client::{create_client, retry_on_timeout};
-use crate::shared::{control_file, read_only};
+use crate::shared::{control_file, node, read_only};
 use crate::standby::reset;
 use crate::standby::startup::get_control;
 use crate::storage::{disks, recovery_guard, tablespace};
@@ -251,7 +251,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     node.header.wal.initialize(wal_end, replayed_end);
     // The store may have reclaimed the WAL of the last restartpoint.
     node::require_redo_position(replayed_end);
-    node.set_flag(Flag::DirectoryAccepted);
+    node.enter_phase(Phase::DirectoryAccepted);
     // The service starts only if no other standby has been promoted since.
     node::get_manager()?;
 
@@ -262,7 +262,7 @@ fn take_over_database(replayed_end: u64) -> Result<()> {
     state.write(directory)?;
 
     let dropped = replay::promote_replayer(redo::get_stored_position())?;
-    node.set_flag(Flag::Promoted);
+    node.enter_phase(Phase::Promoted);
     dropped
         .into_iter()
         .for_each(replay::discard_orphaned_buffers);

@@ -16,7 +16,8 @@ use pagestage_proto::{DatabaseId, Lsn, StoreError};
 use prometheus_client::registry::Registry;
 
 use crate::error::{Error, PathContext, Result};
-use crate::shared::node::{Flag, Node};
+use crate::shared::node::Node;
+use crate::shared::state::{Flag, Phase, ServiceStatus};
 use crate::shared::{read_only, store_client};
 use crate::standby::delay::{DelayLease, StartingBase};
 use crate::standby::statistics::StandbyCollector;
@@ -65,7 +66,7 @@ impl Follower {
             .receiver
             .contact_time_ms
             .store(super::get_time_ms(), SeqCst);
-        node.set_flag(Flag::BaseLeased);
+        node.enter_phase(Phase::BaseLeased);
         Ok(Self {
             attachment,
             service,
@@ -86,10 +87,12 @@ impl Follower {
         client.set_follower_preference(true);
         let mut lsn = Lsn(0);
         let (mut tracker, mut history) = (RunTracker::default(), None);
-        while !node.has_flag(Flag::DirectoryAccepted) && !node.has_flag(Flag::ServiceStopping) {
+        while !node.has_reached(Phase::DirectoryAccepted)
+            && node.get_service_status() != ServiceStatus::Stopping
+        {
             self.service.check_health()?;
             let start_time = Instant::now();
-            if node.has_flag(Flag::WalFetched) {
+            if node.has_reached(Phase::Following) {
                 lsn = lsn.max(Lsn(node.header.receiver.fetched_lsn.load(SeqCst)));
                 let history = match &mut history {
                     Some(history) => history,
@@ -111,7 +114,7 @@ impl Follower {
             }
             thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
         }
-        if node.has_flag(Flag::DirectoryAccepted) {
+        if node.has_reached(Phase::DirectoryAccepted) {
             self.delay_lease.release(&mut client)?;
         } else if let Some(history) = history {
             history.record_stop()?;
@@ -122,7 +125,7 @@ impl Follower {
 
     /// Waits for the promotion, releases the lease, and moves the overlay to the store.
     pub fn drain_overlay(self, node: &Node) -> Result<()> {
-        while !node.has_flag(Flag::Promoted) {
+        while !node.has_reached(Phase::Promoted) {
             thread::sleep(MIN_ROUND_DURATION);
         }
         drop(self.service);

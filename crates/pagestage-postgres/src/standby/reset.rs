@@ -10,8 +10,9 @@ use pgrx::prelude::*;
 
 use crate::error;
 use crate::shared::interrupt::handle_interrupts;
-use crate::shared::node::{self, Flag};
+use crate::shared::node::{self};
 use crate::shared::read_only::is_standby;
+use crate::shared::state::ServiceStatus;
 
 /// Limits the rate of resets while a disk is full.
 pub const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
@@ -67,8 +68,8 @@ unsafe extern "C-unwind" fn reset_after_failure(exit_code: i32, _argument: pg_sy
 /// Makes the service fail. Returns only if it has already exited without a reset.
 pub fn reset_server() {
     let node = node::get_node();
-    node.set_flag(Flag::ResetRequested);
-    while !node.has_flag(Flag::ServiceFailed) {
+    node.set_service_status(ServiceStatus::ResetRequested);
+    while node.get_service_status() != ServiceStatus::Failed {
         handle_interrupts();
         std::thread::sleep(INTERRUPT_CHECK_INTERVAL);
     }

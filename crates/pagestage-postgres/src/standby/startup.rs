@@ -18,9 +18,9 @@ use crate::error::{Error, PathContext, Result};
 use crate::recovery::startup::{DataDirectory, open_wal_files};
 use crate::recovery::{redo, replay};
 use crate::shared::interrupt::handle_interrupts;
-use crate::shared::node::{self, Flag};
+use crate::shared::state::Phase;
 use crate::shared::store_client::{create_client, retry_on_timeout};
-use crate::shared::{control_file, read_only};
+use crate::shared::{control_file, node, read_only};
 use crate::standby::delay::{self, StartingBase};
 use crate::standby::{promotion, reset};
 use crate::storage::{disks, tablespace};
@@ -38,7 +38,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
     reset::install_hooks();
     // SAFETY: has no preconditions. After a crash, the postmaster starts the service only then.
     unsafe { ffi::SendPostmasterSignal(ffi::PMSIGNAL_RECOVERY_STARTED) };
-    node::wait_for_flag(Flag::BaseLeased)?;
+    node::wait_for_phase(Phase::BaseLeased)?;
     let attachment = read_only::get_attachment()?;
     let (mut client, base_lsn) = (create_client()?, attachment.get_statistics().base_lsn);
     let (database, starting_base) = (node.config.database, StartingBase::load(node));
@@ -193,7 +193,7 @@ pub fn begin_standby(control_file: &mut ControlFileData) -> Result<()> {
         .receiver
         .received_end
         .store(store_wal_end, SeqCst);
-    node.set_flag(Flag::WalFetched);
+    node.enter_phase(Phase::Following);
     redo::prepare_redo(wal)
 }
 

@@ -11,7 +11,7 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::ffi;
-use crate::shared::node::Flag;
+use crate::shared::state::Flag;
 use crate::shared::{interrupt, node, relation};
 use crate::wal::admission;
 

@@ -13,7 +13,7 @@ use crate::storage::{exposure, removal, tablespace};
 use crate::wal::intent::{self, Intent, IntentKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
+pub enum Occasion {
     /// No transaction runs, so one that is neither committed nor prepared has crashed.
     Startup,
     Running,
@@ -32,7 +32,7 @@ enum Outcome {
 ///
 /// A backend may be doing the same at this moment; both operations are idempotent. Returns the
 /// other intents.
-pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
+pub fn resolve_intents(occasion: Occasion) -> Result<Vec<Intent>> {
     let manager = node::get_manager()?;
     let (mut resolved, mut pending) = (Vec::new(), Vec::new());
     let (mut provisional, mut dropped) = (Vec::new(), BTreeSet::new());
@@ -42,7 +42,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
         let number = intent.number;
         let mut outcome = get_outcome(&intent);
         if outcome == Outcome::Pending
-            && phase == Phase::Startup
+            && occasion == Occasion::Startup
             && !*is_prepared_by_xid
                 .entry(intent.top_xid)
                 .or_insert_with(|| is_prepared(intent.top_xid))
@@ -68,7 +68,7 @@ pub fn resolve_intents(phase: Phase) -> Result<Vec<Intent>> {
         }
         resolved.push(intent);
     }
-    drop_relations(dropped, phase)?;
+    drop_relations(dropped, occasion)?;
     // This also flushes the log: a crash must not lose an expose or drop whose intent is gone.
     exposure::expose_relations(&manager, &provisional)?;
     pagestage_fault::hit("postgres.resolve.flushed");
@@ -138,7 +138,7 @@ fn get_outcome(intent: &Intent) -> Outcome {
 
 pub fn drop_relations(
     numbers: impl IntoIterator<Item = RelationNumber>,
-    phase: Phase,
+    occasion: Occasion,
 ) -> Result<()> {
     let mut existing = Vec::new();
     for number in numbers {
@@ -147,7 +147,7 @@ pub fn drop_relations(
         let has_file = |fork| unsafe { ffi::mdexists(handle, fork) };
         // At startup, an unlogged relation has only its local files. Its reservation comes first.
         let has_local_files = has_file(pg_sys::ForkNumber::INIT_FORKNUM)
-            || (phase == Phase::Startup && has_file(pg_sys::ForkNumber::MAIN_FORKNUM));
+            || (occasion == Occasion::Startup && has_file(pg_sys::ForkNumber::MAIN_FORKNUM));
         if has_local_files || node::get_manager()?.lookup_relation(number)?.is_some() {
             existing.push(number);
         }
@@ -156,7 +156,7 @@ pub fn drop_relations(
     existing.into_iter().try_for_each(|number| {
         // SAFETY: the handle is valid.
         let locator = unsafe { (*relation::open_handle(number)).smgr_rlocator };
-        removal::remove_storage(locator, phase == Phase::Startup, None)
+        removal::remove_storage(locator, occasion == Occasion::Startup, None)
     })
 }
 

@@ -30,8 +30,8 @@ use pgrx::pg_sys::{self, Oid, RelFileLocator, SMgrRelation};
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::ffi;
-use crate::shared::node::{self, Flag};
-use crate::shared::{local_file, relation};
+use crate::shared::state::Flag;
+use crate::shared::{local_file, node, relation};
 use crate::storage::tablespace;
 
 /// The parent of the fallback directories. Each has one file per fork, named by the fork's number.

@@ -20,7 +20,8 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::ffi;
-use crate::shared::node::{self, Flag};
+use crate::shared::node::{self};
+use crate::shared::state::{Flag, Phase};
 use crate::wal::files::WalFiles;
 use crate::wal::{self, admission};
 
@@ -145,7 +146,7 @@ fn update_list(update: impl FnOnce(&StorageManager, &mut UnarchivedWal) -> Resul
         UNARCHIVED.set(Some(unarchived));
         Result::<()>::Ok(())
     };
-    if node.has_flag(Flag::StartupComplete)
+    if node.has_reached(Phase::StartupComplete)
         && !has_stopped()
         && let result @ Err(_) = update_and_write()
         && !has_stopped()

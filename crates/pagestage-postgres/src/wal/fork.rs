@@ -18,7 +18,8 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::ffi;
-use crate::shared::node::{self, Flag, Node};
+use crate::shared::node::{self, Node};
+use crate::shared::state::{Flag, Phase};
 use crate::shared::store_client::{create_client, retry_on_timeout};
 use crate::wal::{self, consumers, streams};
 
@@ -84,8 +85,8 @@ pub fn follow_history(node: &Node) -> Result<()> {
     };
     while manager.check_health().is_ok() {
         thread::sleep(HISTORY_CHECK_INTERVAL);
-        // The startup process sets the second flag first.
-        if node.has_flag(Flag::StartupComplete)
+        // The startup process sets the flag before it enters that phase.
+        if node.has_reached(Phase::StartupComplete)
             && !node.has_flag(Flag::TimelineForked)
             && let Err(error) = update_owner()
         {

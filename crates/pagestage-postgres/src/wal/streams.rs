@@ -15,7 +15,8 @@ use pagestage_proto::PAGE_SIZE;
 use pgrx::pg_sys::{self, BackendType, ReplicationSlotPersistency};
 
 use crate::error::Result;
-use crate::shared::node::{self, Flag, Node};
+use crate::shared::node::{self, Node};
+use crate::shared::state::Phase;
 use crate::wal::files::WalFiles;
 use crate::wal::{self, consumers};
 
@@ -86,7 +87,7 @@ pub fn store_changes(node: &Node) -> Result<()> {
     };
     while manager.check_health().is_ok() {
         thread::sleep(CHECK_INTERVAL);
-        if node.has_flag(Flag::StartupComplete)
+        if node.has_reached(Phase::StartupComplete)
             && let Err(error) = update_state()
         {
             tracing::debug!(%error, "cannot store the state of the WAL streams");

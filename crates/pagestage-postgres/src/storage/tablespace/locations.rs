@@ -12,8 +12,8 @@ use pagestage_pgdata::{Snapshot, TablespaceMapping, normalize_path};
 use pgrx::pg_sys::{self, Oid};
 
 use crate::error::{Error, Result};
-use crate::shared::node::{self, Flag};
-use crate::shared::{interrupt, read_only};
+use crate::shared::state::Flag;
+use crate::shared::{interrupt, node, read_only};
 use crate::storage::tablespace::{get_directory, list_links};
 
 /// Exists from a standby's start, or an upgrade, until the first base copy as a primary. Meanwhile, the
