@@ -2,8 +2,7 @@
 
 use std::cell::RefCell;
 
-use pagestage::{ReadOnlyNode, RelationDescriptor, StorageManager};
-use pagestage_proto::RelationNumber;
+use pagestage::{ReadOnlyNode, StorageManager};
 
 use crate::error::{Error, OrRaise, Result};
 use crate::shared::node::{self, Node};
@@ -55,19 +54,4 @@ pub fn run_read_only<T>(operation: impl FnOnce(&ReadOnlyNode) -> Result<T>) -> O
         Err(Error::Manager(pagestage::Error::Promoted)) => None,
         result => Some(result.or_raise()),
     }
-}
-
-/// Like [`run_read_only`], on a relation that must exist.
-#[inline]
-pub fn run_on_relation<T>(
-    number: RelationNumber,
-    operation: impl FnOnce(&ReadOnlyNode, RelationDescriptor) -> pagestage::Result<T>,
-) -> Option<T> {
-    run_read_only(|attachment| {
-        let descriptor = attachment.lookup_relation(number);
-        Ok(operation(
-            attachment,
-            descriptor.ok_or(Error::RelationNotFound(number))?,
-        )?)
-    })
 }

@@ -1,6 +1,7 @@
 //! A hot standby on the primary's pages (W4), as an adapter of [`ReadOnlyNode`].
 
 mod delay;
+pub mod forks;
 mod planner;
 pub mod promotion;
 pub mod receiver;

@@ -5,6 +5,7 @@ pub mod catalogs;
 pub mod disks;
 pub mod drop_cascade;
 pub mod exposure;
+pub mod forks;
 pub mod readahead;
 pub mod recovery_guard;
 pub mod removal;
