@@ -10,6 +10,8 @@
 //! blocks      see packing.rs
 //! ```
 //!
+//! Tag 128 is instead followed by two such columns, of the low and of the high 16 bits.
+//!
 //! `rotate_left(value) = rotate_left(prediction) + base + error`, modulo 2^32.
 
 use fearless_simd::prelude::*;
@@ -24,6 +26,7 @@ const PREDICTOR_SHIFT: u8 = 3;
 const CONSTANT_COLUMN: u8 = 3;
 const IS_ZIGZAG: u8 = 1 << 5;
 const IS_ROTATED: u8 = 1 << 6;
+const HALVES_TAG: u8 = 1 << 7;
 
 /// Integers, padded to whole blocks.
 #[derive(Default)]
@@ -33,12 +36,12 @@ pub struct Column {
 }
 
 impl Column {
+    /// The padding repeats the last value, which leaves the set of bits that vary unchanged.
     #[inline]
     pub fn set_values(&mut self, values: impl Iterator<Item = u32>) {
         self.padded_values.clear();
         self.padded_values.extend(values);
         self.row_count = self.padded_values.len();
-        // A repeated value changes neither the minimum nor the set of bits that vary.
         let last_value = self.padded_values.last().copied().unwrap_or(0);
         self.padded_values.extend([last_value; BLOCK_LENGTH]);
         (self.padded_values).truncate(self.row_count.next_multiple_of(BLOCK_LENGTH));
@@ -49,9 +52,20 @@ impl Column {
         &self.padded_values[..self.row_count]
     }
 
+    /// Returns the values and their padding, which [`Self::set_values`] describes.
+    #[inline(always)]
+    pub fn get_padded_values(&self) -> &[u32] {
+        &self.padded_values
+    }
+
+    #[inline(always)]
+    pub fn get_padded_values_mut(&mut self) -> &mut [u32] {
+        &mut self.padded_values
+    }
+
     /// Leaves the values unspecified.
     #[inline]
-    fn set_row_count(&mut self, row_count: usize) {
+    pub fn set_row_count(&mut self, row_count: usize) {
         self.row_count = row_count;
         (self.padded_values).resize(row_count.next_multiple_of(BLOCK_LENGTH), 0);
     }
@@ -69,8 +83,8 @@ impl Column {
     /// Returns the values at a quarter, a half and three quarters of the rows, sorted.
     #[inline(always)]
     fn sample_values(&self) -> [i32; 3] {
-        let [first, second, third] =
-            [1, 2, 3].map(|quarter| self.padded_values[self.row_count * quarter / 4] as i32);
+        let get_value = |quarter: usize| self.padded_values[self.row_count * quarter / 4] as i32;
+        let (first, second, third) = (get_value(1), get_value(2), get_value(3));
         let (low, high) = (first.min(second), first.max(second));
         [low.min(third), third.max(low).min(high), high.max(third)]
     }
@@ -106,6 +120,7 @@ pub struct ColumnCoder {
     level: Level,
     /// For each predictor, the rotated values minus their predictions.
     differences: [Column; 3],
+    half: Column,
 }
 
 #[inline(always)]
@@ -152,6 +167,7 @@ impl ColumnCoder {
         Self {
             level,
             differences: Default::default(),
+            half: Column::default(),
         }
     }
 
@@ -161,6 +177,17 @@ impl ColumnCoder {
             let plan = self.plan_column(column, None);
             self.write_column(column, plan, output);
         }
+    }
+
+    /// Appends a non-empty `column` as two, which suits two unrelated fields of 16 bits.
+    pub fn encode_halves(&mut self, column: &Column, output: &mut Vec<u8>) {
+        let mut half = std::mem::take(&mut self.half);
+        output.push(HALVES_TAG);
+        for shift in [0, 16] {
+            half.set_values((column.get_values().iter()).map(|value| value >> shift & 0xffff));
+            self.encode_column(&half, output);
+        }
+        self.half = half;
     }
 
     /// Chooses the predictor of a non-empty `column`. `reference` has the same number of rows.
@@ -276,7 +303,8 @@ impl ColumnCoder {
                 previous = vector;
             }
             let counts: u32x16<_> = counts.bitcast();
-            let [even, odd] = [counts, counts >> 8].map(|counts| (counts & 0x00ff_00ff).reduce_sum());
+            let even = (counts & 0x00ff_00ff).reduce_sum();
+            let odd = (counts >> 8 & 0x00ff_00ff).reduce_sum();
             let pair_count = 2.0 * column.row_count as f32;
             let probability: f32 = [even & 0xffff, even >> 16, odd & 0xffff, odd >> 16]
                 .map(|count| (count as f32 / pair_count).max(1.0 / 256.0))
@@ -328,7 +356,7 @@ impl ColumnCoder {
 
     /// Reads a column of `row_count` rows. Each of `references` must have as many.
     pub fn decode_column(
-        &self,
+        &mut self,
         input: &mut Input,
         row_count: usize,
         references: &[Column],
@@ -338,27 +366,41 @@ impl ColumnCoder {
         if row_count == 0 {
             return Some(());
         }
-        dispatch!(self.level, simd => decode_values(simd, input, references, column))
+        let decode_after_tag = |tag: u8, input: &mut Input, column: &mut Column| dispatch!(self.level, simd => decode_values(simd, tag, input, references, column));
+        let tag = input.read_u8()?;
+        if tag != HALVES_TAG {
+            return decode_after_tag(tag, input, column);
+        }
+        self.half.set_row_count(row_count);
+        decode_after_tag(input.read_u8()?, input, column)?;
+        decode_after_tag(input.read_u8()?, input, &mut self.half)?;
+        for (low, high) in column
+            .padded_values
+            .iter_mut()
+            .zip(&self.half.padded_values)
+        {
+            *low |= high << 16;
+        }
+        Some(())
     }
 }
 
 /// Returns a predecessor of the first row that makes its difference equal to the second row's.
 #[inline(always)]
 fn get_initial_value(column: &Column, rotation: u32) -> u32 {
-    let [first, second] = [0, 1].map(|row| column.padded_values[row].rotate_left(rotation));
-    first.wrapping_mul(2).wrapping_sub(second)
+    let (first, second) = (column.padded_values[0], column.padded_values[1]);
+    (first.rotate_left(rotation).wrapping_mul(2)).wrapping_sub(second.rotate_left(rotation))
 }
 
 #[inline(always)]
 fn decode_values<S: Simd>(
     simd: S,
+    tag: u8,
     input: &mut Input,
     references: &[Column],
     column: &mut Column,
 ) -> Option<()> {
-    let tag = input
-        .read_u8()
-        .filter(|tag| tag & BASE_LENGTH_MASK <= 4 && *tag < 128)?;
+    (tag & BASE_LENGTH_MASK <= 4 && tag < HALVES_TAG).then_some(())?;
     let base = input.read_integer((tag & BASE_LENGTH_MASK).into())?;
     let predictor = match tag >> PREDICTOR_SHIFT & 3 {
         0 => Predictor::Zero,

@@ -11,9 +11,10 @@ use crate::{PAGE_SIZE, Page};
 
 /// Bytes that one word of the bitmap describes.
 pub const CHUNK_BYTES: usize = 64;
+const WORD_COUNT: usize = PAGE_SIZE / CHUNK_BYTES;
 
 /// One bit for each byte of the page.
-pub struct Coverage([u64; PAGE_SIZE / CHUNK_BYTES]);
+pub struct Coverage([u64; WORD_COUNT]);
 
 impl Default for Coverage {
     fn default() -> Self {
@@ -40,6 +41,32 @@ impl Coverage {
                 *last |= last_mask;
             }
             [] => {}
+        }
+    }
+
+    /// Covers `length` bytes at `displacement` from each of `anchors`.
+    pub fn cover_rows(&mut self, anchors: &[u16], displacement: isize, length: usize) {
+        let get_start = |anchor: u16| usize::from(anchor).wrapping_add_signed(displacement);
+        let Some((&highest, lower_anchors)) = anchors.split_first() else {
+            return;
+        };
+        let are_adjacent = (anchors.iter().zip(lower_anchors))
+            .fold(true, |all, (higher, lower)| {
+                all & (higher.wrapping_sub(*lower) == length as u16)
+            });
+        if are_adjacent {
+            return self
+                .cover_range(get_start(anchors[anchors.len() - 1])..get_start(highest) + length);
+        }
+        for offset in (0..length).step_by(CHUNK_BYTES) {
+            let mask = u64::MAX >> (CHUNK_BYTES - CHUNK_BYTES.min(length - offset));
+            for &anchor in anchors {
+                let start = get_start(anchor) + offset;
+                let (index, shift) = (start / CHUNK_BYTES, start % CHUNK_BYTES);
+                // The second index wraps only if no bit reaches it.
+                self.0[index % WORD_COUNT] |= mask << shift;
+                self.0[(index + 1) % WORD_COUNT] |= mask >> 1 >> (CHUNK_BYTES - 1 - shift);
+            }
         }
     }
 

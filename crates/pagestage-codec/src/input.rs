@@ -16,6 +16,11 @@ impl<'a> Input<'a> {
         self.0.split_off(..length)
     }
 
+    #[inline]
+    pub fn peek_bytes(&self, length: usize) -> Option<&'a [u8]> {
+        self.0.get(..length)
+    }
+
     pub fn read_to_end(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.0)
     }

@@ -4,6 +4,8 @@
 //! between the offset and the one that follows from the previous item. That difference is zero
 //! throughout a page that was filled in order.
 
+use fearless_simd::{Level, dispatch};
+
 use crate::column::{Column, ColumnCoder};
 use crate::input::Input;
 use crate::{PAGE_SIZE, Page};
@@ -38,22 +40,19 @@ impl PageBounds {
     }
 }
 
-/// An aligned, non-empty range between `pd_upper` and `pd_special`. Items can overlap.
+/// The line pointer of an aligned, non-empty range between `pd_upper` and `pd_special`. Items can overlap.
 #[derive(Clone, Copy)]
-pub struct Item {
-    offset: u16,
-    length: u16,
-}
+pub struct Item(u32);
 
 impl Item {
     #[inline]
     pub fn get_offset(self) -> usize {
-        self.offset.into()
+        (self.0 & OFFSET_MASK) as usize
     }
 
     #[inline]
     pub fn get_length(self) -> usize {
-        self.length.into()
+        (self.0 >> LENGTH_SHIFT) as usize
     }
 
     #[inline]
@@ -88,39 +87,39 @@ impl Items {
 
     /// Returns `None` if there is no item, one is out of bounds, or together they exceed a page.
     /// The last condition bounds the work of all other parts.
-    pub fn parse_page(&mut self, page: &Page, bounds: PageBounds) -> Option<()> {
-        let (mut is_valid, mut total_bytes, mut has_unused_pointer) = (true, 0, false);
-        self.items.clear();
-        self.items
-            .extend(iterate_pointers(page, bounds).map(|pointer| {
-                let (offset, length) = (pointer & OFFSET_MASK, get_padded_length(pointer));
-                is_valid &= (length == 0)
-                    | (offset >= bounds.upper as u32)
-                        & (offset + length <= bounds.special as u32)
-                        & offset.is_multiple_of(ITEM_ALIGNMENT as u32);
+    pub fn parse_page(&mut self, level: Level, page: &Page, bounds: PageBounds) -> Option<()> {
+        let pointers = page[HEADER_BYTES..bounds.lower].as_chunks().0;
+        self.items.resize(pointers.len(), Item(0));
+        let (invalid_count, unused_count, total_bytes) = dispatch!(level, _ => {
+            let (mut invalid_count, mut unused_count, mut total_bytes) = (0, 0, 0);
+            for (item, bytes) in self.items.iter_mut().zip(pointers) {
+                *item = Item(u32::from_le_bytes(*bytes));
+                let (offset, length) = (item.0 & OFFSET_MASK, get_padded_length(item.0));
+                let is_valid = (offset >= bounds.upper as u32)
+                    & (offset + length <= bounds.special as u32)
+                    & offset.is_multiple_of(ITEM_ALIGNMENT as u32);
+                invalid_count += u32::from((length != 0) & !is_valid);
+                unused_count += u32::from(length == 0);
                 total_bytes += length;
-                has_unused_pointer |= length == 0;
-                Item {
-                    offset: offset as u16,
-                    length: (pointer >> LENGTH_SHIFT) as u16,
-                }
-            }));
-        if has_unused_pointer {
-            self.items.retain(|item| item.length != 0);
+            }
+            (invalid_count, unused_count, total_bytes)
+        });
+        if unused_count > 0 {
+            self.items.retain(|item| item.get_length() != 0);
         }
-        (is_valid && (1..=PAGE_SIZE as u32).contains(&total_bytes)).then_some(())
+        (invalid_count == 0 && (1..=PAGE_SIZE as u32).contains(&total_bytes)).then_some(())
     }
 
     /// Returns whether some item has padding, and all padding is zeros.
     pub fn has_zero_padding(&self, page: &Page) -> bool {
-        let length_bits = (self.items.iter()).fold(0, |bits, item| bits | item.length);
+        let length_bits = (self.items.iter()).fold(0, |bits, item| bits | item.0) >> LENGTH_SHIFT;
         let words = page.as_chunks::<ITEM_ALIGNMENT>().0;
         let get_padding = |item: &Item| {
             let last_offset = item.get_end() - 1;
             let word = u64::from_le_bytes(words[last_offset / ITEM_ALIGNMENT]);
             word >> 8 >> (8 * (last_offset % ITEM_ALIGNMENT))
         };
-        !usize::from(length_bits).is_multiple_of(ITEM_ALIGNMENT)
+        !(length_bits as usize).is_multiple_of(ITEM_ALIGNMENT)
             && self.items.iter().all(|item| get_padding(item) == 0)
     }
 

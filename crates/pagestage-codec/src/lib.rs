@@ -29,6 +29,7 @@ mod symbols;
 mod table;
 #[cfg(test)]
 mod tests;
+mod transpose;
 
 use fearless_simd::Level;
 
@@ -75,7 +76,7 @@ impl Parts {
             columns: ColumnCoder::new(level),
             items: Items::default(),
             arrays: ArrayCoder::new(level),
-            table: TableCoder::default(),
+            table: TableCoder::new(level),
         }
     }
 
@@ -122,7 +123,7 @@ impl PageEncoder {
     pub fn encode_page(&mut self, page: &Page) -> Option<&[u8]> {
         let (parts, output) = (&mut self.parts, &mut self.output);
         let bounds = PageBounds::parse(page)?;
-        parts.items.parse_page(page, bounds)?;
+        parts.items.parse_page(parts.level, page, bounds)?;
         let has_arrays = parts.arrays.find_arrays(page, parts.items.list_items());
         let has_table = (parts.table).select_rows(parts.items.list_items(), &parts.arrays);
         let free_space = &page[bounds.lower..bounds.upper];
@@ -184,7 +185,7 @@ impl PageDecoder {
         let flags = input.read_u8().filter(|flags| flags & !ALL_FLAGS == 0)?;
         let bounds = PageBounds::parse(page)?;
         (parts.items).decode_pointers(input, bounds, &mut parts.columns, page)?;
-        parts.items.parse_page(page, bounds)?;
+        parts.items.parse_page(parts.level, page, bounds)?;
         let items = parts.items.list_items();
         let mut coverage = parts.create_coverage(bounds, flags);
         if flags & FLAG_ARRAYS != 0 {

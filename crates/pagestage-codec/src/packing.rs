@@ -41,8 +41,16 @@ fn write_bits(block: &Block, count: usize, width: u32, output: &mut Vec<u8>) {
 #[inline(always)]
 fn read_bits(input: &mut Input, count: usize, width: u8, block: &mut Block) -> Option<()> {
     (width <= 32).then_some(())?;
-    let bytes: [u8; 4 * BLOCK_LENGTH] = input.read_padded((count * width as usize).div_ceil(8))?;
-    BitPacker1x.decompress(&bytes, block, width);
+    let length = (count * usize::from(width)).div_ceil(8);
+    if width == 0 {
+        *block = [0; BLOCK_LENGTH];
+    } else if let Some(bytes) = input.peek_bytes(4 * usize::from(width)) {
+        BitPacker1x.decompress(bytes, block, width);
+        input.read_bytes(length)?;
+    } else {
+        let bytes: [u8; 4 * BLOCK_LENGTH] = input.read_padded(length)?;
+        BitPacker1x.decompress(&bytes, block, width);
+    }
     Some(())
 }
 

@@ -17,7 +17,7 @@ use crate::input::{Input, append_prefix};
 
 const MAX_TIER_COUNT: usize = 3;
 const MAX_WIDTH: u8 = 4;
-const MAX_SYMBOL_COUNT: usize = MAX_TIER_COUNT * 15;
+const MAX_SYMBOL_COUNT: usize = 30;
 /// The histogram counts about this many bytes. A byte that it misses is merely escaped.
 const SAMPLE_BYTES: usize = 512;
 
@@ -30,21 +30,34 @@ pub struct SymbolPlan {
     pub estimated_bytes: usize,
 }
 
-/// Returns the least size in bits and its widths, for the tiers from `tier` on. Element N of
-/// `escape_counts` is the number of bytes that are none of the N most frequent ones.
-fn choose_widths(escape_counts: &[usize], tier: usize) -> (usize, [u8; MAX_TIER_COUNT]) {
-    let mut best = (8 * escape_counts[0], [0; MAX_TIER_COUNT]);
-    for width in (1..=MAX_WIDTH).filter(|_| tier < MAX_TIER_COUNT) {
+/// The widths that a plan can have. A search of all combinations gains too little for its time.
+const WIDTH_CHOICES: [[u8; MAX_TIER_COUNT]; 13] = [
+    [0, 0, 0],
+    [1, 0, 0],
+    [1, 2, 0],
+    [1, 4, 0],
+    [2, 2, 0],
+    [2, 2, 2],
+    [2, 4, 0],
+    [3, 0, 0],
+    [3, 2, 0],
+    [4, 0, 0],
+    [4, 1, 0],
+    [4, 2, 0],
+    [4, 4, 0],
+];
+
+/// Returns the size in bits with `widths`. Element N of `escape_counts` is the number of bytes that
+/// are none of the N most frequent ones.
+fn estimate_bits(widths: [u8; MAX_TIER_COUNT], escape_counts: &[usize]) -> usize {
+    let (mut bits, mut rank) = (0, 0);
+    for width in widths.into_iter().filter(|width| *width != 0) {
         let symbol_count = (1 << width) - 1;
         // The constant is a charge for the tier's time.
-        let tier_bits = usize::from(width) * escape_counts[0] + 8 * symbol_count + 64;
-        if tier_bits < best.0 {
-            let (later_bits, mut widths) = choose_widths(&escape_counts[symbol_count..], tier + 1);
-            widths[tier] = width;
-            best = best.min((tier_bits + later_bits, widths));
-        }
+        bits += usize::from(width) * escape_counts[rank] + 8 * symbol_count + 64;
+        rank += symbol_count;
     }
-    best
+    bits + 8 * escape_counts[rank]
 }
 
 /// `bytes` has at most a page's length.
@@ -73,7 +86,10 @@ pub fn plan_symbols(bytes: &[u8]) -> SymbolPlan {
         remaining_count -= (ranked[rank] >> 8) as usize;
         escape_count as usize
     });
-    let (bits, widths) = choose_widths(&escape_counts, 0);
+    let (bits, widths) = (WIDTH_CHOICES.iter())
+        .map(|&widths| (estimate_bits(widths, &escape_counts), widths))
+        .min_by_key(|(bits, _)| *bits)
+        .expect("WIDTH_CHOICES is not empty");
     SymbolPlan {
         symbols: std::array::from_fn(|rank| ranked[rank] as u8),
         widths,

@@ -7,25 +7,31 @@
 //! u8          255
 //! ```
 
-use std::ops::Range;
+use fearless_simd::Level;
 
+use crate::Page;
 use crate::arrays::ArrayCoder;
 use crate::column::{Column, ColumnCoder};
 use crate::coverage::Coverage;
 use crate::input::Input;
 use crate::items::{ITEM_ALIGNMENT, Item};
-use crate::{PAGE_SIZE, Page};
+use crate::transpose::{GROUP_LENGTH, WORD_BYTES, gather_columns, scatter_columns};
 
-const WORD_BYTES: usize = 4;
 const FIRST_SUFFIX_POSITION: u8 = 128;
 const END_POSITION: u8 = 255;
 /// With fewer rows, the columns' headers take more space than the columns save.
 const MIN_ROW_COUNT: usize = 12;
 /// The search for a reference covers this many of the latest columns that are not constant.
 const REFERENCE_WINDOW: usize = 12;
+/// A column of fewer bits per row is accepted without an estimate of its bytes' entropy.
+const MIN_CHECKED_BITS: f32 = 8.0;
+/// The shortest tuple header, that of an index. Its fields have the same offset in all rows.
+const HEADER_WORD_COUNT: u8 = 2;
+/// The noise of the estimate of a column's entropy.
+const ENTROPY_MARGIN_BITS: f32 = 3.0;
 
-#[derive(Default)]
 pub struct TableCoder {
+    level: Level,
     min_length: usize,
     /// The offset of each row's first byte, and of the byte after its last one.
     starts: Vec<u16>,
@@ -33,6 +39,11 @@ pub struct TableCoder {
     /// The encoder's limit for the prefix: no row has an array before it.
     max_prefix_bytes: usize,
     has_arrays: bool,
+    has_fixed_length: bool,
+    /// Columns that the encoder has read from the page and not yet tried.
+    group: [Column; GROUP_LENGTH],
+    /// The index and two sampled values of each column that can predict another.
+    references: Vec<(u8, [u32; 2])>,
     /// The columns at `positions`, followed by spare ones.
     columns: Vec<Column>,
     positions: Vec<u8>,
@@ -47,32 +58,67 @@ fn get_displacement(position: u8) -> isize {
     }
 }
 
-/// The minimum has no effect on a word within a row, and replaces a bounds check.
-#[inline(always)]
-fn locate_word(anchor: u16, displacement: isize) -> Range<usize> {
-    let offset =
-        (usize::from(anchor).wrapping_add_signed(displacement)).min(PAGE_SIZE - WORD_BYTES);
-    offset..offset + WORD_BYTES
+/// Returns whether most bytes of a few rows are printable ASCII.
+fn is_text(values: &[u32]) -> bool {
+    let bytes = values[..MIN_ROW_COUNT]
+        .iter()
+        .flat_map(|value| value.to_le_bytes());
+    bytes.filter(|byte| (b' '..=b'~').contains(byte)).count() > MIN_ROW_COUNT * WORD_BYTES * 2 / 3
 }
 
-/// Returns the least of `lengths`, or the next greater one if few have the least.
-fn choose_min_length(lengths: impl ExactSizeIterator<Item = u16> + Clone) -> u16 {
-    let least = lengths.clone().fold(u16::MAX, u16::min);
-    let least_count = lengths
-        .clone()
-        .map(|length| u16::from(length == least))
-        .sum::<u16>();
-    if usize::from(least_count) > lengths.len() / 16 {
-        return least;
-    }
-    (lengths.map(|length| if length == least { u16::MAX } else { length })).fold(u16::MAX, u16::min)
+/// Returns the length for which the rows' common length times their number is greatest, among the
+/// least one, the next greater one and that of the middle item. Dead tuples, for example, are short.
+fn choose_min_length(items: &[Item]) -> usize {
+    let lengths = items.iter().map(|item| item.get_length() as u16);
+    let find_least_above = |limit: u16| {
+        (lengths.clone()).fold(u16::MAX, |least, length| {
+            least.min(if length > limit { length } else { u16::MAX })
+        })
+    };
+    let count_table_bytes = |min_length: u16| {
+        let row_count: u16 = lengths
+            .clone()
+            .map(|length| u16::from(length >= min_length))
+            .sum();
+        usize::from(row_count) * usize::from(min_length)
+    };
+    let least = find_least_above(0);
+    let least_bytes = items.len() * usize::from(least);
+    let (bytes, length) = [
+        find_least_above(least),
+        items[items.len() / 2].get_length() as u16,
+    ]
+    .into_iter()
+    .map(|length| (count_table_bytes(length), length))
+    .fold((0, least), Ord::max);
+    // The other items go to the remainder, so a small gain is none.
+    usize::from(if bytes > least_bytes + least_bytes / 6 {
+        length
+    } else {
+        least
+    })
 }
 
 impl TableCoder {
+    pub fn new(level: Level) -> Self {
+        Self {
+            level,
+            min_length: 0,
+            starts: Vec::new(),
+            ends: Vec::new(),
+            max_prefix_bytes: 0,
+            has_arrays: false,
+            has_fixed_length: false,
+            group: Default::default(),
+            references: Vec::new(),
+            columns: Vec::new(),
+            positions: Vec::new(),
+        }
+    }
+
     /// Returns whether enough items are rows for [`Self::encode_table`].
     pub fn select_rows(&mut self, items: &[Item], arrays: &ArrayCoder) -> bool {
-        let lengths = items.iter().map(|item| item.get_length() as u16);
-        self.set_rows(items, choose_min_length(lengths).into());
+        self.set_rows(items, choose_min_length(items));
         let first_array_offset = arrays.get_min_head_bytes();
         self.has_arrays = first_array_offset.is_some();
         self.max_prefix_bytes = (self.min_length.next_multiple_of(ITEM_ALIGNMENT))
@@ -83,29 +129,31 @@ impl TableCoder {
     fn set_rows(&mut self, items: &[Item], min_length: usize) {
         self.min_length = min_length;
         self.positions.clear();
-        self.starts.resize(items.len(), 0);
-        self.ends.resize(items.len(), 0);
-        let (starts, ends, mut row_count) = (&mut self.starts[..], &mut self.ends[..], 0);
-        for item in items {
-            (starts[row_count], ends[row_count]) =
-                (item.get_offset() as u16, item.get_end() as u16);
-            row_count += usize::from(item.get_length() >= min_length);
+        self.starts.clear();
+        self.ends.clear();
+        // The loops without a filter are vectorized.
+        if (items.iter()).fold(true, |are_rows, item| {
+            are_rows & (item.get_length() >= min_length)
+        }) {
+            self.starts
+                .extend(items.iter().map(|item| item.get_offset() as u16));
+            self.ends
+                .extend(items.iter().map(|item| item.get_end() as u16));
+        } else {
+            for item in items.iter().filter(|item| item.get_length() >= min_length) {
+                self.starts.push(item.get_offset() as u16);
+                self.ends.push(item.get_end() as u16);
+            }
         }
-        self.starts.truncate(row_count);
-        self.ends.truncate(row_count);
     }
 
-    /// Returns the earlier columns, the next one, and the rows' offsets to which `position` refers.
-    fn split_columns(&mut self, position: u8) -> (&[Column], &mut Column, &[u16]) {
+    /// Returns the earlier columns and the next one.
+    fn split_columns(&mut self) -> (&[Column], &mut Column) {
         if self.columns.len() == self.positions.len() {
             self.columns.push(Column::default());
         }
         let (earlier, later) = self.columns.split_at_mut(self.positions.len());
-        let anchors = match position {
-            ..FIRST_SUFFIX_POSITION => &self.starts,
-            _ => &self.ends,
-        };
-        (earlier, &mut later[0], anchors)
+        (earlier, &mut later[0])
     }
 
     pub fn encode_table(
@@ -117,66 +165,107 @@ impl TableCoder {
     ) {
         output.extend_from_slice(&(self.min_length as u16).to_le_bytes());
         let lengths = (self.starts.iter().zip(&self.ends)).map(|(start, end)| end - start);
-        let has_fixed_length = usize::from(lengths.fold(0, u16::max)) == self.min_length;
-        let mut references = Vec::with_capacity(END_POSITION.into());
-        let mut prefix_bytes = 0;
-        for position in (0..FIRST_SUFFIX_POSITION).take(self.max_prefix_bytes / WORD_BYTES) {
-            if self.try_encode_column(page, position, coder, &mut references, output) {
-                prefix_bytes = (usize::from(position) + 1) * WORD_BYTES;
-            } else if !has_fixed_length {
+        self.has_fixed_length = usize::from(lengths.fold(0, u16::max)) == self.min_length;
+        self.references.clear();
+        let prefix_count = (self.max_prefix_bytes / WORD_BYTES).min(FIRST_SUFFIX_POSITION.into());
+        for position in 0..prefix_count {
+            if position.is_multiple_of(GROUP_LENGTH) {
+                let group = &mut self.group[..GROUP_LENGTH.min(prefix_count - position)];
+                gather_columns(
+                    self.level,
+                    page,
+                    &self.starts,
+                    get_displacement(position as u8),
+                    group,
+                );
+            }
+            let is_encoded =
+                self.try_encode_column(position as u8, position % GROUP_LENGTH, coder, output);
+            if !is_encoded && !self.has_fixed_length {
                 // The following fields probably have a different offset in each row.
                 break;
             }
         }
-        if !has_fixed_length && !self.has_arrays {
-            let word_count = self.min_length.saturating_sub(prefix_bytes) / WORD_BYTES;
+        if !self.has_fixed_length && !self.has_arrays {
+            let prefix_count = self.positions.len();
+            let word_count = (self.min_length / WORD_BYTES).saturating_sub(prefix_count);
             for position in (FIRST_SUFFIX_POSITION..END_POSITION).take(word_count) {
-                if !self.try_encode_column(page, position, coder, &mut references, output) {
+                gather_columns(
+                    self.level,
+                    page,
+                    &self.ends,
+                    get_displacement(position),
+                    &mut self.group[..1],
+                );
+                if !self.try_encode_column(position, 0, coder, output) {
                     break;
                 }
             }
+            self.positions[prefix_count..].reverse();
         }
         output.push(END_POSITION);
         self.cover_columns(coverage);
     }
 
-    /// Appends the column at `position`, unless a coder of bytes suits it better, as for text.
-    /// `references` has the index and two sampled values of each column that can predict another.
+    /// Appends a column of `group`, unless the remainder's coders suit it better, as for text.
     fn try_encode_column(
         &mut self,
-        page: &Page,
         position: u8,
+        group_index: usize,
         coder: &mut ColumnCoder,
-        references: &mut Vec<(u8, [u32; 2])>,
         output: &mut Vec<u8>,
     ) -> bool {
-        let (earlier, column, anchors) = self.split_columns(position);
-        let displacement = get_displacement(position);
-        column.set_values(anchors.iter().map(|&anchor| {
-            let bytes = page[locate_word(anchor, displacement)].first_chunk();
-            u32::from_le_bytes(*bytes.expect("a word has 4 bytes"))
-        }));
-        let samples = [1, 2].map(|third| column.get_values()[anchors.len() * third / 3]);
-        let measure_distance = |others: &[u32; 2]| {
-            let [first, second] = [0, 1].map(|index| samples[index].abs_diff(others[index]));
-            first.max(second)
+        let column = &self.group[group_index];
+        let values = column.get_values();
+        let samples = [values[values.len() / 3], values[values.len() * 2 / 3]];
+        // A column that is equal in both samples is probably constant.
+        let window = if samples[0] == samples[1] {
+            0
+        } else {
+            REFERENCE_WINDOW
         };
-        let reference = (references.iter().rev().take(REFERENCE_WINDOW))
-            .map(|(index, others)| (measure_distance(others), *index))
+        let reference = (self.references.iter().rev().take(window))
+            .map(|&(index, [first, second])| {
+                (
+                    samples[0].abs_diff(first).max(samples[1].abs_diff(second)),
+                    index,
+                )
+            })
             .min()
             .filter(|(distance, _)| *distance < samples[0] / 16)
-            .map(|(_, index)| (index, &earlier[usize::from(index)]));
+            .map(|(_, index)| (index, &self.columns[usize::from(index)]));
         let plan = coder.plan_column(column, reference);
-        if plan.bits_per_row > 10.0
-            && plan.bits_per_row > 1.25 * coder.estimate_byte_entropy(column) + 3.0
-        {
+        let byte_entropy = (plan.bits_per_row > MIN_CHECKED_BITS)
+            .then(|| coder.estimate_byte_entropy(column))
+            .filter(|entropy| plan.bits_per_row > entropy + ENTROPY_MARGIN_BITS);
+        let is_header = position < HEADER_WORD_COUNT;
+        if byte_entropy.is_some() && !is_header && is_text(values) {
             return false;
         }
+        let start = output.len();
         output.push(position);
         coder.write_column(column, plan, output);
-        if !plan.is_constant() {
-            references.push((earlier.len() as u8, samples));
+        if let Some(entropy) = byte_entropy {
+            let whole_bytes = start + 1..output.len();
+            coder.encode_halves(column, output);
+            match output.len() - whole_bytes.end < whole_bytes.len() {
+                true => drop(output.drain(whole_bytes)),
+                false => output.truncate(whole_bytes.end),
+            }
+            // In rows of a fixed length, a binary column would dilute the remainder's text.
+            let max_ratio = if self.has_fixed_length { 2.0 } else { 1.25 };
+            let bits_per_row = (8 * (output.len() - start)) as f32 / values.len() as f32;
+            if !is_header && bits_per_row > max_ratio * entropy + 2.0 * ENTROPY_MARGIN_BITS {
+                output.truncate(start);
+                return false;
+            }
         }
+        if !plan.is_constant() {
+            self.references.push((self.positions.len() as u8, samples));
+        }
+        let mut column = std::mem::take(&mut self.group[group_index]);
+        std::mem::swap(&mut column, self.split_columns().1);
+        self.group[group_index] = column;
         self.positions.push(position);
         true
     }
@@ -200,38 +289,49 @@ impl TableCoder {
                 Err(_) => displacement.unsigned_abs() <= self.min_length,
             };
             (is_in_row && self.positions.last() < Some(&position)).then_some(())?;
-            let (earlier, column, anchors) = self.split_columns(position);
-            coder.decode_column(input, anchors.len(), earlier, column)?;
-            for (&anchor, value) in anchors.iter().zip(column.get_values()) {
-                page[locate_word(anchor, displacement)].copy_from_slice(&value.to_le_bytes());
-            }
+            let row_count = self.starts.len();
+            let (earlier, column) = self.split_columns();
+            coder.decode_column(input, row_count, earlier, column)?;
             self.positions.push(position);
+        }
+        let prefix_count =
+            (self.positions).partition_point(|position| *position < FIRST_SUFFIX_POSITION);
+        self.columns[prefix_count..self.positions.len()].reverse();
+        self.positions[prefix_count..].reverse();
+        let mut columns = &self.columns[..];
+        for (anchors, displacement, column_count) in self.iterate_runs() {
+            scatter_columns(
+                self.level,
+                columns.split_off(..column_count)?,
+                anchors,
+                displacement,
+                page,
+            );
         }
         self.cover_columns(coverage);
         Some(())
     }
 
-    fn cover_columns(&self, coverage: &mut Coverage) {
-        let is_adjacent =
-            |left: &u8, right: &u8| left + 1 == *right && *right != FIRST_SUFFIX_POSITION;
-        for run in self.positions.chunk_by(is_adjacent) {
-            let (anchors, lowest_position) = match run[0] {
-                ..FIRST_SUFFIX_POSITION => (&self.starts, run[0]),
-                _ => (&self.ends, run[run.len() - 1]),
+    /// Yields the rows' offsets, the displacement and the length of each run of adjacent columns.
+    /// The suffix's positions must be in descending order, which is that of their addresses.
+    fn iterate_runs(&self) -> impl Iterator<Item = (&[u16], isize, usize)> {
+        let is_adjacent = |&left: &u8, &right: &u8| match left {
+            ..FIRST_SUFFIX_POSITION => right == left + 1 && right != FIRST_SUFFIX_POSITION,
+            _ => right == left - 1,
+        };
+        self.positions.chunk_by(is_adjacent).map(|run| {
+            let anchors = if run[0] < FIRST_SUFFIX_POSITION {
+                &self.starts
+            } else {
+                &self.ends
             };
-            let displacement = get_displacement(lowest_position);
-            // Rows are usually adjacent in descending order, and then form a single range.
-            let mut pending = 0..0;
-            for &anchor in anchors {
-                let start = usize::from(anchor).wrapping_add_signed(displacement);
-                let end = start + run.len() * WORD_BYTES;
-                if end != pending.start {
-                    coverage.cover_range(pending.clone());
-                    pending.end = end;
-                }
-                pending.start = start;
-            }
-            coverage.cover_range(pending);
+            (&anchors[..], get_displacement(run[0]), run.len())
+        })
+    }
+
+    fn cover_columns(&self, coverage: &mut Coverage) {
+        for (anchors, displacement, column_count) in self.iterate_runs() {
+            coverage.cover_rows(anchors, displacement, column_count * WORD_BYTES);
         }
     }
 }
