@@ -9,7 +9,7 @@ use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
 use pagestage_client::bulk::get_descriptor_limit;
 use pagestage_pgdata::{layout, state_file};
-use pagestage_proto::{DatabaseId, PAGE_SIZE};
+use pagestage_proto::{Codec, DatabaseId, PAGE_SIZE};
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum, pg_sys};
 
@@ -29,6 +29,14 @@ enum PublishModeSetting {
     Fenced,
 }
 
+#[derive(Clone, Copy, PostgresGucEnum)]
+enum CodecSetting {
+    #[name = c"zstd"]
+    Zstd,
+    #[name = c"layout"]
+    Layout,
+}
+
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 /// It makes the build of a PostGIS index many times faster (journal/parallel-gist-builds.md). A wrong
@@ -39,6 +47,8 @@ pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
+/// [`Codec::Layout`] says what it gains, and why it is off (journal/layout-codec.md).
+static CODEC: GucSetting<CodecSetting> = GucSetting::<CodecSetting>::new(CodecSetting::Zstd);
 /// Off, because every standby would fetch every index (journal/standbys.md).
 static WARM_NEW_INDEXES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static CLUSTER: TextSetting = TextSetting::new(None);
@@ -107,6 +117,14 @@ pub fn define_settings() {
         c"",
         &PUBLISH_MODE,
         GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_enum_guc(
+        c"pagestage.codec",
+        c"How the pages that this server sends to the store are compressed.",
+        c"",
+        &CODEC,
+        GucContext::Postmaster,
         GucFlags::empty(),
     );
     GucRegistry::define_int_guc(
@@ -279,6 +297,11 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
         + ByteSize((wal_progress::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
+    config.log.codec = match CODEC.get() {
+        CodecSetting::Zstd => Codec::Zstd,
+        CodecSetting::Layout => Codec::Layout,
+    };
+    config.upload.codec = config.log.codec;
     (config.pacing, config.publish.rate_cap) = get_rates();
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config

@@ -6,6 +6,7 @@ mod backups;
 mod barriers;
 mod builds;
 mod checkpoints;
+mod codecs;
 mod commands;
 mod concurrent_builds;
 mod descriptors;
