@@ -20,6 +20,9 @@ use super::testbed::Testbed;
 
 /// A node is removed only once the others have stopped hearing from it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// An addition takes several fsyncs. Attempts that time out sooner queue up behind each other on the
+/// client's connections, and none of them is ever answered in time.
+const ADDITION_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Testbed {
     pub(super) fn get_member(&self, node: Node) -> StoreAddress {
@@ -153,6 +156,7 @@ impl Testbed {
     fn try_add_node(&mut self, node: Node) -> Result<bool> {
         let request = AdminRequest::AddNode(self.get_member(node));
         let (mut client, mut is_added) = (self.create_client()?, false);
+        client.set_timeout(Some(ADDITION_ATTEMPT_TIMEOUT));
         let has_answer = self.run_until(self.timeout, |_| {
             let result = client.send_admin_request(Route::AnyNode, request.clone());
             is_added = result.is_ok();
