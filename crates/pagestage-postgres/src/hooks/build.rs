@@ -12,7 +12,7 @@ use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation}
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
-use crate::hooks::service;
+use crate::hooks::{catch_up, service};
 use crate::shared::build_table::{BuildEntry, EntryGuard};
 use crate::shared::participant::{BuilderGuard, is_participant};
 use crate::shared::{node, relation, settings};
@@ -53,6 +53,7 @@ pub fn install_hooks() {
         pg_sys::ambuild_hook = Some(build_index);
         pg_sys::skip_wal_hook = Some(should_skip_wal);
     }
+    catch_up::install_hooks();
 }
 
 /// Has no `pg_guard`, which would strip the constraint name and the context from the access
@@ -76,6 +77,7 @@ unsafe extern "C-unwind" fn build_index(
         let staged = begin_build(index, (*index).rd_locator);
         let result = run_build(table, index, info);
         if !staged.is_null() {
+            catch_up::catch_up_staged_index(table, index);
             finish_build(staged, index);
         }
         result
@@ -139,11 +141,11 @@ unsafe extern "C-unwind" fn begin_build(
         let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
         let name =
             pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());
-        let mut name = decode_name(CStr::from_ptr(name));
+        let mut name = relation::decode_name(CStr::from_ptr(name));
         if name.len() > MAX_BUILD_NAME_BYTES {
             // Without its schema, a name fits even if each byte needs an escape.
             let unqualified = pg_sys::quote_identifier((*(*index).rd_rel).relname.data.as_ptr());
-            name = decode_name(CStr::from_ptr(unqualified));
+            name = relation::decode_name(CStr::from_ptr(unqualified));
         }
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
@@ -152,22 +154,8 @@ unsafe extern "C-unwind" fn begin_build(
         };
         let staged = Box::into_raw(Box::new(staged));
         pg_sys::ResourceOwnerRemember(owner, staged.into(), &RESOURCE_KIND.0);
+        pagestage_fault::hit("postgres.build.staged");
         staged
-    }
-}
-
-/// Returns `name` as UTF-8. Other encodings get byte escapes, because a conversion can fail.
-fn decode_name(name: &CStr) -> String {
-    // SAFETY: the backend is connected to a database.
-    let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as pg_sys::pg_enc::Type;
-    match (encoding, name.to_str()) {
-        (pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII, Ok(text)) => text.to_owned(),
-        _ => (name.to_bytes().iter())
-            .map(|&byte| match byte.is_ascii() {
-                true => char::from(byte).to_string(),
-                false => byte.escape_ascii().to_string(),
-            })
-            .collect(),
     }
 }
 

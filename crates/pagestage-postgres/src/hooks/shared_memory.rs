@@ -14,7 +14,7 @@ use crate::error::{OrRaise, Result};
 use crate::hooks::lifecycle;
 use crate::shared::build_table::{BuildSlot, BuildTable};
 use crate::shared::node::{self, Header, Node};
-use crate::shared::settings;
+use crate::shared::{insertion_logs, settings};
 use crate::storage::tablespace;
 use crate::wal::{self, consumers, intent};
 
@@ -54,6 +54,7 @@ unsafe extern "C-unwind" fn request_memory() {
         let process_count = pg_sys::MaxBackends as u32 + pg_sys::NUM_AUXILIARY_PROCS;
         let layout = LAYOUT.get_or_init(|| compute_layout(process_count).or_raise());
         pg_sys::RequestAddinShmemSpace(layout.size);
+        insertion_logs::request_locks();
         for name in [consumers::LOCK_NAME, wal::required::LOCK_NAME] {
             pg_sys::RequestNamedLWLockTranche(name.as_ptr(), 1);
         }

@@ -166,6 +166,7 @@ fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value
         fields
             .into_iter()
             .filter_map(|(name, value)| Some((name, value.as_integer()?)))
+            .chain(header.insertion_logs.list_statistics())
             .chain(
                 (standby_fields
                     .map_or(wal_fields.to_vec(), Vec::from)

@@ -2,6 +2,7 @@
 
 pub mod build_table;
 pub mod control_file;
+pub mod insertion_logs;
 pub mod interrupt;
 pub mod local_file;
 pub mod locks;

@@ -13,6 +13,7 @@ use pgrx::prelude::*;
 use crate::error::{Error, PathContext, Result};
 use crate::ffi;
 use crate::shared::build_table::BuildTable;
+use crate::shared::insertion_logs::LogTable;
 use crate::shared::mount_table::MountTable;
 use crate::shared::state::{Flag, Phase, ServerState, ServiceStatus};
 use crate::shared::wal_progress::WalProgress;
@@ -39,6 +40,7 @@ shared_struct! {
         pub wal: WalProgress,
         pub receiver: ReceiverProgress,
         pub mounts: MountTable,
+        pub insertion_logs: LogTable,
     }
 }
 

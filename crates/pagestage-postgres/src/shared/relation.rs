@@ -133,3 +133,18 @@ pub fn read_relation_map(directory: &std::path::Path) -> Result<Vec<(pg_sys::Oid
         (decode(oid), decode(file_number))
     })))
 }
+
+/// Returns `name` as UTF-8. Other encodings get byte escapes, because a conversion can fail.
+pub fn decode_name(name: &CStr) -> String {
+    // SAFETY: the backend is connected to a database.
+    let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as pg_sys::pg_enc::Type;
+    match (encoding, name.to_str()) {
+        (pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII, Ok(text)) => text.to_owned(),
+        _ => (name.to_bytes().iter())
+            .map(|&byte| match byte.is_ascii() {
+                true => char::from(byte).to_string(),
+                false => byte.escape_ascii().to_string(),
+            })
+            .collect(),
+    }
+}

@@ -37,6 +37,23 @@ enum CodecSetting {
     Layout,
 }
 
+/// How a concurrent build finds the rows that its scan has missed.
+#[derive(Clone, Copy, PartialEq, Eq, PostgresGucEnum)]
+pub enum Validation {
+    /// The server's scans of the index and the table.
+    #[name = c"scan"]
+    Scan,
+    #[name = c"log"]
+    Log,
+    /// `Log`, which fails unless the scans agree with it.
+    #[name = c"verify"]
+    Verify,
+}
+
+/// `Log` saves the second scan of the table and the scan of the index, which are up to half of a
+/// rebuild. It is off because a wrong index is silent, and no independent test has tried to break it
+/// yet. Make it the default after one has (journal/validation-from-a-log.md).
+pub static VALIDATION: GucSetting<Validation> = GucSetting::<Validation>::new(Validation::Scan);
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 /// It makes the build of a PostGIS index many times faster (journal/parallel-gist-builds.md). A wrong
@@ -125,6 +142,14 @@ pub fn define_settings() {
         c"",
         &CODEC,
         GucContext::Postmaster,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_enum_guc(
+        c"pagestage.validation",
+        c"How a concurrent index build finds the rows that were written meanwhile.",
+        c"",
+        &VALIDATION,
+        GucContext::Userset,
         GucFlags::empty(),
     );
     GucRegistry::define_int_guc(

@@ -1,0 +1,52 @@
+# Validating a concurrent build from a log
+
+## The problem
+
+After a concurrent build, PostgreSQL scans the new index, sorts its TIDs and scans the table again, to find the few rows that were written meanwhile.
+On 40 machines that was [31 s of a 91 s rebuild](where-the-night-goes.md), and most of the tail. With a table larger than the page cache, the second scan reads the table from the store again.
+Each missing row is then inserted into a published index, so it writes WAL and can wait for a round trip.
+
+[The design](../docs/internals/design.md#validation-of-a-concurrent-build) has the invariants V1 to V6 and the proof.
+
+## Finding the missing rows
+
+| Option | Verdict |
+|---|---|
+| A bitmap of changed blocks | It saves the table scan, but still needs the index scan to tell which rows of a block are missing. |
+| Page LSNs, or the visibility map | The first needs the table's pages, and the second a recent `VACUUM`. |
+| Log where a writer skips an index that is not ready | A C prototype did this in `ExecInsertIndexTuples`, `toast_save_datum` and `CatalogIndexInsert`, and cut the validation of a 20-million-row B-tree from 6.5 s to 0.1 s. An extension that maintains indexes with its own loop would lose rows silently. |
+| Log in the heap only | No caller can bypass it, but it is not exact. A statement decides which indexes to maintain when it opens them, and its relation cache can learn of the ready flag before the next row. The heap cannot tell whether the row will get an entry. |
+| **Log in the heap and in `index_insert`** | Chosen. The missing rows are the difference of two facts, and neither depends on the executor. It costs a second record per row between the ready flag and the validation. The subtraction needs a sort, which also puts the table's pages in order. |
+
+The sort is PostgreSQL's, on 64-bit keys, so `maintenance_work_mem` bounds its memory. One log serves all indexes of a table that one statement builds.
+
+## Knowing the build's snapshot
+
+Access methods take their own snapshot. The prototype forced the build's transaction to `REPEATABLE READ`, so that they would all get the same one, and trusted that.
+A hook in the heap's build scan now reports the snapshot that the scan really uses. The isolation level stays the user's, and a build that scans twice or not at all falls back.
+IVFFlat samples with scans of single blocks, which the hook ignores.
+
+## The log's storage
+
+The last 1,024 records are in shared memory under one lock per table. The writer that fills them writes them to a file.
+Buffers per backend would need no lock, but each would have to be flushed before its commit or prepare becomes visible, and a row can be inserted after the last commit callback.
+
+The file is not synced, so the kernel can drop a block after a failed write-back and tell nobody. That would omit rows silently, so each block has a checksum that covers its log and position.
+
+A first version kept a reference count of the log on the stack while it read. A `FATAL` error runs no destructors, so a terminated build would have kept one of the 64 logs until the next restart.
+
+## Unique indexes
+
+An early round sees duplicate keys sooner than stock validation, and some are gone by then. Failing at once would turn a successful statement into an error, and waiting for the other row's transaction would hold the staged build.
+Early rounds therefore use the check of a deferred constraint, which neither waits nor fails, and the validation repeats it for the rows that conflicted.
+
+The first plan kept those rows in the log. That is wrong: if the log is then lost, the fallback's scans find both rows in the index, check nothing, and a unique index with a duplicate becomes valid. They are kept in the builder's memory instead.
+
+One difference from stock remains, by reading `_bt_check_unique`. If both duplicates are visible at the validation, and the newer one is deleted before its check runs, the error can be `failed to re-find tuple` where stock succeeds or reports the duplicate.
+
+## Checking against stock validation
+
+Running stock validation afterwards finds omissions, but its count includes rows that the index does not store, such as nulls in a hash or HNSW index. `verify` therefore scans the index once more, and counts only rows that have appeared.
+Repeated TIDs in an index scan do not prove duplicates, because a scan can see an entry twice during a page split, and GIN has several entries per row. `verify` instead scans before each round, and fails if the round would insert a row that is there.
+
+The mode was first named `check`, which is a reserved word: `SET pagestage.validation = check` is a syntax error.
