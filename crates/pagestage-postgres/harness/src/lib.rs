@@ -8,6 +8,7 @@ pub mod demo;
 pub mod differential;
 pub mod kill_run;
 mod pgbench;
+pub mod rebuild_run;
 mod run_directory;
 mod server;
 mod session;

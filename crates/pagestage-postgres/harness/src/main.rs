@@ -2,7 +2,7 @@
 //! `postgres/run-tests`.
 
 use clap::Parser;
-use pagestage_postgres_harness::{bench, demo, differential, kill_run, standby_bench};
+use pagestage_postgres_harness::{bench, demo, differential, kill_run, rebuild_run, standby_bench};
 
 #[derive(Parser)]
 enum Command {
@@ -19,6 +19,8 @@ enum Command {
     StandbyBench(standby_bench::StandbyBenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
     Kill(kill_run::KillOptions),
+    /// Rebuild indexes concurrently under writes, and compare each with its table.
+    Rebuilds(rebuild_run::RebuildOptions),
     /// Compare random schedules of statements and recoveries with a server without the extension.
     Schedules(differential::ScheduleOptions),
     /// Run or reduce the script of a schedule.
@@ -33,6 +35,7 @@ fn main() -> anyhow::Result<()> {
         Command::Pages(options) => bench::pages::write_pages(&options),
         Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
+        Command::Rebuilds(options) => rebuild_run::run_rebuilds(&options),
         Command::Schedules(options) => differential::run_schedules(&options),
         Command::Replay(options) => differential::replay_file(&options),
     }

@@ -55,6 +55,8 @@ pub struct Generator<'a, 'b> {
     /// Whether the subject's disk was copied since its last start.
     has_disk_copy: bool,
     standby_count: usize,
+    /// The value of `pagestage.validation`.
+    validation: &'static str,
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
@@ -79,6 +81,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             last_number: 0,
             last_id: 0,
             has_disk_copy: false,
+            validation: ["scan", "log", "verify"][(seed % 3) as usize],
         }
     }
 
@@ -89,6 +92,8 @@ impl<'a, 'b> Generator<'a, 'b> {
         for setting in SETTINGS {
             self.configure_setting(setting)?;
         }
+        let validation = format!("pagestage.validation = {}", self.validation);
+        self.runner.run_step(Step::Configure(validation))?;
         self.run_template(Scope::Idle, statements::CREATE_DATABASE)?;
         for _ in 0..OPERATION_COUNT {
             if self.standby_count > 0 && self.rng.random_ratio(1, 6) {

@@ -6,7 +6,7 @@
 mod checks;
 mod environment;
 mod generator;
-mod hnsw;
+pub(crate) mod hnsw;
 mod index_method;
 mod instance;
 mod runner;

@@ -5,6 +5,7 @@ mod attaches;
 mod backups;
 mod barriers;
 mod builds;
+mod catch_ups;
 mod checkpoints;
 mod codecs;
 mod commands;

@@ -29,7 +29,7 @@ fn get_source_directory() -> PathBuf {
 fn start_testbed(settings: &str) -> Result<Testbed> {
     let mut testbed = Testbed::create(&format!(
         "shared_buffers = 8MB\npagestage.cache_entries = 128\ncheckpoint_timeout = 30s
-         pagestage.min_staged_table_size = 0\n{settings}"
+         pagestage.min_staged_table_size = 0\npagestage.validation = log\n{settings}"
     ))?;
     testbed.start_server()?;
     Ok(testbed)

@@ -1,0 +1,326 @@
+//! Seeded concurrent rebuilds under writes, with cancels, crashes and failures of the insertion log.
+//!
+//! After each statement, the indexes that it has built are compared with their tables (P7). The seed
+//! fixes the statements and the faults, but not their interleaving with the writers.
+
+pub mod schema;
+mod writers;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::libc::ENOSPC;
+use nix::sys::signal::Signal;
+use pagestage_fault::{Action, Rule};
+use rand::prelude::*;
+
+use self::schema::{INDEX_KINDS, IndexKind, PARTITIONS};
+use crate::{Server, Session, TIMEOUT, Testbed, retry_until_ok, send_signal};
+
+const SETTINGS: &str = "
+    autovacuum = off
+    max_prepared_transactions = 8
+    max_worker_processes = 16
+    pagestage.page_cache_size = 1MB
+    shared_buffers = 8MB
+    wal_retrieve_retry_interval = 100ms";
+const WRITER_COUNT: i32 = 4;
+const IDS_PER_WRITER: i32 = 600;
+const STATISTICS: [&str; 4] = [
+    "catch_up_early_rows",
+    "catch_up_late_rows",
+    "catch_up_validations",
+    "catch_up_fallbacks",
+];
+
+/// Every staged concurrent build reaches each of these.
+const FAULT_POINTS: [&str; 6] = [
+    "postgres.build.staged",
+    "postgres.catch_up.scan_started",
+    "postgres.catch_up.round_started",
+    "postgres.build.pages_written",
+    "postgres.build.published",
+    "postgres.catch_up.validation_started",
+];
+
+#[derive(clap::Args)]
+pub struct RebuildOptions {
+    /// Number of statements, each of which builds one index or several.
+    #[arg(long)]
+    pub rebuilds: u32,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    None,
+    Cancel(&'static str),
+    Termination(&'static str),
+    Crash(&'static str),
+    FullDisk,
+}
+
+#[derive(Debug)]
+struct Rebuild {
+    settings: String,
+    script: String,
+    tables: &'static [&'static str],
+    kinds: Vec<IndexKind>,
+    fault: Fault,
+    /// Gives the writers time between two steps of the build.
+    delayed_point: &'static str,
+}
+
+impl Rebuild {
+    fn choose(rng: &mut StdRng) -> Self {
+        let kind = INDEX_KINDS[rng.random_range(0..INDEX_KINDS.len())];
+        let (table, tables): (_, &[_]) = match rng.random_bool(0.75) {
+            true => ("places", &["places"]),
+            false => ("regions", &PARTITIONS),
+        };
+        let index = format!("{table}_{}", kind.name);
+        let (script, kinds) = match rng.random_range(0..20) {
+            0 => (
+                format!("REINDEX TABLE CONCURRENTLY {table}"),
+                INDEX_KINDS.to_vec(),
+            ),
+            1..7 if table == "places" => {
+                let creation = kind.format_creation(table, "CONCURRENTLY");
+                (
+                    format!("DROP INDEX CONCURRENTLY {index}; {creation}"),
+                    vec![kind],
+                )
+            }
+            7 => (
+                format!("REINDEX INDEX CONCURRENTLY {table}_pkey"),
+                Vec::new(),
+            ),
+            _ => (format!("REINDEX INDEX CONCURRENTLY {index}"), vec![kind]),
+        };
+        let points = FAULT_POINTS.sample_array(rng);
+        let [point, delayed_point] = points.expect("there are two points");
+        let fault = match rng.random_range(0..40) {
+            0..3 => Fault::Cancel(point),
+            3 => Fault::Termination(point),
+            4 => Fault::Crash(point),
+            5 | 6 => Fault::FullDisk,
+            _ => Fault::None,
+        };
+        let is_staged = fault != Fault::None || rng.random_bool(0.8);
+        let worker_count = rng.random_range(0..3);
+        let mut choose_text = |values: &[&'static str]| values[rng.random_range(0..values.len())];
+        let settings = format!(
+            "SET pagestage.validation = {}; SET pagestage.publish_mode = {};
+             SET default_transaction_isolation = '{}'; SET pagestage.staging = {is_staged};
+             SET max_parallel_maintenance_workers = {worker_count}",
+            choose_text(&["log", "log", "verify"]),
+            choose_text(&["streamed", "overlapped", "fenced"]),
+            choose_text(&[
+                "read committed",
+                "read committed",
+                "repeatable read",
+                "serializable"
+            ]),
+        );
+        Self {
+            settings,
+            script,
+            tables,
+            kinds,
+            fault,
+            delayed_point,
+        }
+    }
+}
+
+pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
+    let testbed = Testbed::start(SETTINGS)?;
+    let publisher = create_subscribed_tables(&testbed)?;
+    let should_stop = AtomicBool::new(false);
+    let (server, publisher, should_stop) = (&testbed.server, &publisher, &should_stop);
+    let totals = thread::scope(|scope| {
+        let mut threads = Vec::from_iter((0..=WRITER_COUNT).map(|writer_index| {
+            let mut rng = StdRng::seed_from_u64(options.seed ^ (writer_index as u64 + 1) << 32);
+            let ids = writer_index * IDS_PER_WRITER + 1..=(writer_index + 1) * IDS_PER_WRITER;
+            let (server, tables): (_, &[_]) = match writer_index {
+                WRITER_COUNT => (publisher, &["places"]),
+                _ => (server, &["places", "places", "regions"]),
+            };
+            scope.spawn(move || {
+                writers::repeat_until_stopped(server, should_stop, |session| {
+                    let table = tables[rng.random_range(0..tables.len())];
+                    writers::run_transaction(server, session, table, &ids, &mut rng)
+                })
+            })
+        }));
+        // VACUUM frees TIDs for new rows between the builds, and must not do so during one (V4).
+        threads.push(scope.spawn(move || {
+            writers::repeat_until_stopped(server, should_stop, |session| {
+                session.run_script("VACUUM (SKIP_LOCKED) places, regions; SELECT pg_sleep(3)")
+            })
+        }));
+        let mut rng = StdRng::seed_from_u64(options.seed);
+        let mut totals = BTreeMap::new();
+        let result = (1..=options.rebuilds).try_for_each(|number| {
+            let rebuild = Rebuild::choose(&mut rng);
+            eprintln!("rebuild {number}: {} ({:?})", rebuild.script, rebuild.fault);
+            ensure!(
+                !threads.iter().any(|thread| thread.is_finished()),
+                "a writer has failed"
+            );
+            run_rebuild(&testbed, &rebuild, &mut totals).with_context(|| {
+                let log = server.read_log_tail();
+                format!(
+                    "rebuild {number} of seed {}: {rebuild:?}; {log}",
+                    options.seed
+                )
+            })
+        });
+        should_stop.store(true, Ordering::Relaxed);
+        for thread in threads {
+            thread.join().expect("a writer does not panic")?;
+        }
+        result.map(|()| totals)
+    })?;
+    wait_for_subscription(server, publisher)?;
+    testbed.connect()?.run_amcheck()?;
+    println!("{} rebuilds passed: {totals:?}", options.rebuilds);
+    for name in &STATISTICS[..3] {
+        ensure!(
+            totals.get(name) > Some(&0),
+            "{name} is 0, so the run has tested nothing"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the publisher, which writes the rows that follow those of the local writers.
+fn create_subscribed_tables(testbed: &Testbed) -> Result<Server> {
+    let last_local_id = WRITER_COUNT * IDS_PER_WRITER;
+    let mut session = testbed.connect()?;
+    schema::create_tables(&mut session, 1..=last_local_id)?;
+    for table in ["places", PARTITIONS[0], PARTITIONS[1], "regions"] {
+        for kind in INDEX_KINDS {
+            session.run_statement(&kind.format_creation(table, ""))?;
+        }
+    }
+    let mut publisher = Server::initialize(testbed.directory.get_path().join("publisher"))?;
+    publisher.append_settings("wal_level = logical\nmax_prepared_transactions = 2")?;
+    publisher.start()?;
+    let mut source = publisher.connect()?;
+    schema::create_tables(
+        &mut source,
+        last_local_id + 1..=last_local_id + IDS_PER_WRITER,
+    )?;
+    source.run_statement("CREATE PUBLICATION changes FOR TABLE places")?;
+    session.run_statement(&format!(
+        "CREATE SUBSCRIPTION changes CONNECTION 'host={} user=postgres' PUBLICATION changes",
+        publisher.get_directory().display()
+    ))?;
+    wait_for_subscription(&testbed.server, &publisher)?;
+    Ok(publisher)
+}
+
+/// The apply worker finds rows through the primary key, so an omission there also shows here.
+fn wait_for_subscription(server: &Server, publisher: &Server) -> Result<()> {
+    let query = format!(
+        "SELECT md5(places::text) FROM places WHERE id > {} ORDER BY id",
+        WRITER_COUNT * IDS_PER_WRITER
+    );
+    let expected: Vec<String> = publisher.connect()?.query_column(&query)?;
+    retry_until_ok(|| {
+        let actual: Vec<String> = server.connect()?.query_column(&query)?;
+        ensure!(
+            actual == expected,
+            "the subscriber differs from its publisher"
+        );
+        Ok(())
+    })
+}
+
+fn run_rebuild(
+    testbed: &Testbed,
+    rebuild: &Rebuild,
+    totals: &mut BTreeMap<&'static str, i64>,
+) -> Result<()> {
+    let faults = testbed.server.enable_faults()?;
+    let mut builder = testbed.connect()?;
+    builder.run_script(&rebuild.settings)?;
+    let delay = Rule::always(Action::Delay(Duration::from_millis(50)));
+    let _delay = faults.arm_point(rebuild.delayed_point, delay)?;
+    match rebuild.fault {
+        Fault::Cancel(point) | Fault::Termination(point) | Fault::Crash(point) => {
+            interrupt_rebuild(testbed, builder, rebuild, point)?;
+            *totals.entry("interrupted statements").or_default() += 1;
+            builder = testbed.connect()?;
+            builder.run_script(&rebuild.settings)?;
+            replace_invalid_indexes(&mut builder)?;
+        }
+        Fault::None | Fault::FullDisk => {
+            let rule = Rule::always(Action::Error(ENOSPC));
+            let _error = (rebuild.fault == Fault::FullDisk)
+                .then(|| faults.arm_point("catch_up.log.write", rule))
+                .transpose()?;
+            for name in STATISTICS {
+                *totals.entry(name).or_default() -= builder.get_statistic(name)?;
+            }
+            builder.run_script(&rebuild.script)?;
+            for name in STATISTICS {
+                *totals.entry(name).or_default() += builder.get_statistic(name)?;
+            }
+        }
+    }
+    let mut session = testbed.connect()?;
+    for table in rebuild.tables {
+        for kind in &rebuild.kinds {
+            kind.compare_with_table(&mut session, table)?;
+        }
+        schema::check_btrees(&mut session, table)?;
+    }
+    Ok(())
+}
+
+fn interrupt_rebuild(
+    testbed: &Testbed,
+    mut builder: Session,
+    rebuild: &Rebuild,
+    point: &str,
+) -> Result<()> {
+    let reset_count = testbed.server.count_resets();
+    let pause = testbed.arm_point(point, Action::Pause)?;
+    let script = rebuild.script.clone();
+    let thread = thread::spawn(move || builder.run_script(&script));
+    let signal = match rebuild.fault {
+        Fault::Cancel(_) => Signal::SIGINT,
+        Fault::Termination(_) => Signal::SIGTERM,
+        _ => Signal::SIGKILL,
+    };
+    send_signal(pause.wait_for_hit(TIMEOUT)?, signal)?;
+    drop(pause);
+    let result = thread.join().expect("the script does not panic");
+    let error = result.err().context("expected the statement to fail")?;
+    let is_canceled = format!("{error:#}").contains("canceling statement due to user request");
+    if !is_canceled && !crate::is_crash_error(&error) {
+        return Err(error);
+    }
+    retry_until_ok(|| {
+        let has_reset = testbed.server.count_resets() > reset_count;
+        ensure!(has_reset || signal != Signal::SIGKILL, "expected a reset");
+        testbed.connect().map(drop)
+    })
+}
+
+fn replace_invalid_indexes(session: &mut Session) -> Result<()> {
+    let query = "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid";
+    for index in session.query_column::<String>(query)? {
+        session.run_statement(&format!("DROP INDEX CONCURRENTLY {index}"))?;
+    }
+    for kind in INDEX_KINDS {
+        session.run_statement(&kind.format_creation("places", "CONCURRENTLY IF NOT EXISTS"))?;
+    }
+    Ok(())
+}
