@@ -59,7 +59,7 @@ impl Round {
     }
 }
 
-/// Returns whether a round of `row_count` rows should run before the publish.
+/// Returns whether a round of `row_count` rows should run before the index becomes ready.
 ///
 /// Writers add rows during each round. If they are nearly as fast as the catch-up, further rounds
 /// would only delay the moment from which they maintain the index themselves.

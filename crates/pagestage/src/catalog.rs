@@ -47,6 +47,8 @@ shared_struct! {
         pub is_overlapped: AtomicU8,
         /// 1 if the relation was taken over by a promotion, so that the overlay can have its pages.
         pub has_overlay_pages: AtomicU8,
+        /// 1 while the segment files and page tables of the committed build may be used (S9).
+        pub has_retained_files: AtomicU8,
         /// LSN of the last record that affects every page: create, commit, truncate or bulk extend.
         pub base_lsn: AtomicU64,
         /// LSN of the last record that affects any page.
@@ -197,6 +199,7 @@ impl Catalog {
             word.store(0, SeqCst);
         }
         entry.pending_extension.store(0, SeqCst);
+        entry.has_retained_files.store(0, SeqCst);
         entry.is_overlapped.store(0, SeqCst);
         entry.has_overlay_pages.store(0, SeqCst);
         entry.set_visibility(descriptor.visibility);

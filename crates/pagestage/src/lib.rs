@@ -69,7 +69,7 @@ pub use fault_points::{PROCESS_FAULT_POINTS, SERVICE_FAULT_POINTS};
 pub use log::{FAULT_POINTS as LOG_FAULT_POINTS, LogConfig};
 pub use manager::{
     Build, BuildWorker, OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService,
-    ReadOnlyStatistics, Replayer, StorageManager, StoredRelation,
+    ReadOnlyStatistics, Replayer, RetainedFiles, StorageManager, StoredRelation,
 };
 pub use node::{compute_memory_size, initialize_memory};
 pub use pagestage_client::ClientConfig;

@@ -44,6 +44,8 @@ pub(crate) enum Request {
         build: BuildId,
         is_complete: bool,
     },
+    /// Postpones the deletion of a committed build's files until `ReleaseBuild` (S9).
+    RetainFiles(BuildId),
     /// This and the next two are answered with `FlushBuffers`, `Committed`, or after a short wait `Done`.
     StartFinish(BuildId),
     ConfirmFlush(BuildId),

@@ -12,7 +12,8 @@ use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation}
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
-use crate::hooks::{catch_up, service};
+use crate::hooks::catch_up::{self, Stage};
+use crate::hooks::service;
 use crate::shared::build_table::{BuildEntry, EntryGuard};
 use crate::shared::participant::{BuilderGuard, is_participant};
 use crate::shared::{node, relation, settings};
@@ -77,8 +78,9 @@ unsafe extern "C-unwind" fn build_index(
         let staged = begin_build(index, (*index).rd_locator);
         let result = run_build(table, index, info);
         if !staged.is_null() {
-            catch_up::catch_up_staged_index(table, index);
+            catch_up::run_rounds(table, index, Stage::Staged);
             finish_build(staged, index);
+            catch_up::run_rounds(table, index, Stage::Published);
         }
         result
     }
@@ -185,6 +187,7 @@ fn stage_index(
         publish_mode: Some(settings::get_publish_mode()),
         ..BuildOptions::default()
     };
+    catch_up::release_files();
     admission::wait_for_headroom(&manager)?;
     let build = manager.begin_build(number, options)?;
     build.set_name(index_name)?;
@@ -212,15 +215,20 @@ unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relati
     // owner after an error. `index` is open, or null if no buffer has its pages.
     let report = unsafe {
         let build = (*staged).build.take().expect("a build finishes once");
-        let report = build
-            .finish(|_| {
-                if !index.is_null() {
-                    pg_sys::FlushRelationBuffers(index);
-                }
-                Ok(())
-            })
-            .map_err(explain_finish_error)
-            .or_raise();
+        let flush_buffers = |_| {
+            if !index.is_null() {
+                pg_sys::FlushRelationBuffers(index);
+            }
+            Ok(())
+        };
+        let result = match !index.is_null() && catch_up::has_log((*index).rd_id) {
+            true => (build.finish_and_retain(flush_buffers)).map(|(report, files)| {
+                catch_up::retain_files((*index).rd_id, files);
+                report
+            }),
+            false => build.finish(flush_buffers),
+        };
+        let report = result.map_err(explain_finish_error).or_raise();
         pg_sys::ResourceOwnerForget((*staged).owner, staged.into(), &RESOURCE_KIND.0);
         drop(Box::from_raw(staged));
         report

@@ -84,6 +84,28 @@ impl Build {
         mut self,
         flush_buffers: impl FnMut(RelationId) -> Result<(), HostError>,
     ) -> Result<BuildReport> {
+        self.commit(flush_buffers)
+    }
+
+    /// Like [`Self::finish`], but the staged files serve this node's reads of unchanged pages until
+    /// the returned value is dropped (S9). They count against the staging quota until then.
+    pub fn finish_and_retain(
+        mut self,
+        flush_buffers: impl FnMut(RelationId) -> Result<(), HostError>,
+    ) -> Result<(BuildReport, RetainedFiles)> {
+        (self.0.manager.inner).call_service(Request::RetainFiles(self.id()))?;
+        let report = self.commit(flush_buffers)?;
+        self.0.revoke_access();
+        let files = RetainedFiles {
+            _participation: self.0,
+        };
+        Ok((report, files))
+    }
+
+    fn commit(
+        &mut self,
+        flush_buffers: impl FnMut(RelationId) -> Result<(), HostError>,
+    ) -> Result<BuildReport> {
         let (build, start_time) = (self.id(), Instant::now());
         let error = match self.drive_finish(flush_buffers) {
             Ok(report) => {
@@ -162,6 +184,13 @@ impl Build {
     }
 }
 
+/// Keeps the staged files of a committed build, until it is dropped or its process dies (S9).
+#[derive(Debug)]
+#[must_use = "dropping it deletes the files"]
+pub struct RetainedFiles {
+    _participation: Participation,
+}
+
 /// A worker's membership in a build. If it is dropped without [`Self::leave`], or if its process
 /// dies, the worker's part is incomplete and the build aborts (F6).
 #[derive(Debug)]
@@ -208,8 +237,7 @@ impl Participation {
         self.manager.inner.node.get_build_id(self.relation)
     }
 
-    fn end(&mut self, request: Request) -> Result<Response> {
-        self.drop_request = None;
+    fn revoke_access(&self) {
         let mut joined_builds = self.manager.inner.joined_builds.lock();
         if let Some(index) = joined_builds
             .iter()
@@ -217,7 +245,11 @@ impl Participation {
         {
             joined_builds.swap_remove(index);
         }
-        drop(joined_builds);
+    }
+
+    fn end(&mut self, request: Request) -> Result<Response> {
+        self.drop_request = None;
+        self.revoke_access();
         if let Request::LeaveBuild {
             is_complete: true, ..
         } = request

@@ -8,6 +8,7 @@ mod prefetch;
 mod read_only;
 mod relations;
 mod remote;
+mod retained;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use pagestage_scheduler::RequestKind;
 use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
-pub use self::build::{Build, BuildWorker};
+pub use self::build::{Build, BuildWorker, RetainedFiles};
 use self::read_only::ReadOnlyMemory;
 pub use self::read_only::{
     OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService, ReadOnlyStatistics, Replayer,

@@ -161,7 +161,9 @@ impl Attachment {
         let min_lsn =
             self.route_read(relation, fork, first_block, pages.len(), |_, _, _| Ok(()))?;
         let min_lsn = min_lsn.expect("a permanent relation is never staged again");
-        self.read_permanent(relation, fork, first_block, min_lsn, pages)?;
+        if !self.read_retained(id, first_block, pages)? {
+            self.read_permanent(relation, fork, first_block, min_lsn, pages)?;
+        }
         if let Some(fill) = fill {
             self.page_cache.complete_fill(&fill, pages);
         }
@@ -182,6 +184,7 @@ impl Attachment {
             let end = next_block.0 + chunk.len() as u32;
             let cached_write =
                 (self.page_cache).begin_write(ForkId { relation, fork }, next_block.0..end);
+            self.invalidate_retained(fence, fork, next_block.0..end);
             let appended = log.append_pages(
                 &self.process,
                 relation,

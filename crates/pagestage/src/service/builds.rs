@@ -36,6 +36,9 @@ pub(super) struct BuildRecord {
     /// The builder has sent its last request, or has died.
     is_released: bool,
     is_abort_logged: bool,
+    /// The build has committed or aborted, and its publisher has returned.
+    has_ended: bool,
+    should_retain_files: bool,
     are_files_released: bool,
     /// Steps that the commit left for after the exclusive fence.
     pending_steps: Vec<CleanupStep>,
@@ -57,6 +60,8 @@ impl BuildRecord {
             is_flush_requested: false,
             is_released: false,
             is_abort_logged: false,
+            has_ended: false,
+            should_retain_files: false,
             are_files_released: false,
             pending_steps: Vec::new(),
         }
@@ -96,6 +101,15 @@ impl BuildRecord {
         // The publisher reads the files and the catalog entry without holding the fence.
         if state.is_staged() || self.is_publishing() {
             return true;
+        }
+        self.has_ended = true;
+        // After a drop, the entry may describe another relation.
+        if self.should_retain_files && state == State::Permanent {
+            if !self.is_released {
+                return true;
+            }
+            // The deletion's drain of the fence then outlasts each use of the files (S9).
+            (node.catalog.get_entry(index).has_retained_files).store(0, SeqCst);
         }
         if !std::mem::replace(&mut self.are_files_released, true) {
             steps.push(CleanupStep::DeleteFiles { relation, index });
@@ -224,6 +238,10 @@ impl Core {
         self.update_build(build, |record| record.context.history.lock().set_name(name))
     }
 
+    pub(super) fn retain_files(&self, build: BuildId) -> Result<()> {
+        self.update_build(build, |record| record.should_retain_files = true)
+    }
+
     pub(super) fn confirm_flush(&self, build: BuildId) -> Result<()> {
         self.update_build(build, |record| record.is_flush_requested = false)
     }
@@ -306,8 +324,7 @@ impl Core {
 
     pub(super) fn list_builds(&self) -> Vec<BuildProgress> {
         let registry = self.registry.lock();
-        let is_running =
-            |record: &&BuildRecord| !record.is_abort_logged && !record.are_files_released;
+        let is_running = |record: &&BuildRecord| !record.is_abort_logged && !record.has_ended;
         let running = registry.builds.values().filter(is_running);
         let mut builds: Vec<_> = running
             .map(|record| record.context.measure_progress(&self.node))
@@ -339,12 +356,9 @@ impl Core {
             ..
         } = &mut *registry;
         builds.retain(|generation, record| {
-            let was_running = !record.are_files_released;
+            let was_running = !record.has_ended;
             let is_needed = record.collect_cleanup(&self.node, &mut steps);
-            if was_running
-                && record.are_files_released
-                && unsent_histories.len() < MAX_UNSENT_HISTORIES
-            {
+            if was_running && record.has_ended && unsent_histories.len() < MAX_UNSENT_HISTORIES {
                 unsent_histories.push((*generation, record.context.create_history(&self.node)));
             }
             is_needed
@@ -471,6 +485,7 @@ impl Core {
             visibility: context.options.visibility,
         });
         entry.base_lsn.fetch_max(commit_lsn.0, SeqCst);
+        (entry.has_retained_files).store(record.should_retain_files.into(), SeqCst);
         unpin_build(&self.node, context);
         if let Some((replaced_index, _)) = replaced {
             // A lookup that saw the new generation still building must not also see the old one dropped.

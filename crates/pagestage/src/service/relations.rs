@@ -166,6 +166,8 @@ impl Core {
                     block_count,
                 });
                 entry.base_lsn.fetch_max(lsn.0, SeqCst);
+                // S9: the files still have the truncated pages.
+                entry.has_retained_files.store(0, SeqCst);
                 // L2: after a later extension, these blocks are zeros.
                 if !is_mutated(Mutation::SkipTruncateInvalidation) {
                     (self.node.page_cache)

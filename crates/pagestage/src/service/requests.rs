@@ -119,6 +119,7 @@ fn execute_request<'scope>(
         Request::LeaveBuild { build, is_complete } => core
             .leave_build(caller.id, build, is_complete)
             .map(acknowledge),
+        Request::RetainFiles(build) => core.retain_files(build).map(acknowledge),
         Request::StartFinish(build) => {
             core.request_finish(build)?;
             start_publisher(core, scope, build)?;

@@ -9,6 +9,7 @@ mod pacing;
 mod page_cache;
 mod read_only;
 mod relations;
+mod retained_files;
 mod staging;
 mod store_changes;
 #[path = "../support/mod.rs"]

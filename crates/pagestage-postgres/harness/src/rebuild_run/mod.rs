@@ -37,12 +37,13 @@ const STATISTICS: [&str; 4] = [
 ];
 
 /// Every staged concurrent build reaches each of these.
-const FAULT_POINTS: [&str; 6] = [
+const FAULT_POINTS: [&str; 7] = [
     "postgres.build.staged",
     "postgres.catch_up.scan_started",
     "postgres.catch_up.round_started",
     "postgres.build.pages_written",
     "postgres.build.published",
+    "postgres.catch_up.published_round_started",
     "postgres.catch_up.validation_started",
 ];
 
@@ -116,7 +117,8 @@ impl Rebuild {
         let settings = format!(
             "SET pagestage.validation = {}; SET pagestage.publish_mode = {};
              SET default_transaction_isolation = '{}'; SET pagestage.staging = {is_staged};
-             SET max_parallel_maintenance_workers = {worker_count}",
+             SET max_parallel_maintenance_workers = {worker_count};
+             SET pagestage.parallel_gist_build = {}",
             choose_text(&["log", "log", "verify"]),
             choose_text(&["streamed", "overlapped", "fenced"]),
             choose_text(&[
@@ -125,6 +127,7 @@ impl Rebuild {
                 "repeatable read",
                 "serializable"
             ]),
+            choose_text(&["on", "off"]),
         );
         Self {
             settings,
@@ -188,6 +191,7 @@ pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
     })?;
     wait_for_subscription(server, publisher)?;
     testbed.connect()?.run_amcheck()?;
+    testbed.wait_for_empty_staging()?;
     println!("{} rebuilds passed: {totals:?}", options.rebuilds);
     for name in &STATISTICS[..3] {
         ensure!(

@@ -13,11 +13,12 @@ use super::*;
 
 const ROW_COUNT: i32 = 4000;
 /// The points at which a staged build is paused before its second wait for writers, in order.
-const BUILD_POINTS: [&str; 4] = [
+const BUILD_POINTS: [&str; 5] = [
     "postgres.build.staged",
     "postgres.catch_up.scan_started",
     "postgres.catch_up.round_started",
     "postgres.build.pages_written",
+    "postgres.catch_up.published_round_started",
 ];
 const VALIDATION_POINT: &str = "postgres.catch_up.validation_started";
 
@@ -179,6 +180,64 @@ fn each_kind_of_index_gets_the_rows_of_every_step() -> Result<()> {
 #[test]
 fn parallel_builds_agree_with_stock_validation() -> Result<()> {
     check_each_kind("pagestage.validation = verify\nmaintenance_work_mem = 256MB")
+}
+
+#[test]
+fn parallel_gist_build_catches_up() -> Result<()> {
+    let kind = IndexKind::find("gist");
+    let settings = "pagestage.parallel_gist_build = on\nmaintenance_work_mem = 256MB";
+    let (testbed, mut session) = start_with_places(settings, &[kind])?;
+    for (worker_count, validation) in [(0, "log"), (2, "log"), (2, "verify")] {
+        let script = format!(
+            "SET max_parallel_maintenance_workers = {worker_count};
+             SET pagestage.validation = {validation}; REINDEX INDEX CONCURRENTLY places_gist"
+        );
+        build_under_writes(&testbed, &script)?;
+        kind.compare_with_table(&mut session, "places")?;
+    }
+    assert_eq!(read_counters(&mut session)?[2..], [3, 0]);
+    Ok(())
+}
+
+/// The table and the index are far larger than the shared buffers, and there is no page cache.
+#[test]
+fn rows_of_the_publish_cost_no_round_trip_each() -> Result<()> {
+    let settings = "pagestage.validation = log\npagestage.page_cache_size = 0";
+    let (testbed, mut session) = start_with_items(settings)?;
+    session.run_script(&format_insert("items", ITEM_COUNT + 1, 10 * ITEM_COUNT))?;
+    session.run_script("DELETE FROM items WHERE id % 100 = 0; VACUUM items")?;
+    for point in [BUILD_POINTS[3], BUILD_POINTS[4]] {
+        // The rows fill gaps all over the table. A row of an open transaction is left to the validation.
+        let (build, pause) = start_paused(
+            &testbed,
+            "CREATE INDEX CONCURRENTLY names ON items (name)",
+            point,
+        )?;
+        let mut writer = testbed.connect()?;
+        writer.run_script(&format!("BEGIN; {}", format_insert("items", -1000, -1)))?;
+        let is_validated_late = point == BUILD_POINTS[4];
+        if !is_validated_late {
+            writer.run_statement("COMMIT")?;
+        }
+        let late_row_count = read_counters(&mut session)?[1];
+        let read_count = session.get_statistic("unprefetched_reads")?;
+        drop(pause);
+        if is_validated_late {
+            wait_for_phase(&mut session, "waiting for writers before validation")?;
+            writer.run_statement("COMMIT")?;
+        }
+        build.join()?;
+        let read_count = session.get_statistic("unprefetched_reads")? - read_count;
+        assert_eq!(read_counters(&mut session)?[1] - late_row_count, 1000);
+        println!("{point}: {read_count} reads waited for the store");
+        assert!(
+            read_count < 200,
+            "{point}: {read_count} reads waited for the store"
+        );
+        testbed.check_consistency()?;
+        session.run_statement("DROP INDEX names")?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::ffi::{CStr, c_void};
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 
+use pagestage::RetainedFiles;
 use pagestage_catch_up::{Coverage, LogError, RowId};
 use pagestage_fault::is_triggered;
 use pgrx::pg_sys::{Datum, Oid, Relation, XactEvent};
@@ -51,6 +52,8 @@ pub struct ConcurrentBuild {
     pub coverage: Option<Coverage>,
     /// Rows whose unique check is repeated at the validation (V6).
     pub conflicting_rows: Vec<RowId>,
+    /// Spares the insertions after the publish a round trip for each index page (S9).
+    retained_files: Option<RetainedFiles>,
 }
 
 thread_local! {
@@ -66,6 +69,25 @@ pub fn update_build<T>(
     operation: impl FnOnce(&mut ConcurrentBuild) -> T,
 ) -> Option<T> {
     BUILDS.with(|builds| (builds.borrow_mut().get_mut(&index_oid.to_u32())).map(operation))
+}
+
+/// Returns whether the index is still to be validated from a log.
+pub fn has_log(index_oid: Oid) -> bool {
+    update_build(index_oid, |build| build.log.is_ok()) == Some(true)
+}
+
+/// Keeps `files` until the validation of the index, or until [`release_files`].
+pub fn retain_files(index_oid: Oid, files: RetainedFiles) {
+    update_build(index_oid, |build| build.retained_files = Some(files));
+}
+
+/// Precedes a staged build, so that a statement needs staging space for one index at a time.
+pub fn release_files() {
+    BUILDS.with(|builds| {
+        for build in builds.borrow_mut().values_mut() {
+            build.retained_files = None;
+        }
+    });
 }
 
 pub fn remove_build(index_oid: Oid) -> Option<ConcurrentBuild> {
@@ -96,6 +118,7 @@ pub unsafe extern "C-unwind" fn register_build(table: Relation, index: Relation)
             },
             coverage: None,
             conflicting_rows: Vec::new(),
+            retained_files: None,
         };
         BUILDS.with(|builds| builds.borrow_mut().insert((*index).rd_id.to_u32(), build));
     }

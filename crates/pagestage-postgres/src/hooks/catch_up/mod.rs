@@ -1,7 +1,8 @@
 //! Validates a concurrent build from its table's insertion log, instead of scans (V1-V6).
 //!
 //! Rounds before the publish insert most of the missing rows into the staged index, which needs no
-//! WAL and no store. One more round, with the server's reference snapshot, is the validation.
+//! WAL and no store. Rounds after it insert those of the publish, and read the index from its
+//! retained files. One more round, with the server's reference snapshot, is the validation.
 //!
 //! `pg_guard` would strip the constraint name and the context from the errors of the access method
 //! and of index expressions. The functions that insert rows therefore have none: errors `longjmp`
@@ -27,6 +28,7 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::prelude::*;
 
 use self::builds::{Fallback, update_build};
+pub use self::builds::{has_log, release_files, retain_files};
 use self::conversions::{convert_snapshot, get_index_name};
 use self::inserter::RowInserter;
 use self::sort::RowSort;
@@ -37,10 +39,18 @@ const MAX_BATCH_ROWS: usize = 1024;
 /// After this many duplicate keys, the next one fails the build at once (V6).
 const MAX_CONFLICT_COUNT: usize = 1 << 20;
 
+/// Where the pages of an index are that is not yet ready.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Staged,
+    Published,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The index is staged, and no other process uses it.
-    Early {
+    /// No other process uses the index yet.
+    Build {
+        stage: Stage,
         previous_row_count: Option<u64>,
     },
     Validation,
@@ -57,12 +67,12 @@ pub fn install_hooks() {
     }
 }
 
-/// Inserts the rows that have committed since the build's snapshot, until few are left.
+/// Inserts the rows that have committed since the last snapshot, until few are left.
 ///
 /// # Safety
 ///
 /// `ambuild` must have returned for the open relations. Errors `longjmp` past the caller.
-pub unsafe fn catch_up_staged_index(table: Relation, index: Relation) {
+pub unsafe fn run_rounds(table: Relation, index: Relation, stage: Stage) {
     // SAFETY: the caller's guarantee.
     unsafe {
         if update_build((*index).rd_id, |_| ()).is_none() {
@@ -71,11 +81,21 @@ pub unsafe fn catch_up_staged_index(table: Relation, index: Relation) {
         let mut previous_row_count = None;
         loop {
             let snapshot = run_guarded(|| {
-                pagestage_fault::hit("postgres.catch_up.round_started");
+                pagestage_fault::hit(match stage {
+                    Stage::Staged => "postgres.catch_up.round_started",
+                    Stage::Published => "postgres.catch_up.published_round_started",
+                });
                 pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot())
             });
-            previous_row_count =
-                run_round(table, index, snapshot, Phase::Early { previous_row_count });
+            previous_row_count = run_round(
+                table,
+                index,
+                snapshot,
+                Phase::Build {
+                    stage,
+                    previous_row_count,
+                },
+            );
             run_guarded(|| pg_sys::UnregisterSnapshot(snapshot));
             if previous_row_count.is_none() {
                 return;
@@ -120,7 +140,7 @@ unsafe fn recheck_conflicts(table: Relation, index: Relation, snapshot: pg_sys::
 }
 
 /// Advances the build's coverage to `snapshot`. Returns the number of new rows in the log, or `None`
-/// without a change if the log is unusable or an early round is not worthwhile.
+/// without a change if the log is unusable or the round is not worthwhile.
 unsafe fn run_round(
     table: Relation,
     index: Relation,
@@ -132,9 +152,16 @@ unsafe fn run_round(
         let index_oid = (*index).rd_id;
         let (mut sort, row_count) = run_guarded(|| select_rows(table, index, snapshot, phase))?;
         let inserter = run_guarded(|| RowInserter::begin(table, index, snapshot));
-        let (mut unique_check, counter) = match phase {
-            Phase::Early { .. } => (UNIQUE_CHECK_PARTIAL, &get_log_table().early_row_count),
-            Phase::Validation => (UNIQUE_CHECK_YES, &get_log_table().late_row_count),
+        let mut unique_check = match phase {
+            Phase::Build { .. } => UNIQUE_CHECK_PARTIAL,
+            Phase::Validation => UNIQUE_CHECK_YES,
+        };
+        let counter = match phase {
+            Phase::Build {
+                stage: Stage::Staged,
+                ..
+            } => &get_log_table().early_row_count,
+            _ => &get_log_table().late_row_count,
         };
         let mut batch = [RowId {
             block: 0,
@@ -198,7 +225,12 @@ unsafe fn select_rows(
             update_build(index_oid, |build| build.log = Err(error.into()));
             false
         }
-        (_, Phase::Early { previous_row_count }) => should_run_round(previous_row_count, row_count),
+        (
+            _,
+            Phase::Build {
+                previous_row_count, ..
+            },
+        ) => should_run_round(previous_row_count, row_count),
         (_, Phase::Validation) => true,
     };
     if !should_run {
