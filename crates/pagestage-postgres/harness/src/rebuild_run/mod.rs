@@ -254,6 +254,8 @@ fn run_rebuild(
     let faults = testbed.server.enable_faults()?;
     let mut builder = testbed.connect()?;
     builder.run_script(&rebuild.settings)?;
+    // Makes the writer the victim of a deadlock on the partitions.
+    builder.run_statement("SET deadlock_timeout = '1min'")?;
     let delay = Rule::always(Action::Delay(Duration::from_millis(50)));
     let _delay = faults.arm_point(rebuild.delayed_point, delay)?;
     match rebuild.fault {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
+use postgres::error::SqlState;
 use rand::prelude::*;
 
 use super::schema::format_copy;
@@ -45,12 +46,17 @@ pub fn run_transaction(
     for _ in 0..rng.random_range(1..4) {
         let first_id = rng.random_range(*ids.start()..*ids.end() - 100);
         let action = rng.random_range(0..99);
-        session.run_script(&match rng.random_range(0..40) {
+        let result = session.run_script(&match rng.random_range(0..40) {
             0 => format!("CALL change_rows('{table}', {first_id}, {first_id} + 99, {action})"),
             1 | 2 => format_copy(server, table, first_id..=first_id + 20),
             3..9 => format!("SELECT pg_sleep({})", rng.random_range(0.0..0.05)),
             _ => format!("CALL change_row('{table}', {first_id}, {action})"),
-        })?;
+        });
+        // PostgreSQL's rebuild of a partitioned table starts by locking each partition in turn.
+        if table == "regions" && result.as_ref().is_err_and(is_deadlock) {
+            return session.run_statement("ROLLBACK");
+        }
+        result?;
     }
     let outcome = if rng.random_bool(0.8) {
         "COMMIT"
@@ -63,4 +69,8 @@ pub fn run_transaction(
         )),
         false => session.run_statement(outcome),
     }
+}
+
+fn is_deadlock(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(postgres::Error::code) == Some(&SqlState::T_R_DEADLOCK_DETECTED)
 }
