@@ -16,6 +16,14 @@ const WARM_UP_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_RECALL: f64 = 0.7;
 const ZIPF_EXPONENT: f64 = 1.05;
 
+/// The label and the name of each counter whose increase is reported. They include the traffic.
+const COUNTERS: [(&str, &str); 4] = [
+    ("pages from the store", "remote_page_reads"),
+    ("unprefetched reads", "unprefetched_reads"),
+    ("rows before the publish", "catch_up_early_rows"),
+    ("rows after the publish", "catch_up_late_rows"),
+];
+
 /// The name and the weight of each script of [`create_scripts`].
 pub(super) const SCRIPTS: [(&str, u32); 2] = [("read", 9), ("commit", 1)];
 
@@ -82,7 +90,9 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
     let control_start = SystemTime::now() + WARM_UP_INTERVAL;
     std::thread::sleep(WARM_UP_INTERVAL + CONTROL_INTERVAL);
     let wal_start = session.get_wal_position()?;
+    let initial_counts = read_counters(&mut session)?;
     let (build, timeline) = rebuild_with_timeline(server, &mut session, index)?;
+    let final_counts = read_counters(&mut session)?;
     let wal_bytes = session.get_wal_position()? - wal_start;
     let traffic = pgbench.map(Pgbench::stop).transpose()?;
     let first_query_time = index.time_first_queries(&mut server.connect()?)?;
@@ -94,6 +104,9 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
     ];
     for (phase, duration) in timeline.sum_phases() {
         figures.push((format!("- {phase}, s"), duration.as_secs_f64()));
+    }
+    for ((label, initial), (_, count)) in initial_counts.into_iter().zip(final_counts) {
+        figures.push((label.into(), (count - initial) as f64));
     }
     figures.push((
         "first queries, ms".into(),
@@ -110,6 +123,16 @@ pub(super) fn measure_rebuild(server: &Server, index: IndexKind, rate: u32) -> R
         expected_update_count += traffic.select_script(1).count_transactions() as i64;
     }
     check_results(&mut session, index, expected_update_count).map(|()| figures)
+}
+
+/// Returns the label and the value of each of [`COUNTERS`], or nothing without the extension.
+fn read_counters(session: &mut Session) -> Result<Vec<(&'static str, i64)>> {
+    if session.count_rows("pg_extension WHERE extname = 'pagestage'")? == 0 {
+        return Ok(Vec::new());
+    }
+    (COUNTERS.into_iter())
+        .map(|(label, name)| Ok((label, session.get_statistic(name)?)))
+        .collect()
 }
 
 pub(super) fn count_updates(session: &mut Session, table: &str) -> Result<i64> {
