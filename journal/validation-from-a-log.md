@@ -50,3 +50,49 @@ Running stock validation afterwards finds omissions, but its count includes rows
 Repeated TIDs in an index scan do not prove duplicates, because a scan can see an entry twice during a page split, and GIN has several entries per row. `verify` instead scans before each round, and fails if the round would insert a row that is there.
 
 The mode was first named `check`, which is a reserved word: `SET pagestage.validation = check` is a syntax error.
+
+## Rows that change during the publish
+
+Rounds before the publish leave the rows that commit during it. Each needs about one index page, which the cache lacks if the index is larger than the cache.
+
+| Option | Verdict |
+|---|---|
+| Prefetch the index pages | Only the access method knows them, and none can say so without reading them. |
+| Insert with parallel workers | It divides the wait by the number of workers, and no more. |
+| Upload first, catch up, then seal | In overlapped mode, a change to more than one page in 64 uploads the extent again, so scattered insertions can double the upload. |
+| Let the cache adopt all files for a while | Its index would need 0.9% of the staging quota in shared memory, and the shrinking afterwards would evict the hot set. |
+| **Retain the staged files (S9)** | Chosen. It works for every access method, and reuses the page hashes of the build. |
+
+The first plan told unchanged pages by the node's bound on their last-written LSN, as adoption does. All relations share its 65,536 buckets, so a busy server would soon have raised most of them.
+A logged write now erases the page's hash instead.
+
+The files stay until the validation, or until the session stages its next index. Otherwise `REINDEX TABLE` would need staging space for all its indexes at once.
+That is why rounds also run directly after the publish: the earlier indexes of such a statement are validated without their files.
+
+Table pages are prefetched in batches of `maintenance_io_concurrency`, which costs one round trip per batch.
+
+## What each change gains
+
+| Change | Measurement | Without | With |
+|---|---|---|---|
+| The log | Scans of the table per rebuild (`table_is_scanned_once`) | 2 | 1 |
+| The log | Validation of a B-tree on 2 million rows, with a page cache of 28 MB, in one run each | 2.8 s | 0.02 s |
+| Rounds before the publish | WAL for 60,000 rows that commit during the build (`early_rows_split_pages_without_wal`) | Not measured | Under 100 kB |
+| Retained files | Reads that wait for the store, for 1,000 rows that commit during the publish, without a page cache (`rows_of_the_publish_cost_no_round_trip_each`) | 1,021 | 83 |
+
+The two times are from a machine with a load average above 300 on 32 cores, so only their order of magnitude counts. The whole rebuilds of that run were dominated by waits for starved writers.
+This command repeats it at full size:
+
+```sh
+postgres/run-bench --indexes btree,gist-sorted --configurations stock,staged,insertion-log \
+    --places 20000000 --setting pagestage.page_cache_size=280MB
+```
+
+Not measured: whole rebuilds on a quiet machine, the cost of the log's lock to many writers, and the extra upload that rounds cause in overlapped mode.
+
+## What the rebuild run found
+
+No run has shown a wrong index. The longest so far compared 53 statements, and then stopped at a termination during the publish, which the extension reports as a cancel before it ends the session.
+That wrong error code is older than the log.
+
+Writers also deadlocked with the rebuild of a partitioned index, because PostgreSQL first locks all partitions in its own order. The run's writers now roll back in that case.
