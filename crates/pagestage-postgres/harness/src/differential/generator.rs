@@ -57,6 +57,8 @@ pub struct Generator<'a, 'b> {
     standby_count: usize,
     /// The value of `pagestage.validation`.
     validation: &'static str,
+    /// The value of `pagestage.parallel_gist_build`.
+    has_parallel_gist_build: bool,
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
@@ -82,6 +84,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             last_id: 0,
             has_disk_copy: false,
             validation: ["scan", "log", "verify"][(seed % 3) as usize],
+            has_parallel_gist_build: !seed.is_multiple_of(4),
         }
     }
 
@@ -94,6 +97,11 @@ impl<'a, 'b> Generator<'a, 'b> {
         }
         let validation = format!("pagestage.validation = {}", self.validation);
         self.runner.run_step(Step::Configure(validation))?;
+        let gist_build = format!(
+            "pagestage.parallel_gist_build = {}",
+            self.has_parallel_gist_build
+        );
+        self.runner.run_step(Step::Configure(gist_build))?;
         self.run_template(Scope::Idle, statements::CREATE_DATABASE)?;
         for _ in 0..OPERATION_COUNT {
             if self.standby_count > 0 && self.rng.random_ratio(1, 6) {
