@@ -20,7 +20,7 @@ impl Distributor {
         let bucket_count = partitioner.get_bucket_count();
         Self {
             partitioner,
-            chunk_length: chunk_length.min(Chain::MAX_CHUNK_LENGTH),
+            chunk_length,
             buffered_counts: vec![0; bucket_count],
             chains: vec![Chain::default(); bucket_count],
         }

@@ -9,6 +9,8 @@ const CHUNK_LENGTH: usize = (64 << 10) / size_of::<Entry>();
 /// With little memory, shorter chunks cost less than more passes.
 const MIN_FANOUT: usize = 8;
 const MAX_FANOUT: usize = 1024;
+/// More memory saves no pass below 30 billion entries, and a step over it would delay a cancel.
+const MAX_MEMORY_LENGTH: usize = 32 << 20;
 /// A bucket of this length stays in the processor's cache while it is packed.
 const TARGET_BUCKET_LENGTH: u64 = 256 << 10;
 /// A participant that starts its last bucket late delays the build by this fraction at most.
@@ -34,7 +36,7 @@ impl Limits {
             "page_fill is {page_fill}, expected 2 to {page_capacity}"
         );
         // The remaining tenth is for the sample, the downlinks and the list of pages.
-        let memory_length = memory_bytes / size_of::<Entry>() / 10 * 9;
+        let memory_length = (memory_bytes / size_of::<Entry>() / 10 * 9).min(MAX_MEMORY_LENGTH);
         Self {
             page_capacity,
             page_fill,

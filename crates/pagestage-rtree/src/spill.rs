@@ -34,9 +34,6 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Longer chunks would overflow `chunk_length`.
-    pub(crate) const MAX_CHUNK_LENGTH: usize = u32::MAX as usize;
-
     pub fn count_entries(chains: &[Self]) -> u64 {
         chains.iter().map(|chain| chain.entry_count).sum()
     }
