@@ -74,6 +74,13 @@ impl Entry {
         [bounds.x_max - bounds.x_min, bounds.y_max - bounds.y_min]
     }
 
+    /// Orders the boxes by their perimeter.
+    #[inline(always)]
+    pub(crate) fn get_size_key(&self) -> u32 {
+        let [width, height] = self.get_size();
+        convert_to_ordered_bits(width + height)
+    }
+
     /// Orders the centers by `axis`.
     #[inline(always)]
     pub(crate) fn get_axis_key(&self, axis: Axis) -> u32 {

@@ -13,6 +13,7 @@
 mod builder;
 mod distributor;
 mod entry;
+mod extent;
 mod limits;
 mod partitioner;
 mod spill;

@@ -4,7 +4,8 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::Entry;
 use crate::entry::Axis;
-use crate::split::{choose_axis, choose_threshold};
+use crate::extent::Extent;
+use crate::split::choose_threshold;
 
 /// This many entries descend together, so that the processor overlaps their dependent loads.
 const BATCH_LENGTH: usize = 32;
@@ -80,7 +81,7 @@ impl Partitioner {
             return;
         }
         // A bucket has about this many pages.
-        let axis = choose_axis(sample, bucket_count * 512);
+        let axis = Extent::from_entries(sample, bucket_count * 512).choose_axis();
         let mut keys: Vec<_> = sample
             .iter()
             .map(|entry| entry.get_axis_key(axis))

@@ -1,42 +1,14 @@
 //! Divides entries that are in memory into pages.
 
 use crate::entry::Axis;
+use crate::extent::Extent;
 use crate::{Entry, Host, Limits};
 
-const AXIS_SAMPLE_LENGTH: usize = 32;
 const PIVOT_SAMPLE_LENGTH: usize = 128;
 /// With more pages, a sampled median leaves each side enough entries to fill its pages evenly.
 const MAX_EXACT_PAGE_COUNT: usize = 10;
 /// A split of fewer entries takes under a millisecond.
 const INTERRUPT_CHECK_LENGTH: usize = 8192;
-
-/// Returns the axis along which to divide `entries`, which will fill `page_count` pages.
-///
-/// A query of size `q` hits a page whose centers span `w` and whose boxes have the size `s` with a
-/// probability proportional to the product of `w + s + q` over the axes. That is least if `w` is
-/// proportional to `s + q`. The assumed query is a square with the area of one page.
-pub(crate) fn choose_axis(entries: &[Entry], page_count: usize) -> Axis {
-    let (mut low, mut high) = ([f32::INFINITY; 2], [f32::NEG_INFINITY; 2]);
-    let (mut total_size, mut sample_length) = ([0.0; 2], 0.0);
-    for entry in (entries.iter()).step_by(entries.len() / AXIS_SAMPLE_LENGTH + 1) {
-        let (center, size) = (entry.get_center(), entry.get_size());
-        if center[0].is_finite() && center[1].is_finite() {
-            sample_length += 1.0;
-            for index in 0..2 {
-                low[index] = low[index].min(center[index]);
-                high[index] = high[index].max(center[index]);
-                total_size[index] += f64::from(size[index]);
-            }
-        }
-    }
-    let [width, height] = [0, 1].map(|index| f64::from(high[index]) - f64::from(low[index]));
-    let query_size = (width * height / page_count as f64).sqrt() + f64::from(f32::MIN_POSITIVE);
-    let [x_unit, y_unit] = total_size.map(|size| size / sample_length + query_size);
-    match height / y_unit > width / x_unit {
-        true => Axis::Y,
-        false => Axis::X,
-    }
-}
 
 /// Returns slices that cover `entries` (G1), which it permutes.
 ///
@@ -52,15 +24,18 @@ pub(crate) fn split_into_pages<'a>(
             host.check_interrupts();
         }
         let page_count = limits.count_pages(entries.len());
-        if page_count <= 1 || has_one_center(entries) {
+        if page_count <= 1 || has_one_box(entries) {
             entries.sort_unstable_by_key(Entry::get_address);
             pages.extend(entries.chunks(limits.get_page_capacity()));
             continue;
         }
-        // Each arm has a constant axis, so that its loops have no branch.
-        let left_length = match choose_axis(entries, page_count) {
-            Axis::X => split_entries(entries, Axis::X, page_count, &mut keys),
-            Axis::Y => split_entries(entries, Axis::Y, page_count, &mut keys),
+        let extent = Extent::from_entries(entries, page_count);
+        let left_length = match extent.choose_axis() {
+            _ if extent.prefers_size_split() => {
+                split_entries(entries, page_count, &mut keys, Entry::get_size_key)
+            }
+            Axis::X => split_entries(entries, page_count, &mut keys, |e| e.get_axis_key(Axis::X)),
+            Axis::Y => split_entries(entries, page_count, &mut keys, |e| e.get_axis_key(Axis::Y)),
         };
         let (left, right) = entries.split_at_mut(left_length);
         stack.extend([right, left]);
@@ -70,14 +45,13 @@ pub(crate) fn split_into_pages<'a>(
 
 /// Moves about half of the pages' entries to the start, and returns their number.
 ///
-/// Entries with one coordinate stay together, because a query for it would read both sides. If that
+/// Entries with one key stay together, because a query for it would read both sides. If that
 /// leaves a side too small, the split is exact, which bounds the depth.
-#[inline(always)]
 fn split_entries(
     entries: &mut [Entry],
-    axis: Axis,
     page_count: usize,
     keys: &mut Vec<u32>,
+    get_key: impl Fn(&Entry) -> u32,
 ) -> usize {
     let get_left_share = |length: usize| length * (page_count / 2) / page_count;
     let stride = match page_count {
@@ -85,11 +59,11 @@ fn split_entries(
         _ => entries.len() / PIVOT_SAMPLE_LENGTH + 1,
     };
     keys.clear();
-    keys.extend((entries.iter().step_by(stride)).map(|entry| entry.get_axis_key(axis)));
+    keys.extend((entries.iter().step_by(stride)).map(&get_key));
     let threshold = choose_threshold(get_left_share(keys.len()), keys);
     let mut left_length = 0;
     for index in 0..entries.len() {
-        let is_left = entries[index].get_axis_key(axis) < threshold;
+        let is_left = get_key(&entries[index]) < threshold;
         entries.swap(left_length, index);
         left_length += usize::from(is_left);
     }
@@ -98,7 +72,9 @@ fn split_entries(
         .max(1);
     if left_length.min(entries.len() - left_length) < min_length {
         left_length = get_left_share(entries.len());
-        entries.select_nth_unstable_by_key(left_length, |entry| entry.get_center_key(axis));
+        entries.select_nth_unstable_by_key(left_length, |entry| {
+            (get_key(entry), entry.get_center_key(Axis::X))
+        });
     }
     left_length
 }
@@ -111,7 +87,7 @@ pub(crate) fn choose_threshold(rank: usize, keys: &mut [u32]) -> u32 {
 }
 
 /// A query reads all pages of such entries or none, so free space in them only adds reads.
-fn has_one_center(entries: &[Entry]) -> bool {
-    let first_key = entries[0].get_center_key(Axis::X);
-    (entries.iter().rev()).all(|entry| entry.get_center_key(Axis::X) == first_key)
+fn has_one_box(entries: &[Entry]) -> bool {
+    let get_key = |entry: &Entry| (entry.get_center_key(Axis::X), entry.get_size_key());
+    (entries.iter().rev()).all(|entry| get_key(entry) == get_key(&entries[0]))
 }

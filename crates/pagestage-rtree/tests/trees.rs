@@ -249,3 +249,15 @@ fn equal_points_that_fit_into_a_page_share_one() {
         "divided_count is {divided_count}"
     );
 }
+
+#[test]
+fn concentric_boxes_are_divided_by_size() {
+    let radii = (0..100_000_u32).map(|index| (index * 7919 % 100_000) as f32);
+    let entries = create_entries(radii.map(|radius| Some([-radius, radius, -radius, radius])));
+    let limits = Limits::new(291, 261, 4 << 20);
+    let host = build_tree(&entries, limits, 1, &Partitioner::from_sample(&mut [], 1));
+    let leaves = (host.pages.iter()).filter(|page| page.0 == PageKind::Leaf);
+    let keys = leaves.filter_map(|page| compute_union(&page.1));
+    // 1,000 boxes reach this far.
+    assert!(keys.filter(|key| key.x_max >= 99_000.0).count() <= 5);
+}

@@ -151,6 +151,7 @@ fn queries_read_no_more_buffers_than_with_the_servers_index() -> Result<()> {
         "ST_Expand(ST_Point(random() * 1000, random() * 1000), random() ^ 40 * 30)",
         "ST_Expand(ST_Point(random() * 1000, random() * 1000), 40, 0)",
         "ST_Point(round(random() * 25), round(random() * 25))",
+        "ST_Expand(ST_Point(id % 20, 0), random() ^ 8 * 5)",
     ] {
         create_shapes(&mut session, "", shape, 100_000)?;
         let mut buffer_counts = Vec::new();
