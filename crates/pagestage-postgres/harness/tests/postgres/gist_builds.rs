@@ -199,6 +199,24 @@ fn worker_reports_a_broken_hot_chain() -> Result<()> {
 }
 
 #[test]
+fn plain_rebuild_has_the_dead_rows_that_a_snapshot_can_see() -> Result<()> {
+    let (testbed, mut session) = start_with_shapes(POINTS, 20_000)?;
+    session.run_script(&format!(
+        "{CREATE_INDEX}; DELETE FROM shapes WHERE id % 4 = 0"
+    ))?;
+    let mut reader = testbed.connect()?;
+    reader.run_script("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")?;
+    session.run_script("DELETE FROM shapes WHERE id % 4 = 1; REINDEX INDEX shapes_index")?;
+    assert_eq!(
+        compare_with_stock(&mut session, "shapes_index", DEFINITION)?,
+        15_000
+    );
+    let source = "shapes WHERE shape && ST_MakeEnvelope(0, 0, 1000, 1000)";
+    assert_eq!(reader.compare_scans("shapes_index", source)?, 15_000);
+    Ok(())
+}
+
+#[test]
 fn progress_view_shows_each_phase() -> Result<()> {
     let (testbed, mut session) = start_with_shapes(POINTS, 20_000)?;
     let scan_pause = testbed.arm_point("postgres.gist.table_scanned", Action::Pause)?;
