@@ -4,6 +4,8 @@ use crate::entry::Axis;
 use crate::extent::Extent;
 use crate::{Entry, Host, Limits};
 
+/// Only a run of equal boxes is longer, and it gets no second buffer.
+const MAX_INDIRECT_SORT_LENGTH: usize = 1024;
 const PIVOT_SAMPLE_LENGTH: usize = 128;
 /// With more pages, a sampled median leaves each side enough entries to fill its pages evenly.
 const MAX_EXACT_PAGE_COUNT: usize = 10;
@@ -19,13 +21,14 @@ pub(crate) fn split_into_pages<'a>(
     entries: &'a mut [Entry],
 ) -> Vec<&'a [Entry]> {
     let (mut pages, mut keys, mut stack) = (Vec::new(), Vec::new(), vec![entries]);
+    let (mut addresses, mut sorted) = (Vec::new(), Vec::new());
     while let Some(entries) = stack.pop() {
         if entries.len() >= INTERRUPT_CHECK_LENGTH {
             host.check_interrupts();
         }
         let page_count = limits.count_pages(entries.len());
         if page_count <= 1 || has_one_box(entries) {
-            entries.sort_unstable_by_key(Entry::get_address);
+            sort_by_address(entries, &mut addresses, &mut sorted);
             pages.extend(entries.chunks(limits.get_page_capacity()));
             continue;
         }
@@ -90,4 +93,17 @@ pub(crate) fn choose_threshold(rank: usize, keys: &mut [u32]) -> u32 {
 fn has_one_box(entries: &[Entry]) -> bool {
     let get_key = |entry: &Entry| (entry.get_center_key(Axis::X), entry.get_size_key());
     (entries.iter().rev()).all(|entry| get_key(entry) == get_key(&entries[0]))
+}
+
+/// Sorting integers and then moving each entry once is faster than sorting the entries.
+fn sort_by_address(entries: &mut [Entry], keys: &mut Vec<u64>, sorted: &mut Vec<Entry>) {
+    if entries.len() > MAX_INDIRECT_SORT_LENGTH {
+        return entries.sort_unstable_by_key(Entry::get_address);
+    }
+    keys.clear();
+    keys.extend((entries.iter().zip(0..)).map(|(entry, index)| entry.get_address() << 16 | index));
+    keys.sort_unstable();
+    sorted.clear();
+    sorted.extend(keys.iter().map(|&key| entries[usize::from(key as u16)]));
+    entries.copy_from_slice(sorted);
 }
