@@ -42,8 +42,85 @@ A window at a row has about 2,000 rows; a uniform window has 0.2% of the extent'
 
 The server's sorted build ignores `fillfactor`, and picksplit leaves its pages 68% full. This build fills them to `fillfactor`, so a quarter fewer bytes are written and published.
 
+The splits were tuned on the grid. These tables were created afterwards; a column shows the worst of the five queries.
+
+| Data | Before splits by size | With them |
+|---|---|---|
+| Cities in UTM coordinates | 0.72 | not repeated |
+| Points on the lines of a street grid | 0.85 | not repeated |
+| Points near a diagonal | 0.83 | not repeated |
+| Points with Zipf-distributed duplicates | 0.95 | 0.95 |
+| Horizontal and vertical lines | 0.67 | 0.67 |
+| Points, 30% nulls, 20% empty, 0.1% huge polygons | 1.02 | 0.87 |
+| Concentric squares, point queries near the edge | 1.10 | 0.01 |
+
+The cost model assumes square queries. On points in a strip of 1,000,000 by 1, square windows read 0.15 of the server's buffers. A window that is narrow in both
+dimensions relative to the extent must read more than with the server's index, whose Hilbert order of float bits ignores the units. That was not measured.
+
+## Speed
+
+`CREATE INDEX` on 20 million clustered points, on a quiet 32-core VM with 256 MB of `maintenance_work_mem`. The table and the index were unlogged, on local disk, with checksums. Three runs each.
+
+| Processes | Seconds | Million rows per second |
+|---|---|---|
+| 1 | 7.1, 7.3, 9.8 (the first, cold) | 2.7 |
+| 4 | 2.0, 2.0, 2.1 | 10 |
+| 8 | 1.3, 1.4, 1.4 | 15 |
+| 16 | 1.0, 1.2, 1.5 | 17 |
+| 32 | 0.9, 1.0, 2.1 | 20 |
+
+On 5 million uniform points the server took 10.9 s and one process 1.8 s, so **the algorithm alone gains 6.1 times**; 16 processes gained another 5.7 times.
+With 16 processes, 5 million rows took 0.31 s for uniform points, 0.27 s for equal points, 0.30 s for extreme skew and 0.28 s for polygons.
+One process took 8.1 s with 1 MB of memory, 7.1 s with 16 MB and 7.4 s with 2 GB, so the time per row is flat while the data grows from 0.2 to 460 times the memory.
+
+### The roofline
+
+One process needs 355 ns per row. By its profile:
+
+| Step | ns per row | Bound |
+|---|---|---|
+| The server's scan, checksums and allocations | 115 | Fixed while G4 holds |
+| PostGIS's compress and union functions | 68 | Fixed while G3 holds |
+| The kernel: it copies 105 bytes of table, 24 bytes to and from a temporary file, and 31 bytes of index | 83 | Half of it is the first touch of the files' pages |
+| Buckets, splits and pages | 86 | 8 levels of buckets and 9 of splits, at about 1.5 ns each, are 26 ns |
+
+The floor with the server's scan and PostGIS's functions is thus about 295 ns, and the build is within 1.2 times of it. What remains:
+
+- Decoding a point without PostGIS would save up to 90 ns, most of it in `nextafterf` and in a copy of each short value. It gives up G3, so a change in PostGIS's rounding would give wrong answers silently. Not built.
+- Beyond 8 processes the build scales poorly. The likely cause, which was not measured, is that all processes write to one file, whose lock the kernel holds for each write.
+
+## Yielding to queries
+
+16 processes rebuilt that index on 8 cores, which also served 8,000 short queries per second. Query p99 was 0.6 ms without a build. Two runs of 3 s each:
+
+| Workers | Query p99, ms | Build, s |
+|---|---|---|
+| Default policy | 6.8, 7.1 | 1.5 to 2.2 |
+| `SCHED_BATCH` | 6.9, 7.4 | 1.5 to 1.7 |
+| The same with a slice of 0.1 ms | 6.8, 5.2 | 1.5 to 1.7 |
+| The same with nice 10 | 7.8, 7.3 | 1.6 to 1.9 |
+| `SCHED_IDLE` | 8.6, 8.3 | 1.6 to 1.7 |
+| `SCHED_BATCH`, and `sched_yield` every 1,024 rows (chosen) | 3.2, 3.8 | 1.5 to 1.7 |
+
+The guess was that a lower priority would help most. It did nothing, probably because each backend calls `setsid`, and the kernel's autogroups then give each its own share.
+It could also starve a worker that holds a buffer lock. A yield at a point without locks has neither problem. A server inside a CPU control group was not measured.
+
 ## What failed
 
 - **Exact medians.** The first version split at the exact rank. On the grid that divided the rows of one point among pages, and point queries read 1.27 times the server's buffers.
   A split now moves to the nearest boundary between coordinates, unless a side would get less than half a page. That cost 45% in size on the grid, and nothing elsewhere.
 - **`array::map` in the comparison.** Without link-time optimization it was not inlined, and took 30% of the build's CPU time.
+- **One row at a time.** Each row's descent to its bucket was a chain of dependent loads, and the scan's next atomic instruction waited for the scattered store. Rows now descend in batches of 32, at 16 ns each. The gain was not measured alone.
+- **Sorting a page's entries by address** took 23 of the 52 ns of packing. Sorting integers and then moving each entry once takes 14.
+- **Concentric boxes** have one center, so every page had the largest extent. A split now separates small from large boxes when the cost model prefers that to both axes.
+
+## Tests that were seen to fail
+
+| Seeded bug | Test that caught it |
+|---|---|
+| A worker does not report a broken HOT chain | `worker_reports_a_broken_hot_chain` |
+| A downlink's key omits a page's last entry; the scan drops its last batch | `index_has_the_servers_tuples_with_any_workers_and_memory` |
+| The scan runs inside `pg_guard` | `error_of_an_expression_keeps_its_context` |
+| A concurrent build scans with `SnapshotAny` | `concurrent_rebuilds_under_updates_reach_a_standby_and_survive_a_crash`, through an unrelated error |
+
+Each sampled block counts as one sequential scan in `pg_stat_user_tables`, up to 4,092 for a build.
