@@ -23,7 +23,7 @@ The invariants are G1 to G6 in [the design](../docs/internals/design.md#parallel
 
 ## Query cost
 
-Index buffers of this build over those of the server's, with the server's count per query in parentheses. Each table has 1.5 million rows, built with 3 workers.
+Index buffers of this build over those of the server's, with the server's count per query in parentheses. Each table has 1.5 million rows, built with 3 workers, before splits by size were added. Those changed the six tables that were repeated by 0.03 at most.
 A window at a row has about 2,000 rows; a uniform window has 0.2% of the extent's width.
 
 | Data | Size | Point at a row | Window at a row | Uniform window | 10 nearest, at a row | 10 nearest, uniform |
@@ -59,7 +59,8 @@ dimensions relative to the extent must read more than with the server's index, w
 
 ## Speed
 
-`CREATE INDEX` on 20 million clustered points, on a quiet 32-core VM with 256 MB of `maintenance_work_mem`. The table and the index were unlogged, on local disk, with checksums. Three runs each.
+`CREATE INDEX` on 20 million clustered points, on a quiet 32-core VM with 256 MB of `maintenance_work_mem`. The table and the index were unlogged, on local disk, with checksums. Three runs each,
+before splits by size, yielding and the faster sort of a page were added.
 
 | Processes | Seconds | Million rows per second |
 |---|---|---|
@@ -73,6 +74,33 @@ On 5 million uniform points the server took 10.9 s and one process 1.8 s, so **t
 With 16 processes, 5 million rows took 0.31 s for uniform points, 0.27 s for equal points, 0.30 s for extreme skew and 0.28 s for polygons.
 One process took 8.1 s with 1 MB of memory, 7.1 s with 16 MB and 7.4 s with 2 GB, so the time per row is flat while the data grows from 0.2 to 460 times the memory.
 
+### A loaded concurrent rebuild
+
+The same VM ran the command below: 20 million points from a new seed, 1,000 transactions per second, 16 processes, and the store on the same machine.
+A timeout ended the run before the third pair. Each run compared the index with the table.
+
+```sh
+postgres/run-bench --indexes gist-sorted --places 20000000 --seed 0.83 --configurations stock,insertion-log \
+    --setting pagestage.parallel_gist_build=on --setting max_parallel_maintenance_workers=15 \
+    --setting max_parallel_workers=32 --setting max_worker_processes=32
+```
+
+| | Unpatched server | This build, with [validation from a log](validation-from-a-log.md) |
+|---|---|---|
+| Rebuild, s | 47.8, 46.2 | 3.49, 1.98 |
+| Table scan | 12.9, 13.2 | 0.47, 0.45 |
+| Sort and pages | 28.9, 26.7 | 1.49, 0.32 |
+| Publish | | 1.46, 1.15 |
+| Validation | 5.8, 6.1 | not seen in samples 20 ms apart |
+| Size, MB | 829 | 630 |
+| First queries, ms | 165, 145 | 169, 166 |
+| Read p99 during the rebuild, ms | 0.61, 0.63 | 3.7, 0.95 |
+| Commit p99 before it, ms | 1.3, 1.6 | 3.0, 4.2 |
+| Commit p99 during it, ms | 3.4, 4.4 | 10.9, 7.2 |
+
+The rebuild is 14 and 23 times faster, and the publish is now its largest part. The query p99 misses the target of 1.5 times the server's, although for 2 to 3 s instead of 47.
+Why the first run wrote its pages five times more slowly is unknown. A table that exceeds the page cache, and a store on other machines, were not measured.
+
 ### The roofline
 
 One process needs 355 ns per row. By its profile:
@@ -81,7 +109,7 @@ One process needs 355 ns per row. By its profile:
 |---|---|---|
 | The server's scan, checksums and allocations | 115 | Fixed while G4 holds |
 | PostGIS's compress and union functions | 68 | Fixed while G3 holds |
-| The kernel: it copies 105 bytes of table, 24 bytes to and from a temporary file, and 31 bytes of index | 83 | Half of it is the first touch of the files' pages |
+| The kernel: it copies the table's pages, 24 bytes to and from a temporary file, and 31 bytes of index | 83 | Half of it is the copy into new pages of files |
 | Buckets, splits and pages | 86 | 8 levels of buckets and 9 of splits, at about 1.5 ns each, are 26 ns |
 
 The floor with the server's scan and PostGIS's functions is thus about 295 ns, and the build is within 1.2 times of it. What remains:

@@ -96,3 +96,6 @@ No run has shown a wrong index. The longest so far compared 53 statements, and t
 That wrong error code is older than the log.
 
 Writers also deadlocked with the rebuild of a partitioned index, because PostgreSQL first locks all partitions in its own order. The run's writers now roll back in that case.
+
+Together with the parallel GiST build, a loaded rebuild of 20 million points took 3.49 and 1.98 s, against the unpatched server's 47.8 and 46.2 s, of which its validation took 5.8 and 6.1 s.
+[That entry](parallel-gist-builds.md#a-loaded-concurrent-rebuild) has the command and the phases.
