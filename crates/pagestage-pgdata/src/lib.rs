@@ -17,6 +17,7 @@ pub mod renewal;
 mod restore;
 mod snapshot;
 pub mod stamps;
+pub mod start;
 pub mod state_file;
 mod tablespace_mapping;
 mod timeline_owner;

@@ -11,20 +11,22 @@ use std::path::{Component, Path, PathBuf};
 use pagestage::ClientConfig;
 use pagestage_client::{ClientError, LeaseKeeper, Route, StoreClient};
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
-use pagestage_proto::{DatabaseId, RelationId, StoreError, WriterId};
+use pagestage_proto::{DatabaseHistory, DatabaseId, RelationId, StoreError, WriterId};
 use serde::Serialize;
 
 use crate::archive::{LOST_AND_FOUND, TABLESPACE_DIRECTORY, list_accessible};
 use crate::configuration::normalize_path;
 use crate::configuration_syntax::{LOCATION_SETTINGS, quote_value, split_setting};
 use crate::stamps::Stamps;
-use crate::state_file::{self, RunState};
+use crate::start::restore::{RestoreState, Stage, Step};
+use crate::start::{StoreState, plan_start};
+use crate::state_file;
 use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
 use crate::wal_reader::TablespaceHistory;
 use crate::{
-    Archive, Attachment, BaseCopy, Control, Error, FollowedHistory, FollowedRun, PathContext,
-    Result, RunId, Snapshot, StoredControl, TablespaceMapping,
+    Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
+    StoredControl, TablespaceMapping,
 };
 
 /// The server refuses a directory without it, so it is written last.
@@ -134,57 +136,117 @@ fn get_archive_relations(
         .map(|archive| (snapshot.relations.get(&archive.number)).map(|info| info.relation))
 }
 
+/// Executes the plan of [`crate::start::restore`].
+struct Restore<'a> {
+    options: &'a RestoreOptions,
+    writer_id: WriterId,
+    new_run_id: Option<RunId>,
+    files: UnpackedFiles,
+    /// The changes of tablespaces since the unpacked base copy.
+    history: TablespaceHistory,
+}
+
+impl Restore<'_> {
+    /// `attachment` has `snapshot` once the server is fenced. Returns the result of [`Step::Attach`].
+    fn execute_stage(
+        &mut self,
+        client: &mut StoreClient,
+        stage: Stage,
+        (snapshot, store): (&Snapshot, &StoreState),
+        attachment: Option<&Attachment>,
+    ) -> Result<Option<Attachment>> {
+        let (options, directory) = (self.options, &self.options.data_directory);
+        let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
+        let local = RestoreState {
+            stage,
+            new_run_id: self.new_run_id,
+            are_files_outdated: get_archive_relations(snapshot, (base_copy, configuration))
+                != self.files.relations,
+        };
+        let mut new_attachment = None;
+        let execute_step = |step| match step {
+            Step::UnpackAgain => {
+                empty_directory(directory)?;
+                pagestage_fault::hit("postgres.restore.directory_emptied");
+                self.files = write_files(options, client, snapshot)?;
+                self.history = TablespaceHistory::new(base_copy.redo_position);
+                Ok(())
+            }
+            Step::SaveWriterId => Ok(pagestage::save_writer_id(
+                &directory.join(state_file::DIRECTORY),
+                self.writer_id,
+            )?),
+            Step::CreateSignalFile => {
+                let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
+                File::create(&path).map(drop).with_path("create", &path)
+            }
+            Step::WriteFile(file) => file.write(directory),
+            Step::PrepareLocations => {
+                snapshot.read_tablespace_changes(client, &mut self.history)?;
+                prepare_new_locations(options, self.files.locations.clone(), &self.history)
+            }
+            Step::CheckStoreSpace => {
+                pagestage_fault::hit("postgres.restore.files_written");
+                check_store_space(client, options.database)
+            }
+            Step::Attach => {
+                let request = client.prepare_attach(options.database, self.writer_id, true)?;
+                new_attachment = Some(Attachment::attach(client, &request)?);
+                Ok(())
+            }
+            Step::WriteControl(control) => (attachment.expect("the plan attaches first"))
+                .submit_restore(client, &control)?
+                .wait_until_durable(options.store.timeout)
+                .map(drop),
+            Step::CompleteDirectory => complete_directory(directory, &[VERSION_FILE]),
+        };
+        plan_start(&local, store).execute(execute_step, |_| Error::NoBaseCopy(options.database))?;
+        Ok(new_attachment)
+    }
+
+    fn create_report(&self, snapshot: &Snapshot, store: &StoreState) -> RestoreReport {
+        let (base_copy, configuration) = self.files.archives;
+        RestoreReport {
+            file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
+            wal_bytes: store.wal_end.saturating_sub(base_copy.redo_position),
+            lacks_offline_changes: snapshot.wal_limit != u64::MAX,
+            lacks_key_files: self.files.lacks_key_files,
+        }
+    }
+}
+
 fn restore_files(
     options: &RestoreOptions,
     client: &mut StoreClient,
     snapshot: &Snapshot,
 ) -> Result<RestoreReport> {
-    let directory = &options.data_directory;
-    let writer =
-        (!options.is_standby).then(|| (pagestage::generate_writer_id(), RunId::generate()));
-    // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
-    let (mut archives, mut locations, lacks_key_files) =
-        write_files(options, client, snapshot, writer)?;
-
-    let mut attachment;
-    let mut snapshot = snapshot;
-    if let Some((writer_id, run_id)) = writer {
-        let mut history = TablespaceHistory::new(archives.0.redo_position);
-        snapshot.read_tablespace_changes(client, &mut history)?;
-        prepare_new_locations(options, locations.clone(), &history)?;
-        pagestage_fault::hit("postgres.restore.files_written");
-        check_store_space(client, options.database)?;
-        let written_relations = get_archive_relations(snapshot, archives);
-        let request = client.prepare_attach(options.database, writer_id, true)?;
-        attachment = Attachment::attach(client, &request)?;
-        let (control, base_copy, configuration) = get_archives(&attachment.snapshot, true)?;
-        // The server was still writing. Until the control page changes, it can attach again.
-        attachment.snapshot.hide_unrestorable_wal();
-        let latest = &attachment.snapshot;
-        attachment.hold_lease(client, |client| {
-            if get_archive_relations(latest, (base_copy, configuration)) != written_relations {
-                // It has replaced an archive meanwhile, and reclaimed the WAL of a replaced copy.
-                empty_directory(directory)?;
-                pagestage_fault::hit("postgres.restore.directory_emptied");
-                (archives, locations, _) = write_files(options, client, latest, writer)?;
-                history = TablespaceHistory::new(base_copy.redo_position);
-            }
-            latest.read_tablespace_changes(client, &mut history)?;
-            prepare_new_locations(options, locations, &history)
-        })?;
-        attachment
-            .submit_restore(client, &Control { run_id, ..control })?
-            .wait_until_durable(options.store.timeout)?;
-        snapshot = &attachment.snapshot;
-    }
-    let (base_copy, configuration) = archives;
-    let report = RestoreReport {
-        file_bytes: base_copy.archive.file_bytes + configuration.file_bytes,
-        wal_bytes: (snapshot.find_wal_end(client)?).saturating_sub(base_copy.redo_position),
-        lacks_offline_changes: snapshot.wal_limit != u64::MAX,
-        lacks_key_files,
+    let files = write_files(options, client, snapshot)?;
+    let mut restore = Restore {
+        options,
+        writer_id: pagestage::generate_writer_id(),
+        new_run_id: (!options.is_standby).then(RunId::generate),
+        history: TablespaceHistory::new(files.archives.0.redo_position),
+        files,
     };
-    complete_directory(directory, &[VERSION_FILE]).map(|()| report)
+    let history = match options.is_standby {
+        true => client.confirm_lsn(snapshot.database, snapshot.lsn)?,
+        false => DatabaseHistory::default(),
+    };
+    let store = StoreState::read(client, snapshot, history)?;
+    let Some(mut attachment) =
+        restore.execute_stage(client, Stage::Unpacked, (snapshot, &store), None)?
+    else {
+        return Ok(restore.create_report(snapshot, &store));
+    };
+    attachment.snapshot.hide_unrestorable_wal();
+    let (snapshot, fence) = (&attachment.snapshot, Some(&attachment));
+    let store = attachment.hold_lease(client, |client| -> Result<_> {
+        let store = StoreState::read(client, snapshot, DatabaseHistory::default())?;
+        restore.execute_stage(client, Stage::Attached, (snapshot, &store), fence)?;
+        Ok(store)
+    })?;
+    restore.execute_stage(client, Stage::Prepared, (snapshot, &store), fence)?;
+    Ok(restore.create_report(snapshot, &store))
 }
 
 /// Creates the directories of the tablespaces that only the WAL has, and fails if one is in use.
@@ -254,16 +316,23 @@ impl OwnLocations {
     }
 }
 
-/// Writes all files from `snapshot`, and returns its base copy and configuration, the directories of
-/// the tablespaces, and whether key files were withheld. `writer` is `None` for a standby.
+struct UnpackedFiles {
+    /// The base copy and the configuration.
+    archives: (BaseCopy, Archive),
+    /// The result of [`get_archive_relations`].
+    relations: [Option<RelationId>; 2],
+    locations: OwnLocations,
+    lacks_key_files: bool,
+}
+
+/// Writes all files from `snapshot`, except those that tie the directory to a run.
 fn write_files(
     options: &RestoreOptions,
     client: &mut StoreClient,
     snapshot: &Snapshot,
-    writer: Option<(WriterId, RunId)>,
-) -> Result<((BaseCopy, Archive), OwnLocations, bool)> {
+) -> Result<UnpackedFiles> {
     let directory = &options.data_directory;
-    let (control, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
+    let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
     let mapping = &options.tablespace_mapping;
     let select_base_name = |name: &Path| {
         let is_version_file = name == Path::new(VERSION_FILE);
@@ -312,33 +381,13 @@ fn write_files(
     options.tablespace_mapping.write(directory)?;
     locations.write_location_files(directory)?;
     add_stamps(directory)?;
-    let mut state = RunState {
-        checkpoint_lsn: snapshot.lsn,
-        ..RunState::default()
-    };
-    if let Some((writer_id, run_id)) = writer {
-        pagestage::save_writer_id(&directory.join(state_file::DIRECTORY), writer_id)?;
-        (state.run_id, state.next_run_id) = (run_id, run_id);
-        (state.checkpoint_wal_end, state.is_restored) = (base_copy.redo_position, true);
-    } else {
-        let path = directory.join(state_file::STANDBY_SIGNAL_FILE);
-        File::create(&path).with_path("create", &path)?;
-        state.is_standby = true;
-        let run = FollowedRun {
-            run_id: control.run_id,
-            min_position: snapshot.find_wal_end(client)?,
-        };
-        run.write(directory)?;
-        let history = FollowedHistory {
-            id: client
-                .confirm_lsn(snapshot.database, snapshot.lsn)?
-                .get_id(),
-            last_lsn: Some(snapshot.lsn),
-        };
-        history.write(directory)?;
-    }
-    state.write(directory)?;
-    Ok(((base_copy, configuration), locations, lacks_key_files))
+    let archives = (base_copy, configuration);
+    Ok(UnpackedFiles {
+        archives,
+        relations: get_archive_relations(snapshot, archives),
+        locations,
+        lacks_key_files,
+    })
 }
 
 /// Makes the first start notice a disk that it lacks.

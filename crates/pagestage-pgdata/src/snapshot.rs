@@ -233,14 +233,13 @@ impl Attachment {
         })
     }
 
-    /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control` as
-    /// the successor of the current run.
+    /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control`.
+    /// [`Snapshot::hide_unrestorable_wal`] must have been called.
     pub(crate) fn submit_restore(
-        &mut self,
+        &self,
         client: &mut StoreClient,
         control: &Control,
     ) -> Result<ControlWrite> {
-        self.snapshot.hide_unrestorable_wal();
         let (wal_end, fork) = (self.snapshot.wal_limit, Fork::MAIN);
         let mut records = Vec::new();
         // From the end, so that the WAL has no gap after any prefix of the records.
@@ -270,11 +269,7 @@ impl Attachment {
                 _ => {}
             }
         }
-        let mut control = *control;
-        if let StoredControl::Current(previous) = self.snapshot.control {
-            control.ended_runs = previous.list_ended_runs(self.snapshot.find_wal_end(client)?);
-        }
-        Ok(self.submit_records(client, records, [], &control))
+        Ok(self.submit_records(client, records, [], control))
     }
 
     /// Creates the provisional relations `new_numbers`, and writes `control`. Returns the appender,

@@ -10,9 +10,8 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::recovery::base_copy;
-use crate::recovery::startup::{
-    DataDirectory, RUNNING_FILE, check_shutdown_ends_wal, recover_relations, scan_wal,
-};
+use crate::recovery::directory::{DataDirectory, convert_refusal};
+use crate::recovery::startup::{self, RUNNING_FILE, recover_relations};
 use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
 use crate::storage::resolve::Occasion;
@@ -162,9 +161,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
     if read_only::is_standby() && !is_single_user {
         standby::startup::begin_standby(control_file).or_raise();
     } else if !is_single_user {
-        DataDirectory::open(control_file)
-            .and_then(DataDirectory::begin_run)
-            .or_raise();
+        startup::begin_primary(control_file).or_raise();
         if standby::check_required_settings(control_file).is_err() {
             node::get_node().set_flag(Flag::SettingsLowered);
         }
@@ -178,7 +175,10 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         Error::SingleUserMode.raise();
     } else {
         disks::check_stamps().or_raise();
-        check_shutdown_ends_wal(control_file, &scan_wal(control_file).or_raise()).or_raise();
+        let directory = DataDirectory::open(control_file).or_raise();
+        let result =
+            (directory.describe_control_file()).check_shutdown_ends_wal(&directory.describe_wal());
+        result.map_err(convert_refusal).or_raise();
         tablespace::check_directories(&WalSummary::default()).or_raise();
     }
 }

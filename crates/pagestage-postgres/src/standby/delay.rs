@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, StoreClient};
+use pagestage_pgdata::start::standby::StartingBase;
 use pagestage_pgdata::{Snapshot, state_file};
 use pagestage_proto::{
     DatabaseHistory, DatabaseId, Lsn, MAX_READER_LEASE_TIMEOUT, ReaderLease, ReaderLeaseId,
@@ -37,29 +38,13 @@ fn is_delay_set() -> bool {
     }
 }
 
-/// What the service has leased as the base of this start.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum StartingBase {
-    /// The store's latest LSN, because no delay has to continue.
-    Latest,
-    /// An LSN whose WAL the standby has already replayed.
-    Replayed,
-    /// The store's latest LSN, although a delay has to continue.
-    Expired,
+pub fn load_starting_base(node: &Node) -> StartingBase {
+    use StartingBase::*;
+    [Latest, Replayed, Expired][node.header.receiver.starting_base.load(SeqCst) as usize]
 }
 
-impl StartingBase {
-    pub fn load(node: &Node) -> Self {
-        let index = node.header.receiver.starting_base.load(SeqCst) as usize;
-        [Self::Latest, Self::Replayed, Self::Expired][index]
-    }
-
-    pub fn store(self, node: &Node) {
-        node.header
-            .receiver
-            .starting_base
-            .store(self as u64, SeqCst);
-    }
+pub fn store_starting_base(node: &Node, base: StartingBase) {
+    (node.header.receiver.starting_base).store(base as u64, SeqCst);
 }
 
 pub struct DelayLease {

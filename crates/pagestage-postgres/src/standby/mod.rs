@@ -1,7 +1,8 @@
-//! A hot standby on the primary's pages (W4), as an adapter of [`ReadOnlyNode`].
+//! A hot standby on the primary's pages (W4), as an adapter of [`pagestage::ReadOnlyNode`].
 
 mod delay;
 pub mod forks;
+mod last_record;
 mod planner;
 pub mod promotion;
 pub mod receiver;
@@ -9,10 +10,12 @@ pub mod reset;
 pub mod startup;
 pub mod statistics;
 
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
 
 use pagestage::StorageManager;
+use pagestage_pgdata::state_file;
 use pgrx::prelude::*;
 
 pub use self::planner::install_hook;
@@ -58,4 +61,9 @@ pub fn check_required_settings(control_file: &pg_sys::ControlFileData) -> Result
 
 pub extern "C-unwind" fn get_received_wal() -> u64 {
     node::get_node().header.receiver.received_end.load(SeqCst)
+}
+
+fn remove_signal_file() -> Result<()> {
+    state_file::remove_file(Path::new(state_file::STANDBY_SIGNAL_FILE))?;
+    Ok(state_file::sync_directory(".")?)
 }

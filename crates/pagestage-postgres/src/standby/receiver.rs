@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use pagestage::{ReadOnlyNode, ReadOnlyService, StorageManager};
 use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::WAL_RELATION_BYTES;
+use pagestage_pgdata::start::standby::StartingBase;
 use pagestage_pgdata::{Control, FollowedHistory, FollowedRun};
 use pagestage_proto::{DatabaseId, Lsn, StoreError};
 use prometheus_client::registry::Registry;
@@ -19,7 +20,7 @@ use crate::error::{Error, PathContext, Result};
 use crate::shared::node::Node;
 use crate::shared::state::{Flag, Phase, ServiceStatus};
 use crate::shared::{read_only, store_client};
-use crate::standby::delay::{DelayLease, StartingBase};
+use crate::standby::delay::{self, DelayLease};
 use crate::standby::statistics::StandbyCollector;
 use crate::wal;
 use crate::wal::files::WalFiles;
@@ -54,7 +55,8 @@ impl Follower {
             let mut base_lsn = None;
             if delay_lease.is_resumable() {
                 base_lsn = delay_lease.find_base_lsn(&mut node.config.create_store_client()?)?;
-                (base_lsn.map_or(StartingBase::Expired, |_| StartingBase::Replayed)).store(node);
+                let base = base_lsn.map_or(StartingBase::Expired, |_| StartingBase::Replayed);
+                delay::store_starting_base(node, base);
             }
             Ok(ReadOnlyService::start_at(
                 attachment.clone(),
