@@ -61,6 +61,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 ## PostgreSQL
 
 - [Where PostgreSQL is patched](postgres-hooks.md)
+- [Layers, phases and start plans in the extension](extension-layers.md)
 - [From 95 numbered patches to a series](patch-series.md), with a table of the old numbers
 - [Building a complete server, and its packages](complete-server-build.md)
 - [Tying visibility in the store to a transaction](postgres-visibility.md)
