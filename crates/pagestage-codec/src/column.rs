@@ -36,15 +36,20 @@ pub struct Column {
 }
 
 impl Column {
-    /// The padding repeats the last value, which leaves the set of bits that vary unchanged.
-    #[inline]
-    pub fn set_values(&mut self, values: impl Iterator<Item = u32>) {
-        self.padded_values.clear();
-        self.padded_values.extend(values);
-        self.row_count = self.padded_values.len();
-        let last_value = self.padded_values.last().copied().unwrap_or(0);
-        self.padded_values.extend([last_value; BLOCK_LENGTH]);
-        (self.padded_values).truncate(self.row_count.next_multiple_of(BLOCK_LENGTH));
+    #[inline(always)]
+    pub fn set_values(&mut self, values: impl ExactSizeIterator<Item = u32>) {
+        self.set_row_count(values.len());
+        for (element, value) in self.padded_values.iter_mut().zip(values) {
+            *element = value;
+        }
+        self.repeat_last_value();
+    }
+
+    /// Fills the padding. The last value leaves the set of bits that vary unchanged.
+    #[inline(always)]
+    pub fn repeat_last_value(&mut self) {
+        let (values, padding) = self.padded_values.split_at_mut(self.row_count);
+        padding.fill(values.last().copied().unwrap_or(0));
     }
 
     #[inline]
@@ -52,7 +57,7 @@ impl Column {
         &self.padded_values[..self.row_count]
     }
 
-    /// Returns the values and their padding, which [`Self::set_values`] describes.
+    /// Returns the values and their padding, which [`Self::repeat_last_value`] describes.
     #[inline(always)]
     pub fn get_padded_values(&self) -> &[u32] {
         &self.padded_values
@@ -79,15 +84,15 @@ impl Column {
     fn get_vectors_mut(&mut self) -> &mut [[u32; LANE_COUNT]] {
         self.padded_values.as_chunks_mut().0
     }
+}
 
-    /// Returns the values at a quarter, a half and three quarters of the rows, sorted.
-    #[inline(always)]
-    fn sample_values(&self) -> [i32; 3] {
-        let get_value = |quarter: usize| self.padded_values[self.row_count * quarter / 4] as i32;
-        let (first, second, third) = (get_value(1), get_value(2), get_value(3));
-        let (low, high) = (first.min(second), first.max(second));
-        [low.min(third), third.max(low).min(high), high.max(third)]
-    }
+/// Returns the values at a quarter, a half and three quarters of `values`, sorted.
+#[inline(always)]
+fn sample_quartiles(values: &[u32]) -> [i32; 3] {
+    let get_value = |quarter: usize| values[values.len() * quarter / 4] as i32;
+    let (first, second, third) = (get_value(1), get_value(2), get_value(3));
+    let (low, high) = (first.min(second), first.max(second));
+    [low.min(third), third.max(low).min(high), high.max(third)]
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -216,73 +221,77 @@ impl ColumnCoder {
         if varying_bits == 0 {
             return best;
         }
-        let (rotation, row_count) = (choose_rotation(varying_bits), column.row_count);
-        let mut best_size = u32::MAX;
-        for predictor in [
+        best.rotation = choose_rotation(varying_bits);
+        let other = reference.map_or(column, |(_, other)| other);
+        let predictors = [
             Predictor::Zero,
             Predictor::PreviousRow,
             Predictor::Reference,
-        ] {
-            let other = match (predictor, reference) {
-                (Predictor::Reference, None) => break,
-                (Predictor::Reference, Some((_, other))) => other,
-                _ => column,
-            };
-            let differences = &mut self.differences[predictor as usize];
-            differences.set_row_count(row_count);
-            let initial_value = get_initial_value(column, rotation);
-            let mut previous = u32x16::splat(simd, initial_value);
-            let mut minima = i32x16::splat(simd, i32::MAX);
-            let inputs = column.get_vectors().iter().zip(other.get_vectors());
-            for (index, (result, (values, others))) in differences
-                .get_vectors_mut()
-                .iter_mut()
-                .zip(inputs)
-                .enumerate()
-            {
-                let values = rotate_left(u32x16::load_array_ref(simd, values), rotation);
-                let vector = match predictor {
-                    Predictor::Zero => values,
-                    Predictor::PreviousRow => values - previous.slide::<15>(values),
-                    Predictor::Reference => {
-                        values - rotate_left(u32x16::load_array_ref(simd, others), rotation)
-                    }
-                };
-                previous = values;
-                let mask = mask_rows(simd, index, row_count);
-                minima = minima.min((vector & mask | !mask >> 1).bitcast::<i32x16<S>>());
-                *result = vector.to_array();
-            }
-            let minimum = minima.reduce_min() as u32;
-            let center = match differences.sample_values() {
-                // The differences of a random walk are centered at zero.
-                [low, _, high] if low < 0 && high > 0 && predictor != Predictor::Zero => 0,
-                [_, median, _] => median as u32,
-            };
-            let (mut sizes, mut zigzag_sizes) = (u32x16::splat(simd, 0), u32x16::splat(simd, 0));
-            for (index, vector) in differences.get_vectors().iter().enumerate() {
-                let vector = u32x16::load_array_ref(simd, vector);
-                let mask = mask_rows(simd, index, row_count);
-                sizes += estimate_size((vector - minimum) & mask);
-                zigzag_sizes += estimate_size(encode_zigzag(vector - center) & mask);
-            }
-            let argument_size = [0, 4 * 64, 64][predictor as usize];
-            // Errors around a center vary more in width, which the estimate does not see.
-            for (size, base, is_zigzag) in [
-                (sizes.reduce_sum(), minimum, false),
-                (zigzag_sizes.reduce_sum() / 16 * 17, center, true),
-            ] {
-                if size + argument_size < best_size {
-                    best_size = size + argument_size;
-                    (best.predictor, best.base, best.is_zigzag) =
-                        (Some(predictor), base, is_zigzag);
-                }
+        ];
+        let template = best;
+        best.bits_per_row = f32::MAX;
+        for &predictor in &predictors[..2 + usize::from(reference.is_some())] {
+            let plan = self.try_predictor(simd, column, other, predictor, template);
+            if plan.bits_per_row < best.bits_per_row {
+                best = plan;
             }
         }
+        best
+    }
+
+    /// Computes the differences from the predictions, and completes `template` with the better of
+    /// two bases: the least difference, or a typical one.
+    #[inline(always)]
+    fn try_predictor<S: Simd>(
+        &mut self,
+        simd: S,
+        column: &Column,
+        other: &Column,
+        predictor: Predictor,
+        template: ColumnPlan,
+    ) -> ColumnPlan {
+        let (rotation, row_count) = (template.rotation, column.row_count);
+        let differences = &mut self.differences[predictor as usize];
+        differences.set_row_count(column.row_count);
+        let results = &mut differences.get_vectors_mut()[..row_count.div_ceil(LANE_COUNT)];
+        let inputs = column.get_vectors().iter().zip(other.get_vectors());
+        let mut previous = u32x16::splat(simd, predict_first_value(column, rotation));
+        let mut minima = i32x16::splat(simd, i32::MAX);
+        for (index, (result, (values, others))) in results.iter_mut().zip(inputs).enumerate() {
+            let values = rotate_left(u32x16::load_array_ref(simd, values), rotation);
+            let vector = match predictor {
+                Predictor::Zero => values,
+                Predictor::PreviousRow => values - previous.slide::<15>(values),
+                Predictor::Reference => {
+                    values - rotate_left(u32x16::load_array_ref(simd, others), rotation)
+                }
+            };
+            previous = values;
+            let mask = mask_rows(simd, index, row_count);
+            minima = minima.min((vector & mask | !mask >> 1).bitcast::<i32x16<S>>());
+            *result = vector.to_array();
+        }
+        let minimum = minima.reduce_min() as u32;
+        let [low, median, high] = sample_quartiles(&results.as_flattened()[..row_count]);
+        // The differences of a random walk are centered at zero.
+        let is_random_walk = (low < 0) & (high > 0) & (predictor != Predictor::Zero);
+        let center = if is_random_walk { 0 } else { median as u32 };
+        let (mut sizes, mut zigzag_sizes) = (u32x16::splat(simd, 0), u32x16::splat(simd, 0));
+        for (index, vector) in results.iter().enumerate() {
+            let vector = u32x16::load_array_ref(simd, vector);
+            let mask = mask_rows(simd, index, row_count);
+            sizes += estimate_size((vector - minimum) & mask);
+            zigzag_sizes += estimate_size(encode_zigzag(vector - center) & mask);
+        }
+        // Errors around a center vary more in width, which the estimate does not see.
+        let (size, zigzag_size) = (sizes.reduce_sum(), zigzag_sizes.reduce_sum() / 16 * 17);
+        let argument_bits = [0.0, 32.0, 8.0][predictor as usize];
         ColumnPlan {
-            rotation,
-            bits_per_row: best_size as f32 / (8 * row_count) as f32,
-            ..best
+            predictor: Some(predictor),
+            base: if zigzag_size < size { center } else { minimum },
+            is_zigzag: zigzag_size < size,
+            bits_per_row: (size.min(zigzag_size) as f32 / 8.0 + argument_bits) / row_count as f32,
+            ..template
         }
     }
 
@@ -306,11 +315,9 @@ impl ColumnCoder {
             let even = (counts & 0x00ff_00ff).reduce_sum();
             let odd = (counts >> 8 & 0x00ff_00ff).reduce_sum();
             let pair_count = 2.0 * column.row_count as f32;
-            let probability: f32 = [even & 0xffff, even >> 16, odd & 0xffff, odd >> 16]
-                .map(|count| (count as f32 / pair_count).max(1.0 / 256.0))
-                .iter()
-                .product();
-            -probability.log2()
+            let get_share = |count: u32| (count as f32 / pair_count).max(1.0 / 256.0);
+            let get_shares = |counts: u32| get_share(counts & 0xffff) * get_share(counts >> 16);
+            -(get_shares(even) * get_shares(odd)).log2()
         })
     }
 
@@ -334,7 +341,7 @@ impl ColumnCoder {
         match predictor {
             Predictor::Zero => {}
             Predictor::PreviousRow => {
-                output.extend_from_slice(&get_initial_value(column, plan.rotation).to_le_bytes());
+                output.extend_from_slice(&predict_first_value(column, plan.rotation).to_le_bytes());
             }
             Predictor::Reference => output.push(plan.reference_index),
         }
@@ -387,7 +394,7 @@ impl ColumnCoder {
 
 /// Returns a predecessor of the first row that makes its difference equal to the second row's.
 #[inline(always)]
-fn get_initial_value(column: &Column, rotation: u32) -> u32 {
+fn predict_first_value(column: &Column, rotation: u32) -> u32 {
     let (first, second) = (column.padded_values[0], column.padded_values[1]);
     (first.rotate_left(rotation).wrapping_mul(2)).wrapping_sub(second.rotate_left(rotation))
 }

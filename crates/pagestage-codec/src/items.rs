@@ -73,12 +73,6 @@ fn get_padded_length(pointer: u32) -> u32 {
     ((pointer >> LENGTH_SHIFT) + ITEM_ALIGNMENT as u32 - 1) & !(ITEM_ALIGNMENT as u32 - 1)
 }
 
-#[inline]
-fn iterate_pointers(page: &Page, bounds: PageBounds) -> impl Iterator<Item = u32> {
-    let pointers = page[HEADER_BYTES..bounds.lower].as_chunks().0;
-    pointers.iter().map(|bytes| u32::from_le_bytes(*bytes))
-}
-
 impl Items {
     /// Returns the items in the order of their line pointers.
     pub fn list_items(&self) -> &[Item] {
@@ -125,25 +119,39 @@ impl Items {
 
     pub fn encode_pointers(
         &mut self,
+        level: Level,
         page: &Page,
         bounds: PageBounds,
         columns: &mut ColumnCoder,
         output: &mut Vec<u8>,
     ) {
-        let mut previous_offset = bounds.special as u32;
-        let compute_offset_error = |pointer: u32| {
-            let (offset, length) = (pointer & OFFSET_MASK, get_padded_length(pointer));
-            if length == 0 {
-                return offset;
-            }
-            // All three terms are aligned, so the shift drops only zeros.
-            let error = (offset + length).wrapping_sub(previous_offset) as i32 >> 3;
-            previous_offset = offset;
-            error as u32
+        // All three terms are aligned, so the shift drops only zeros.
+        let compute_error = |pointer: u32, previous: u32| {
+            let end = (pointer & OFFSET_MASK) + get_padded_length(pointer);
+            (end.wrapping_sub(previous & OFFSET_MASK) as i32 >> 3) as u32
         };
-        (self.offset_errors).set_values(iterate_pointers(page, bounds).map(compute_offset_error));
-        (self.upper_bits)
-            .set_values(iterate_pointers(page, bounds).map(|pointer| pointer >> OFFSET_BITS));
+        let pointers = page[HEADER_BYTES..bounds.lower].as_chunks().0;
+        let values = pointers.iter().map(|bytes| u32::from_le_bytes(*bytes));
+        let mut previous = bounds.special as u32;
+        dispatch!(level, _ => {
+            self.upper_bits.set_values(values.clone().map(|pointer| pointer >> OFFSET_BITS));
+            if self.items.len() == pointers.len() {
+                // Without unused pointers, no row depends on the result of another.
+                self.offset_errors.set_row_count(pointers.len());
+                let errors = self.offset_errors.get_padded_values_mut();
+                errors[0] = compute_error(self.items[0].0, previous);
+                let pairs = self.items[1..].iter().zip(&self.items);
+                for (error, (item, previous)) in errors[1..].iter_mut().zip(pairs) {
+                    *error = compute_error(item.0, previous.0);
+                }
+                self.offset_errors.repeat_last_value();
+            } else {
+                self.offset_errors.set_values(values.map(|pointer| match get_padded_length(pointer) {
+                    0 => pointer & OFFSET_MASK,
+                    _ => compute_error(pointer, std::mem::replace(&mut previous, pointer)),
+                }));
+            }
+        });
         columns.encode_column(&self.upper_bits, output);
         columns.encode_column(&self.offset_errors, output);
     }

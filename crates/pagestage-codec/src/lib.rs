@@ -137,7 +137,7 @@ impl PageEncoder {
         output.clear();
         output.extend_from_slice(&page[..HEADER_BYTES]);
         output.push(flags);
-        (parts.items).encode_pointers(page, bounds, &mut parts.columns, output);
+        (parts.items).encode_pointers(parts.level, page, bounds, &mut parts.columns, output);
         if has_arrays {
             let items = parts.items.list_items();
             (parts.arrays).encode_arrays(page, items, &mut parts.columns, &mut coverage, output);

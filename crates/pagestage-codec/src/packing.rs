@@ -17,8 +17,8 @@ pub const BLOCK_LENGTH: usize = 32;
 const HAS_EXCEPTIONS: u8 = 128;
 /// The bitmap, the second width, and a charge for the time that exceptions take to decode.
 const EXCEPTION_OVERHEAD_BITS: u32 = 32 + 8 + 16;
-/// The search for a narrower width ends at this many exceptions.
-const MAX_SEARCHED_EXCEPTIONS: u32 = 12;
+/// The narrower widths that are tried, as their distances from that of the largest integer.
+const WIDTH_REDUCTIONS: [u32; 6] = [3, 5, 8, 12, 18, 32];
 
 pub type Block = [u32; BLOCK_LENGTH];
 
@@ -66,33 +66,29 @@ fn find_exceptions<S: Simd>([first, second]: [u32x16<S>; 2], width: u32) -> u32 
 pub fn pack_block<S: Simd>(simd: S, block: &Block, count: usize, output: &mut Vec<u8>) {
     let vectors = load_block(simd, block);
     let max_width = 32 - vectors[0].max(vectors[1]).reduce_max().leading_zeros();
-    // The size in bits, the width and the exceptions.
-    let mut best = (count as u32 * max_width, max_width, 0);
-    let mut width = max_width;
-    while width > 0 {
-        width = width.saturating_sub(2);
-        let mut exceptions = find_exceptions(vectors, width);
-        if exceptions.count_ones() > MAX_SEARCHED_EXCEPTIONS {
-            (width, exceptions) = (0, find_exceptions(vectors, 0));
-        }
+    if max_width == 0 {
+        return output.push(0);
+    }
+    // The size in bits, the width and the exceptions, in one integer whose minimum needs no branch.
+    let mut best = u64::from(count as u32 * max_width) << 40 | u64::from(max_width) << 32;
+    for reduction in WIDTH_REDUCTIONS {
+        let width = max_width.saturating_sub(reduction);
+        let exceptions = find_exceptions(vectors, width);
         let high_bits = exceptions.count_ones() * (max_width - width);
         let size = count as u32 * width + high_bits + EXCEPTION_OVERHEAD_BITS;
-        if size < best.0 {
-            best = (size, width, exceptions);
-        }
+        best = best.min(u64::from(size) << 40 | u64::from(width) << 32 | u64::from(exceptions));
     }
-    let (_, width, exceptions) = best;
+    let (width, exceptions) = (u32::from((best >> 32) as u8), best as u32);
     if exceptions == 0 {
         output.push(width as u8);
-        if width > 0 {
-            write_bits(block, count, width, output);
-        }
-        return;
+        return write_bits(block, count, width, output);
     }
     output.push(width as u8 | HAS_EXCEPTIONS);
     let mut part = *block;
     part.iter_mut().for_each(|value| *value &= (1 << width) - 1);
-    write_bits(&part, count, width, output);
+    if width > 0 {
+        write_bits(&part, count, width, output);
+    }
     output.push((max_width - width) as u8);
     output.extend_from_slice(&exceptions.to_le_bytes());
     part = [0; BLOCK_LENGTH];

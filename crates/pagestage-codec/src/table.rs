@@ -7,15 +7,15 @@
 //! u8          255
 //! ```
 
-use fearless_simd::Level;
+use fearless_simd::{Level, dispatch};
 
-use crate::Page;
 use crate::arrays::ArrayCoder;
 use crate::column::{Column, ColumnCoder};
 use crate::coverage::Coverage;
 use crate::input::Input;
 use crate::items::{ITEM_ALIGNMENT, Item};
 use crate::transpose::{GROUP_LENGTH, WORD_BYTES, gather_columns, scatter_columns};
+use crate::{PAGE_SIZE, Page};
 
 const FIRST_SUFFIX_POSITION: u8 = 128;
 const END_POSITION: u8 = 255;
@@ -68,35 +68,30 @@ fn is_text(values: &[u32]) -> bool {
 
 /// Returns the length for which the rows' common length times their number is greatest, among the
 /// least one, the next greater one and that of the middle item. Dead tuples, for example, are short.
+#[inline(always)]
 fn choose_min_length(items: &[Item]) -> usize {
-    let lengths = items.iter().map(|item| item.get_length() as u16);
-    let find_least_above = |limit: u16| {
-        (lengths.clone()).fold(u16::MAX, |least, length| {
-            least.min(if length > limit { length } else { u16::MAX })
-        })
-    };
-    let count_table_bytes = |min_length: u16| {
-        let row_count: u16 = lengths
-            .clone()
-            .map(|length| u16::from(length >= min_length))
-            .sum();
-        usize::from(row_count) * usize::from(min_length)
-    };
-    let least = find_least_above(0);
-    let least_bytes = items.len() * usize::from(least);
-    let (bytes, length) = [
-        find_least_above(least),
-        items[items.len() / 2].get_length() as u16,
-    ]
-    .into_iter()
-    .map(|length| (count_table_bytes(length), length))
-    .fold((0, least), Ord::max);
+    let middle = items[items.len() / 2].get_length() as u32;
+    let (mut least, mut second_least) = (u32::MAX, u32::MAX);
+    for item in items {
+        least = least.min(item.get_length() as u32);
+    }
+    for item in items {
+        second_least = second_least.min((item.get_length() as u32).wrapping_sub(least + 1));
+    }
+    second_least = second_least.saturating_add(least + 1).min(PAGE_SIZE as u32);
+    let (mut middle_bytes, mut second_bytes) = (0, 0);
+    for item in items {
+        middle_bytes += u32::from(item.get_length() as u32 >= middle) * middle;
+        second_bytes += u32::from(item.get_length() as u32 >= second_least) * second_least;
+    }
+    let (bytes, length) = (middle_bytes, middle).max((second_bytes, second_least));
+    let least_bytes = items.len() as u32 * least;
     // The other items go to the remainder, so a small gain is none.
-    usize::from(if bytes > least_bytes + least_bytes / 6 {
+    (if bytes > least_bytes + least_bytes / 6 {
         length
     } else {
         least
-    })
+    }) as usize
 }
 
 impl TableCoder {
@@ -118,7 +113,7 @@ impl TableCoder {
 
     /// Returns whether enough items are rows for [`Self::encode_table`].
     pub fn select_rows(&mut self, items: &[Item], arrays: &ArrayCoder) -> bool {
-        self.set_rows(items, choose_min_length(items));
+        self.set_rows(items, dispatch!(self.level, _ => choose_min_length(items)));
         let first_array_offset = arrays.get_min_head_bytes();
         self.has_arrays = first_array_offset.is_some();
         self.max_prefix_bytes = (self.min_length.next_multiple_of(ITEM_ALIGNMENT))
@@ -129,20 +124,24 @@ impl TableCoder {
     fn set_rows(&mut self, items: &[Item], min_length: usize) {
         self.min_length = min_length;
         self.positions.clear();
-        self.starts.clear();
-        self.ends.clear();
-        // The loops without a filter are vectorized.
-        if (items.iter()).fold(true, |are_rows, item| {
-            are_rows & (item.get_length() >= min_length)
-        }) {
-            self.starts
-                .extend(items.iter().map(|item| item.get_offset() as u16));
-            self.ends
-                .extend(items.iter().map(|item| item.get_end() as u16));
-        } else {
-            for item in items.iter().filter(|item| item.get_length() >= min_length) {
-                self.starts.push(item.get_offset() as u16);
-                self.ends.push(item.get_end() as u16);
+        self.starts.resize(items.len(), 0);
+        self.ends.resize(items.len(), 0);
+        let short_count = dispatch!(self.level, _ => {
+            let mut short_count = 0;
+            for (item, (start, end)) in items.iter().zip(self.starts.iter_mut().zip(&mut self.ends)) {
+                (*start, *end) = (item.get_offset() as u16, item.get_end() as u16);
+                short_count += u32::from((item.get_length() as u32) < min_length as u32);
+            }
+            short_count
+        });
+        if short_count > 0 {
+            for offsets in [&mut self.starts, &mut self.ends] {
+                let mut items = items.iter();
+                offsets.retain(|_| {
+                    items
+                        .next()
+                        .is_some_and(|item| item.get_length() >= min_length)
+                });
             }
         }
     }

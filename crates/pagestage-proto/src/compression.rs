@@ -19,7 +19,7 @@ pub(crate) const MAX_COMPRESSED_BYTES: usize = PAGE_SIZE - PAGE_SIZE / 32;
 /// After this many incompressible pages in a row, compression is tried on one page in this many.
 const INCOMPRESSIBLE_PROBE_INTERVAL: u32 = 8;
 /// After a page on which the layout encoding beats zstd, this many use it without a comparison.
-const UNCOMPARED_PAGE_COUNT: u32 = 63;
+const UNCOMPARED_PAGE_COUNT: u32 = 255;
 
 /// How pages are compressed. journal/extent-codec.md has the measurements.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
