@@ -170,9 +170,9 @@ impl PageDecoder {
         }
     }
 
-    /// Overwrites `page` with the page that `encoded` holds. For any input, the time and memory
-    /// are within a constant that depends only on [`PAGE_SIZE`]. Damaged input can decode to
-    /// another page, so the caller must check a hash of the result.
+    /// Overwrites `page` with the page that `encoded` holds. For any input, the memory is bounded,
+    /// and the time is linear in its length plus [`PAGE_SIZE`]. Damaged input can decode to another
+    /// page, so the caller must check a hash of the result.
     pub fn decode_page(&mut self, encoded: &[u8], page: &mut Page) -> Result<(), DecodeError> {
         self.decode_parts(&mut Input::new(encoded), page)
             .ok_or(DecodeError)
