@@ -9,7 +9,11 @@ use super::*;
 
 /// Encoded pages that PostgreSQL 17 built with data checksums, and the XXH3-64 of each page.
 /// Stores hold such bytes, so these files never change.
-const STORED_PAGES: [(&[u8], u64); 8] = [
+const STORED_PAGES: [(&[u8], u64); 9] = [
+    (
+        include_bytes!("../tests/data/spgist-split-columns.layout"),
+        0x75fe17e094ac2ccf,
+    ),
     (
         include_bytes!("../tests/data/gist-points.layout"),
         0x833d565d7485e725,

@@ -11,8 +11,9 @@ macro_rules! include_pages {
     };
 }
 
-const ENCODED_PAGES: [&[u8]; 8] = include_pages!(
+const ENCODED_PAGES: [&[u8]; 9] = include_pages!(
     "btree-posting-lists",
+    "spgist-split-columns",
     "btree-updated",
     "gist-points",
     "heap-fixed-length",

@@ -34,8 +34,8 @@ pub enum Codec {
     #[default]
     Zstd,
     /// Uses the layout of PostgreSQL's slotted pages, and zstd where that is smaller. GiST pages
-    /// take a third of zstd's bytes and publish 2.3 times as fast, and vector and table pages take
-    /// 10 to 45% fewer bytes (journal/layout-codec.md). It is off because it has had no
+    /// take a third of zstd's bytes and publish 2.3 times as fast, and table pages take 9 to 47%
+    /// fewer bytes (journal/layout-codec.md). It is off because it has had no
     /// independent test. Turn it on where the store's links, disks or space are the limit.
     Layout,
 }
