@@ -126,3 +126,9 @@ A page built to be slow, with 680 shuffled items and exceptions in every block, 
 - Columns after a field of varying length. Only the words at both ends of a row are columns, and the middle goes to zstd. Following varlena headers would save an estimated fifth of the table of names and points,
   but a NULL shifts the fields again, and only the schema tells by how much.
 - A code for GIN's posting lists.
+
+## Tests
+
+libFuzzer ran 9.2 million inputs on the second version and 2.4 million on the final one, without a finding. Four mutations of the codec each failed a property test. One showed that no stored page
+had a split column, so a change of that format would have passed; such a page is now among them. With `pagestage.codec = layout`, a run of 8 kills and 4 differential schedules passed.
+The pages of the store's seeded fault runs are not slotted, so those runs do not reach this codec.
