@@ -32,3 +32,5 @@ With a warm cache, the server of a fresh build directory took 58 s of CPU time, 
 
 **Test.** A chroot cannot run systemd, so it would not test the units. `deploy/test-packages` boots a virtual machine instead, and runs the manual's own command blocks.
 The machine is emulated, and the first run starved at a host load above 600: the server logged for minutes that it could not renew its lease, although the store had a leader. That was not diagnosed.
+
+**A later pgvector.** A second attempt failed too: Debian's index listed 0.8.7, but the mirror had no such archive, and conda-forge's newest build was 0.8.1. A version that cannot be built and tested is not pinned.

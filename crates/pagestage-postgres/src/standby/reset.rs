@@ -3,6 +3,7 @@
 //! The postmaster stops the server if the startup process fails, and resets it if the service does.
 
 use std::cell::Cell;
+use std::ffi::CStr;
 use std::time::Duration;
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
@@ -14,7 +15,7 @@ use crate::shared::node::{self};
 use crate::shared::read_only::is_standby;
 use crate::shared::state::ServiceStatus;
 
-/// Limits the rate of resets while a disk is full.
+/// Limits the rate of resets while a disk is full or restartpoints fail.
 pub const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -24,13 +25,14 @@ thread_local! {
     static PREVIOUS_LOG_HOOK: Cell<pg_sys::emit_log_hook_type> = const { Cell::new(None) };
 }
 
-/// Makes a full disk or a stopped node reset the server. It affects only the calling process.
+/// Makes a full disk, a failed restartpoint or a stopped node reset the server. It affects only the
+/// calling process.
 pub fn install_hooks() {
     error::set_stop_handler(wait_for_reset);
     // SAFETY: the startup process has one thread, and the callbacks have no preconditions.
     unsafe {
         PREVIOUS_LOG_HOOK.set(pg_sys::emit_log_hook);
-        pg_sys::emit_log_hook = Some(detect_full_disk);
+        pg_sys::emit_log_hook = Some(detect_transient_failure);
         pg_sys::before_shmem_exit(Some(reset_after_failure), 0.into());
     }
 }
@@ -40,13 +42,19 @@ pub fn enable_reset_on_failure() {
     RESET_DELAY.set(Some(Duration::ZERO));
 }
 
+/// `RequestCheckpoint` reports the checkpointer's failure without its cause, which can be a full disk
+/// or a stopped node.
+fn is_transient(error: &pg_sys::ErrorData) -> bool {
+    error.sqlerrcode == PgSqlErrorCode::ERRCODE_DISK_FULL as i32
+        // SAFETY: a function name that is not null is a C string.
+        || (!error.funcname.is_null() && unsafe { CStr::from_ptr(error.funcname) } == c"RequestCheckpoint")
+}
+
 #[pg_guard]
-unsafe extern "C-unwind" fn detect_full_disk(error: *mut pg_sys::ErrorData) {
+unsafe extern "C-unwind" fn detect_transient_failure(error: *mut pg_sys::ErrorData) {
     // SAFETY: the server passes the message that it is about to log.
     unsafe {
-        if (*error).elevel == pg_sys::FATAL as i32
-            && (*error).sqlerrcode == PgSqlErrorCode::ERRCODE_DISK_FULL as i32
-        {
+        if (*error).elevel == pg_sys::FATAL as i32 && is_transient(&*error) {
             RESET_DELAY.set(Some(FULL_DISK_DELAY));
         }
         if let Some(previous_hook) = PREVIOUS_LOG_HOOK.get() {

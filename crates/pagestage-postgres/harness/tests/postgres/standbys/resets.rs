@@ -509,3 +509,20 @@ fn standby_does_not_unpack_a_database_into_an_empty_mount_point() -> Result<()> 
     assert_eq!(standby.connect()?.count_rows("items")?, 10);
     Ok(())
 }
+
+#[test]
+fn failed_restartpoint_that_replay_waits_for_resets_the_standby() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.wait_for_replay(&mut primary)?;
+    // Each restartpoint lists this directory, and the redo of a file copy waits for one.
+    let directory = standby.get_data_directory().join("pg_logical/snapshots");
+    let permissions = directory.metadata()?.permissions();
+    std::fs::set_permissions(&directory, std::fs::Permissions::from_mode(0o000))?;
+    primary.run_statement("CREATE DATABASE copied TABLESPACE pg_default STRATEGY FILE_COPY")?;
+    wait_for_log_text(&standby, "checkpoint request failed")?;
+    std::fs::set_permissions(&directory, permissions)?;
+    standby.wait_for_reset(1)?;
+    primary.run_statement("DELETE FROM items WHERE id > 10")?;
+    assert_same_items(&standby, &mut primary).map(drop)
+}
