@@ -44,5 +44,5 @@ Two more faults were found by reading. A holder took `Reclaimable` from any one 
   A client that reads at such an LSN gets the surviving writer's state. This is a [known issue](bugs/surviving-writer-reuses-lsns.md).
 - A group whose replicas all return to older disks needs no override, so it keeps its history.
 - A cluster that `bootstrap` founds a second time has the same original history as the first. [A founding ID](bugs/second-bootstrap-mixed-logs.md) separates their nodes, but not their LSNs.
-- The source trusts that its checkpoint is a prefix of its log. A crash between a snapshot's installation and its log write can break that, if the same replica then has the newest log in a lossy override. This is a [known issue](bugs/checkpoint-outside-its-log.md).
+- The source first trusted that its checkpoint is a prefix of its log. It now [compares their terms](bugs/checkpoint-outside-its-log.md).
 - A node that has missed an override counts as an empty disk until it returns. If a second disk is lost meanwhile, the group waits for another override, although the third node has all data.

@@ -63,7 +63,7 @@ impl Replica {
     /// Returns whether the command was accepted.
     fn apply_command(&self, command: Command) -> bool {
         let index = self.database.get_applied_index() + 1;
-        self.database.apply(index, command).unwrap().is_ok()
+        self.database.apply(1, index, command).unwrap().is_ok()
     }
 
     fn export_snapshot(&self) -> Vec<u8> {

@@ -24,7 +24,11 @@ fn append_record(database: &Database, record: Record) {
         start: database.get_log_end(WRITER).expect("the epoch is open"),
         records: vec![record],
     };
-    let result = database.apply(database.get_applied_index() + 1, Command::Append(request));
+    let result = database.apply(
+        1,
+        database.get_applied_index() + 1,
+        Command::Append(request),
+    );
     result
         .expect("the disk has space")
         .expect("the record is valid");
@@ -60,6 +64,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         Default::default(),
     )?;
     database.apply(
+        1,
         1,
         Command::Attach {
             writer: WriterId(1),

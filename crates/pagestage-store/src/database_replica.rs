@@ -9,7 +9,8 @@ use pagestage_proto::{DatabaseId, HistoryId, ReadPoint, StoreError, decode};
 use parking_lot::Mutex;
 
 use crate::consensus::{
-    Context, Entrance, Group, History, Origin, SnapshotWriter, StateMachine, open_machine,
+    Context, Entrance, Group, History, LogPosition, Origin, SnapshotWriter, StateMachine,
+    open_machine,
 };
 use crate::database::{Command, CommandResult, Database, ImageKey, View};
 use crate::error::build_unavailable_error;
@@ -107,25 +108,34 @@ impl DatabaseReplica {
 }
 
 impl StateMachine for Database {
-    fn get_applied_index(&self) -> u64 {
-        Database::get_applied_index(self)
+    fn get_applied_position(&self) -> LogPosition {
+        let (term, index) = self.get_applied_term_and_index();
+        LogPosition { term, index }
     }
 
     fn get_durable_index(&self) -> u64 {
         Database::get_durable_index(self)
     }
 
-    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError> {
+    fn apply_entry(&self, position: LogPosition, data: &[u8]) -> Result<CommandResult, NodeError> {
         let command = if data.is_empty() {
             Command::Noop
         } else {
             decode(data)?
         };
-        Ok(self.apply(index, command)?)
+        Ok(self.apply(position.term, position.index, command)?)
     }
 
-    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError> {
-        Ok(self.apply(index, Command::StartHistory(history))?)
+    fn start_history(
+        &self,
+        position: LogPosition,
+        history: HistoryId,
+    ) -> Result<CommandResult, NodeError> {
+        Ok(self.apply(
+            position.term,
+            position.index,
+            Command::StartHistory(history),
+        )?)
     }
 
     fn write_checkpoint(&self) -> Result<(), NodeError> {

@@ -15,7 +15,7 @@ use pagestage_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
-use crate::consensus::{FoundingId, History, SnapshotWriter, StateMachine};
+use crate::consensus::{FoundingId, History, LogPosition, SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
 use crate::error::build_unavailable_error;
 use crate::placement::choose_replicas;
@@ -94,6 +94,8 @@ pub(crate) struct ClusterState {
     /// The value of `history` at the creation of each database. Format version 3 has none.
     creation_histories: BTreeMap<DatabaseId, HistoryId>,
     founding_id: FoundingId,
+    /// The Raft term of the entry at `applied_index`. Format version 3 has none.
+    applied_term: u64,
 }
 
 fn decode_version_3(body: &[u8]) -> Result<ClusterState, NodeError> {
@@ -421,17 +423,21 @@ impl Metadata {
 }
 
 impl StateMachine for Metadata {
-    fn get_applied_index(&self) -> u64 {
-        self.state.load().applied_index
+    fn get_applied_position(&self) -> LogPosition {
+        let state = self.state.load();
+        LogPosition {
+            term: state.applied_term,
+            index: state.applied_index,
+        }
     }
 
     fn get_durable_index(&self) -> u64 {
         self.get_applied_index()
     }
 
-    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError> {
+    fn apply_entry(&self, position: LogPosition, data: &[u8]) -> Result<CommandResult, NodeError> {
         let mut state = ClusterState::clone(&self.get_state());
-        state.applied_index = index;
+        (state.applied_term, state.applied_index) = (position.term, position.index);
         let result = if data.is_empty() {
             Ok(())
         } else {
@@ -441,9 +447,14 @@ impl StateMachine for Metadata {
         Ok(result.map(|()| Reply::Done))
     }
 
-    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError> {
+    fn start_history(
+        &self,
+        position: LogPosition,
+        history: HistoryId,
+    ) -> Result<CommandResult, NodeError> {
         self.replace_state(ClusterState {
-            applied_index: index,
+            applied_term: position.term,
+            applied_index: position.index,
             history,
             ..ClusterState::clone(&self.get_state())
         })?;

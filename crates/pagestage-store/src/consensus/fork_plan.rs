@@ -68,6 +68,7 @@ fn can_elect_leader(summaries: &Summaries, configuration: &Configuration) -> boo
         };
         let mut voters = (configuration.voters.iter()).filter_map(|voter| summaries.get(voter));
         candidate.quarantine == Quarantine::Released
+            && candidate.has_log
             && (configuration.voters.contains(node) || voters.all(|voter| lacks_fork(voter)))
             && has_majority(summaries, configuration, |voter| {
                 voter.can_vote_for(candidate)

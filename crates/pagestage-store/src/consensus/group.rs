@@ -22,7 +22,7 @@ use super::quarantine::Quarantine;
 use super::read_batch::ReadBatcher;
 use super::recovery::{INITIAL_POSITION, Origin, apply_entry, recover_log};
 use super::replica::{ApplyBatch, Replica};
-use super::{Context, GroupMessage, LeaderReport, StateMachine, Target};
+use super::{Context, GroupMessage, LeaderReport, LogPosition, StateMachine, Target};
 use crate::NodeError;
 use crate::database::CommandResult;
 use crate::error::build_unavailable_error;
@@ -169,12 +169,19 @@ impl Group {
     }
 
     fn apply_batch(&self, batch: ApplyBatch) -> Result<(), NodeError> {
-        let is_removed = self.apply_lock.lock();
+        let mut is_removed = self.apply_lock.lock();
         if *is_removed {
             return Ok(());
         }
         let mut applied_index = 0;
         for (entry, callback) in batch {
+            // The state machine was ahead of the log, with an entry that the group has since lost.
+            if (self.machine.get_applied_position()).conflicts_with(LogPosition::from_entry(&entry))
+            {
+                *is_removed = true;
+                self.update_replica(Replica::request_reopening);
+                return Ok(());
+            }
             pagestage_fault::hit("store.apply.before");
             let result = apply_entry(&self.context, &*self.machine, &self.history, &entry)?;
             pagestage_fault::hit("store.apply.after");

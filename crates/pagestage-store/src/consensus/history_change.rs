@@ -72,6 +72,11 @@ impl Replica {
         }
     }
 
+    /// Has the node open this replica again, which compares its files with its log (R7).
+    pub(super) fn request_reopening(&mut self) {
+        self.request_history_change(self.get_history().clone(), Entrance::Isolated);
+    }
+
     fn request_history_change(&mut self, history: History, entrance: Entrance) {
         if self.quarantine != Quarantine::Stopped {
             self.quarantine = Quarantine::Stopped;

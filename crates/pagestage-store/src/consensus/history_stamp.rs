@@ -38,23 +38,29 @@ pub(crate) fn open_machine<M: StateMachine>(
     let path = directory.get_state_path(group);
     let mut machine = open_or_replace(&path, context.has_peers(), &open)?;
     let stamp = read_stamp(context, group)?;
+    let position = machine.get_applied_position();
+    let mut has_conflict = false;
     let history = match (context.log.read_state(group)?, &stamp) {
-        (Some(StoredReplica::Live(state)), _) => state.history,
+        (Some(StoredReplica::Live(state)), _) => {
+            // The group has committed another entry in place of the files' last one (R7).
+            has_conflict = state.has_conflict(position, state.commit_index);
+            state.history
+        }
         (_, Some(stamp)) if stamp.is_descendant_of(&first_history) => stamp.clone(),
         _ => first_history,
     };
-    if stamp.as_ref() == Some(&history) {
+    if stamp.as_ref() == Some(&history) && !has_conflict {
         return Ok((machine, history));
     }
-    let applied_index = machine.get_applied_index();
+    let applied_index = position.index;
     let is_kept = applied_index == 0
         || stamp.is_some_and(|stamp| history.includes_state(&stamp, applied_index))
         || is_mutated(Mutation::IgnoreHistory);
-    if !is_kept {
+    if !is_kept || has_conflict {
         // Its threads could write another checkpoint.
         drop(machine);
         let saved_path = set_aside(&path)?;
-        tracing::warn!(%group, applied_index, saved_path = %saved_path.display(), "rebuilding data that has passed the fork of its group's history");
+        tracing::warn!(%group, applied_index, saved_path = %saved_path.display(), "rebuilding data that is not a state of its group's log");
         machine = open()?;
     }
     pagestage_fault::hit("store.history.stamp");

@@ -96,13 +96,13 @@ impl TestLog {
 
     /// Reopens the log of a database whose checkpoint is at the compacted index.
     fn restart(self, directory: &Path) -> Self {
-        let compacted_index = self.storage.state.compacted.index;
+        let compacted = self.storage.state.compacted;
         drop(self);
         let mut log = Self::open(directory);
         let path = tempfile::tempdir().unwrap();
         let (config, space) = Default::default();
         let database = Database::open(path.path(), DatabaseId(0), &config, space).unwrap();
-        database.apply_entry(compacted_index, &[]).unwrap().unwrap();
+        database.apply_entry(compacted, &[]).unwrap().unwrap();
         let recovered = recover_log(
             &log.context,
             GROUP,

@@ -37,7 +37,7 @@ pub(crate) enum PeerRequest {
     /// with an empty one, and `message` is delivered once the state is installed.
     InstallSnapshot {
         sender: StoreNodeId,
-        index: u64,
+        position: LogPosition,
         message: GroupMessage,
     },
     /// Answered with an optional page image per key. A key has the hash, so any history may answer.
@@ -134,10 +134,10 @@ pub(super) struct ReplicaSummary {
     pub(super) log: LogSummary,
     pub(super) history: History,
     pub(super) incarnation: u64,
-    /// The log has an entry, and reaches the state machine.
+    /// The log has an entry, and includes the state machine's last one.
     pub(super) has_log: bool,
     /// That of the state machine, whose files can outlast the log.
-    pub(super) applied_index: u64,
+    pub(super) applied_position: LogPosition,
     /// The last entry of the log that is known to be committed.
     pub(super) commit_position: LogPosition,
     pub(super) quarantine: Quarantine,

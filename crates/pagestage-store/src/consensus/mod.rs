@@ -59,6 +59,7 @@ pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, Pe
 pub(crate) use process_registry::FoundingId;
 pub(crate) use recovery::Origin;
 pub(crate) use snapshot::receive_snapshot;
+pub(crate) use storage::LogPosition;
 pub(crate) use witness::abandon_pending_writes;
 
 use crate::data_directory::DataDirectory;
@@ -83,17 +84,26 @@ pub(crate) type SnapshotWriter =
 
 /// The deterministic state that a group replicates.
 pub(crate) trait StateMachine: Send + Sync {
-    fn get_applied_index(&self) -> u64;
+    /// Returns the position of the last applied entry, which checkpoints and snapshots keep (R7).
+    fn get_applied_position(&self) -> LogPosition;
+
+    fn get_applied_index(&self) -> u64 {
+        self.get_applied_position().index
+    }
 
     /// Returns the index up to which the state survives a crash without the log.
     fn get_durable_index(&self) -> u64;
 
-    /// Applies one entry; empty `data` only advances the index. Changes nothing if it fails with a
+    /// Applies one entry; empty `data` only advances the position. Changes nothing if it fails with a
     /// full disk.
-    fn apply_entry(&self, index: u64, data: &[u8]) -> Result<CommandResult, NodeError>;
+    fn apply_entry(&self, position: LogPosition, data: &[u8]) -> Result<CommandResult, NodeError>;
 
     /// Applies the empty entry with which `history` starts (R13), like [`Self::apply_entry`].
-    fn start_history(&self, index: u64, history: HistoryId) -> Result<CommandResult, NodeError>;
+    fn start_history(
+        &self,
+        position: LogPosition,
+        history: HistoryId,
+    ) -> Result<CommandResult, NodeError>;
 
     /// Makes the applied state durable.
     fn write_checkpoint(&self) -> Result<(), NodeError>;

@@ -116,15 +116,16 @@ impl Replica {
 
     pub(super) fn summarize_replica(&self) -> ReplicaSummary {
         let log = &self.node.raft.raft_log;
-        // A checkpoint can be ahead of the stored commit index, and a snapshot ahead of the log.
-        let applied_index = self.get_machine_index();
-        let index = log.committed.max(applied_index.min(log.last_index()));
+        let applied_position = self.get_machine_position();
+        let is_in_log = self.has_position(applied_position);
+        // A checkpoint can be ahead of the stored commit index.
+        let index = (log.committed).max(if is_in_log { applied_position.index } else { 0 });
         ReplicaSummary {
             log: self.summarize_log(),
             history: self.get_history().clone(),
             incarnation: self.incarnation,
-            has_log: !self.is_empty_node(self.context.node_id) && applied_index <= log.last_index(),
-            applied_index,
+            has_log: !self.is_empty_node(self.context.node_id) && is_in_log,
+            applied_position,
             commit_position: LogPosition {
                 term: log.term(index).unwrap_or_default(),
                 index,
@@ -134,8 +135,22 @@ impl Replica {
         }
     }
 
-    fn get_machine_index(&self) -> u64 {
-        (self.group.upgrade()).map_or(0, |group| group.machine.get_applied_index())
+    fn get_machine_position(&self) -> LogPosition {
+        (self.group.upgrade()).map_or_else(LogPosition::default, |group| {
+            group.machine.get_applied_position()
+        })
+    }
+
+    /// Returns whether the log has the entry at `position`, or has been compacted past it.
+    fn has_position(&self, position: LogPosition) -> bool {
+        let (log, index) = (&self.node.raft.raft_log, position.index);
+        let term = log.term(index).unwrap_or_default();
+        index <= log.last_index() && !position.conflicts_with(LogPosition { term, index })
+    }
+
+    /// Returns false while a snapshot or a lost log has left the state machine outside the log (R7).
+    pub(super) fn is_machine_in_log(&self) -> bool {
+        self.has_position(self.get_machine_position())
     }
 
     pub(super) fn get_last_position(&self) -> LogPosition {
@@ -426,6 +441,7 @@ impl Replica {
 
     pub(super) fn release_if_caught_up(&mut self) {
         if matches!(self.quarantine, Quarantine::CatchingUp(required) if self.get_last_position() >= required)
+            && self.is_machine_in_log()
         {
             tracing::info!(group = %self.id, "the replica left quarantine");
             self.quarantine = Quarantine::Released;
@@ -496,17 +512,17 @@ impl Replica {
         peers
     }
 
-    /// Returns whether this replica or one of `peers` has applied more than the newest of their logs
-    /// has. More than one disk is then old or empty, and the group may continue only in a new history.
+    /// Returns whether this replica or one of `peers` has applied an entry that the newest of their logs
+    /// lacks. More than one disk is then old or empty, and the group may continue only in a new history.
     fn has_lost_applied_entries(&self, peers: &[StoreNodeId]) -> bool {
         let position = self
             .find_greatest_position(peers)
             .max(self.get_last_position());
         (peers.iter().filter_map(|peer| self.get_answer(*peer)))
             .filter(|answer| self.is_own_history(answer.history.get_id()))
-            .map(|answer| answer.applied_index)
-            .chain([self.get_machine_index()])
-            .any(|index| index > position.index)
+            .map(|answer| answer.applied_position)
+            .chain([self.get_machine_position()])
+            .any(|applied| applied.index > position.index || applied.term > position.term)
     }
 
     /// Returns whether the voters with empty disks can have committed an entry by themselves.

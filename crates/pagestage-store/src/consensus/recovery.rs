@@ -57,15 +57,16 @@ fn try_apply_entry(
     if entry.index <= machine.get_applied_index() {
         return Ok(None);
     }
+    let position = LogPosition::from_entry(entry);
     if let Some(id) = history.find_start_at(entry.index) {
-        return machine.start_history(entry.index, id).map(Some);
+        return machine.start_history(position, id).map(Some);
     }
     let data = if entry.entry_type == EntryType::EntryNormal {
         &entry.data[..]
     } else {
         &[]
     };
-    machine.apply_entry(entry.index, data).map(Some)
+    machine.apply_entry(position, data).map(Some)
 }
 
 /// Repeats [`try_apply_entry`] while the disk is full.
@@ -212,6 +213,16 @@ fn replay_log(
     // The engine panics on an append that does not adjoin the entries that it has.
     let removal = (indexes != context.log.get_indexes(group)).then_some(Removal::All);
     let last_index = check_continuity(group, checkpoint_index, indexes, &state)?;
+    // The checkpoint is committed, so a leader has replaced this log. A crash after the installation of
+    // its snapshot leaves such a log, and so does an old log device (R7).
+    let checkpoint_position = machine.get_applied_position();
+    if state.has_conflict(checkpoint_position, last_index) {
+        let detail = format!(
+            "{group} has a checkpoint at {checkpoint_position:?}, but its log has term {} at that index",
+            state.get_term(checkpoint_index)
+        );
+        return Err(raft_engine::Error::Corruption(detail).into());
+    }
     let mut next_index = checkpoint_index
         .min(state.applied_index)
         .max(state.compacted.index)

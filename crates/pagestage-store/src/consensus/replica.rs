@@ -191,7 +191,10 @@ impl Replica {
     }
 
     pub(super) fn can_campaign(&self) -> bool {
-        self.is_released() && self.node.raft.promotable() && self.has_applied_snapshot()
+        self.is_released()
+            && self.node.raft.promotable()
+            && self.has_applied_snapshot()
+            && self.is_machine_in_log()
     }
 
     /// A replica whose replay waits for space serves nothing as the leader, so it must resign. It

@@ -2,7 +2,8 @@
 //!
 //! A snapshot streams over its own connection into the receiver's state machine, and only then does
 //! Raft see its message. Committed state is valid in any term, so a state machine may be ahead of
-//! its log, and a crash between the two steps needs no repair.
+//! its log. If a crash between the two steps leaves a log that conflicts with it, recovery discards
+//! that log (R7).
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, BufWriter, Read, Write};
@@ -20,7 +21,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::message::{Body, GroupMessage, PeerRequest};
 use super::recovery::INITIAL_POSITION;
 use super::replica::Replica;
-use super::{Context, Group, to_raft_id};
+use super::{Context, Group, LogPosition, to_raft_id};
 use crate::NodeError;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -86,7 +87,7 @@ fn build_snapshot_message(
     replica: &mut Replica,
     receiver: StoreNodeId,
     index: u64,
-) -> Option<GroupMessage> {
+) -> Option<(GroupMessage, LogPosition)> {
     let raft = &replica.node.raft;
     let configuration = replica.get_configuration();
     let first_index = configuration
@@ -104,8 +105,9 @@ fn build_snapshot_message(
         term: raft.term,
         ..Message::default()
     };
+    let term = raft.raft_log.term(index).ok()?;
     let metadata = message.mut_snapshot().mut_metadata();
-    (metadata.index, metadata.term) = (index, raft.raft_log.term(index).ok()?);
+    (metadata.index, metadata.term) = (index, term);
     metadata.set_conf_state(configuration.to_conf_state());
     // Replication resumes after this index when the transfer finishes.
     replica
@@ -117,7 +119,10 @@ fn build_snapshot_message(
     if let Some(peer) = replica.peers.get_mut(&receiver) {
         peer.is_catching_up = true;
     }
-    Some(replica.build_message(receiver, message.into()))
+    Some((
+        replica.build_message(receiver, message.into()),
+        LogPosition { term, index },
+    ))
 }
 
 fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> {
@@ -127,9 +132,8 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
     // every committed entry, so it may take the checkpoint's index as committed.
     let applied_index = group.machine.get_applied_index();
     group.update_replica(|replica| {
-        if replica.is_leader() {
-            let log = &mut replica.node.raft.raft_log;
-            log.commit_to(applied_index.min(log.last_index()));
+        if replica.is_leader() && replica.is_machine_in_log() {
+            replica.node.raft.raft_log.commit_to(applied_index);
         }
     });
     // The change that added the receiver must be applied, or the snapshot would predate it.
@@ -146,11 +150,11 @@ fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> 
         .map_err(io::Error::other)?;
     let (index, write_state) = group.machine.take_snapshot();
     let index = index.max(INITIAL_POSITION.index);
-    let message = build_snapshot_message(&mut group.replica.lock(), receiver, index)
+    let (message, position) = build_snapshot_message(&mut group.replica.lock(), receiver, index)
         .ok_or_else(|| io::Error::other("the leader or the configuration changed"))?;
     let request = PeerRequest::InstallSnapshot {
         sender: context.node_id,
-        index,
+        position,
         message,
     };
     connection.send(&request, Instant::now() + CHUNK_TIMEOUT)?;
@@ -200,7 +204,7 @@ pub(crate) fn receive_snapshot(
     group: &Group,
     connection: &mut Connection,
     sender: StoreNodeId,
-    index: u64,
+    position: LogPosition,
     message: GroupMessage,
 ) -> Result<(), NodeError> {
     let (term, is_own_history) = {
@@ -226,12 +230,14 @@ pub(crate) fn receive_snapshot(
         if is_removed.as_deref() != Some(&false) {
             return Err(io::Error::other("the replica is busy or removed").into());
         }
-        let is_needed = index > group.machine.get_applied_index();
+        let applied_position = group.machine.get_applied_position();
+        let is_needed =
+            position.index > applied_position.index || position.conflicts_with(applied_position);
         (link.connection.borrow_mut()).send(&is_needed, Instant::now() + CHUNK_TIMEOUT)?;
         if is_needed {
             let mut requests = BufWriter::with_capacity(REQUEST_CHUNK_BYTES, &link);
             group.machine.restore_snapshot(&mut input, &mut requests)?;
-            tracing::info!(group = %group.id, index, "installed a snapshot");
+            tracing::info!(group = %group.id, position.index, "installed a snapshot");
         } else {
             // Raft is about to discard the log, so a crash must not return to an older checkpoint.
             group.machine.write_checkpoint()?;

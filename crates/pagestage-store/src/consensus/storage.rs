@@ -19,8 +19,23 @@ const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// The term and index of an entry. A greater position means a more up-to-date log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogPosition {
-    pub(super) term: u64,
-    pub(super) index: u64,
+    pub(crate) term: u64,
+    pub(crate) index: u64,
+}
+
+impl LogPosition {
+    pub(super) fn from_entry(entry: &Entry) -> Self {
+        Self {
+            term: entry.term,
+            index: entry.index,
+        }
+    }
+
+    /// Returns whether both name different entries at one index. Term 0 is unknown, as in the
+    /// checkpoints of earlier releases.
+    pub(super) fn conflicts_with(self, other: Self) -> bool {
+        self.index == other.index && self.term != other.term && self.term.min(other.term) > 0
+    }
 }
 
 /// The members of a group.
@@ -105,6 +120,13 @@ impl DurableState {
         self.configuration = configuration;
         self.compacted = position;
         self.term_starts.clear();
+    }
+
+    /// Returns whether the log, up to `last_index`, has another entry at the index of `position`.
+    pub(super) fn has_conflict(&self, position: LogPosition, last_index: u64) -> bool {
+        let (term, index) = (self.get_term(position.index), position.index);
+        (self.compacted.index..=last_index).contains(&index)
+            && position.conflicts_with(LogPosition { term, index })
     }
 
     pub(super) fn get_term(&self, index: u64) -> u64 {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_proto::{DatabaseId, encode};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 use raft_engine::env::FileSystem;
@@ -10,7 +11,7 @@ use raft_engine::env::FileSystem;
 use super::file_system::LogFileSystem;
 use super::log_store::LogWrite;
 use super::*;
-use crate::metadata::MetadataCommand;
+use crate::metadata::{Metadata, MetadataCommand};
 use crate::testing::{TestCluster, wait_until};
 
 /// Appends `entries` to the metadata log of a stopped node.
@@ -87,6 +88,59 @@ fn a_learner_with_the_longest_log_learns_of_its_promotion_without_a_leader() {
 }
 
 #[test]
+fn a_metadata_log_that_conflicts_with_its_file_does_not_lead() {
+    let mut cluster = TestCluster::start(3);
+    (0..3).for_each(|node| cluster.stop_node(node));
+    // Without peers, node 0 stays isolated and its log does not change.
+    cluster.start_node(0);
+    let get_group =
+        |cluster: &TestCluster, node| cluster.get_node(node).get_groups().get_metadata_group();
+    let last_position = get_group(&cluster, 0).replica.lock().get_last_position();
+    cluster.stop_node(0);
+    let encode_creation = |number| {
+        encode(&MetadataCommand::CreateDatabase {
+            database: DatabaseId(number),
+            incarnations: Default::default(),
+            reachable_nodes: Vec::new(),
+        })
+    };
+
+    // Node 0 has an uncommitted entry, and the snapshot of a later leader that its peers have forgotten.
+    let entry = Entry {
+        term: last_position.term,
+        index: last_position.index + 1,
+        data: encode_creation(1).into(),
+        ..Entry::default()
+    };
+    let snapshot_position = LogPosition {
+        term: entry.term + 1,
+        index: entry.index,
+    };
+    append_entries(cluster.get_config_mut(0), &[entry], last_position.index);
+    let path = cluster.get_config_mut(0).data_directory.join("metadata");
+    let metadata = Metadata::open(path, crossbeam_channel::bounded(1).0).unwrap();
+    metadata
+        .apply_entry(snapshot_position, &encode_creation(2))
+        .unwrap()
+        .unwrap();
+
+    (0..3).for_each(|node| cluster.start_node(node));
+    wait_until(|| {
+        (0..3).try_for_each(|node| match get_group(&cluster, node).get_status() {
+            status if status.applied_index > snapshot_position.index => Ok(()),
+            status => {
+                (0..3).for_each(|node| _ = get_group(&cluster, node).override_quarantine());
+                Err(status.role)
+            }
+        })
+    });
+    for node in 0..3 {
+        let state = cluster.get_node(node).get_groups().metadata.get_state();
+        assert_eq!(Vec::from_iter(state.iterate_databases()), [], "node {node}");
+    }
+}
+
+#[test]
 fn a_snapshot_of_an_earlier_term_is_refused_before_its_transfer() {
     let mut cluster = TestCluster::start(3);
     cluster.stop_node(2);
@@ -99,7 +153,10 @@ fn a_snapshot_of_an_earlier_term_is_refused_before_its_transfer() {
     };
     let request = PeerRequest::InstallSnapshot {
         sender: context.node_id,
-        index: 1000,
+        position: LogPosition {
+            term: 1,
+            index: 1000,
+        },
         message: GroupMessage {
             group: GroupId::Metadata,
             history: HistoryId::ORIGINAL,

@@ -4,8 +4,8 @@
 //! header | body length u64 | CRC-32C of the body u32 | body (postcard)
 //! ```
 //!
-//! The body is the catalog, followed by the extents of its rewrites, and the digest and the history of
-//! the log.
+//! The body is the catalog, followed by the extents of its rewrites, the digest and the history of
+//! the log, and the term of the last applied entry.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -79,6 +79,7 @@ pub(super) fn write_state(
         state.list_rewrites(),
         state.log_digest,
         &state.history,
+        state.applied_term,
     );
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
@@ -125,13 +126,18 @@ pub(super) fn read_state(
     }
     if version < 4 {
         pagestage_proto::encode_into(
-            &(LogDigest::default(), DatabaseHistory::default()),
+            &(LogDigest::default(), DatabaseHistory::default(), 0_u64),
             &mut body,
         );
     }
-    let (mut state, rewrites, log_digest, history): (State, RewriteList, LogDigest, _) =
-        decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
-    (state.log_digest, state.history) = (log_digest, history);
+    let (mut state, rewrites, log_digest, history, applied_term): (
+        State,
+        RewriteList,
+        LogDigest,
+        _,
+        _,
+    ) = decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
+    (state.log_digest, state.history, state.applied_term) = (log_digest, history, applied_term);
     if version < 4 {
         state.reset_log_digest();
     }

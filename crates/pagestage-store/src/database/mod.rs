@@ -128,11 +128,16 @@ impl Database {
         })
     }
 
-    /// Applies the committed log entry at `index`, without an fsync. Indexes may have gaps.
+    /// Applies the committed log entry of `term` at `index`, without an fsync. Indexes may have gaps.
     ///
     /// After an outer error nothing has changed. If [`StorageError::is_disk_full`], the same entry
     /// can be applied later.
-    pub fn apply(&self, index: u64, command: Command) -> Result<CommandResult, StorageError> {
+    pub fn apply(
+        &self,
+        term: u64,
+        index: u64,
+        command: Command,
+    ) -> Result<CommandResult, StorageError> {
         let appended_bytes = self.storage.get_appended_bytes();
         let result = self.storage.update_version(|version, batch| {
             let applied_index = version.state.applied_index;
@@ -142,7 +147,7 @@ impl Database {
                     applied_index,
                 });
             }
-            version.state.applied_index = index;
+            (version.state.applied_term, version.state.applied_index) = (term, index);
             Ok(version.state.apply_command(command, batch))
         })?;
         if self.storage.is_write_back_due() {
@@ -156,6 +161,12 @@ impl Database {
     /// Returns the index of the last applied entry, or 0.
     pub fn get_applied_index(&self) -> u64 {
         self.storage.get_version().state.applied_index
+    }
+
+    /// Returns the term and the index of the last applied entry. An earlier release left term 0.
+    pub fn get_applied_term_and_index(&self) -> (u64, u64) {
+        let state = &self.storage.get_version().state;
+        (state.applied_term, state.applied_index)
     }
 
     /// Returns the index up to which this replica no longer needs the Raft log.

@@ -88,6 +88,9 @@ pub(super) struct State {
     /// [`super::format`] stores it after the catalog.
     #[serde(skip)]
     pub history: DatabaseHistory,
+    /// The Raft term of the entry at `applied_index`. [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    pub applied_term: u64,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]

@@ -32,13 +32,13 @@ impl Service {
             }
             PeerRequest::InstallSnapshot {
                 sender,
-                index,
+                position,
                 message,
             } => {
                 let Some(group) = self.groups.get_group(message.group) else {
                     return Ok(());
                 };
-                receive_snapshot(&group, &mut connection, sender, index, message).inspect_err(
+                receive_snapshot(&group, &mut connection, sender, position, message).inspect_err(
                     |error| tracing::warn!(group = %group.id, %error, "cannot install a snapshot"),
                 )
             }

@@ -52,7 +52,7 @@ fn entry_is_applied_atomically_once_the_disk_has_space() {
     let fault = inject_error(&replica, "database.images.write", Errno::NOSPC);
     let error = replica
         .database
-        .apply(9, Command::Append(replica.make_append(records.clone())))
+        .apply(1, 9, Command::Append(replica.make_append(records.clone())))
         .unwrap_err();
     assert!(error.is_disk_full());
     assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![1]));
@@ -75,7 +75,7 @@ fn failed_fsync_is_not_retried_into_success() {
             Err(StorageError::SyncFailed { .. })
         ));
         assert!(matches!(
-            replica.database.apply(9, Command::Noop),
+            replica.database.apply(1, 9, Command::Noop),
             Err(StorageError::SyncFailed { .. })
         ));
         assert_eq!(replica.database.get_durable_index(), durable_index);
@@ -101,7 +101,11 @@ fn commands_and_reads_continue_during_a_checkpoint() {
             .unwrap();
         let checkpoint = scope.spawn(|| replica.database.checkpoint().unwrap());
         fault.wait_for_hit(TIMEOUT).unwrap();
-        replica.database.apply(3, command.clone()).unwrap().unwrap();
+        replica
+            .database
+            .apply(1, 3, command.clone())
+            .unwrap()
+            .unwrap();
         assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![2]));
         drop(fault);
         assert_eq!(checkpoint.join().unwrap(), 2);

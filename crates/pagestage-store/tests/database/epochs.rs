@@ -40,7 +40,7 @@ fn duplicate_and_overlapping_appends_apply_each_record_once() {
     );
     assert_eq!(replica.read_latest(relation, 0..1), Ok(vec![3]));
     assert!(matches!(
-        replica.database.apply(1, Command::Noop),
+        replica.database.apply(1, 1, Command::Noop),
         Err(StorageError::IndexOutOfOrder { .. })
     ));
 }

@@ -158,13 +158,15 @@ impl Replica {
             .zip(&self.log)
             .skip(self.database.get_applied_index() as usize)
         {
-            let _result = self.database.apply(index, command.clone()).unwrap();
+            let _result = self.database.apply(1, index, command.clone()).unwrap();
         }
     }
 
     pub fn apply_command(&mut self, command: Command) -> CommandResult {
         self.log.push(command.clone());
-        self.database.apply(self.log.len() as u64, command).unwrap()
+        self.database
+            .apply(1, self.log.len() as u64, command)
+            .unwrap()
     }
 
     pub fn attach_writer(&mut self) {
@@ -261,7 +263,7 @@ impl Replica {
     pub fn begin_rewrite(&mut self) -> Option<Command> {
         let plan = self.database.iter_rewrite_plans().next()?;
         self.log.push(plan.to_begin_command());
-        let result = (self.database).apply(self.log.len() as u64, plan.to_begin_command());
+        let result = (self.database).apply(1, self.log.len() as u64, plan.to_begin_command());
         let Ok(Ok(Reply::RewriteBegun(build))) = result else {
             panic!("the begin command returned {result:?}");
         };

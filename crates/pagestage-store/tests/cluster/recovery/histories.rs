@@ -378,10 +378,8 @@ fn known_issue_a_surviving_writer_uses_the_lsns_of_its_lost_successor() {
     assert!(result.is_err(), "a read at a lost LSN returned {result:?}");
 }
 
-/// A known issue: see `journal/bugs/checkpoint-outside-its-log.md`.
 #[test]
-#[should_panic(expected = "the replicas differ")]
-fn known_issue_a_leader_whose_checkpoint_is_not_of_its_log_differs_from_its_followers() {
+fn a_log_that_conflicts_with_its_checkpoint_is_not_the_source_of_a_fork() {
     let mut cluster = start_with_relations();
     let backups = [0, 1, 2].map(|node| back_up_disk(&mut cluster, node));
     let leader_status = wait_for_replica(&cluster, 0, GROUP, |replica| {
@@ -424,16 +422,51 @@ fn known_issue_a_leader_whose_checkpoint_is_not_of_its_log_differs_from_its_foll
     cluster.start_node(0);
     recover_with_overrides(&cluster, &[0, 1, 2]);
     wait_for_full_replication(&cluster, &[0, 1, 2]);
-    let request = Request::ListRelations {
-        database: DATABASE,
-        after: None,
-        at: ReadPoint::At(lsn),
-    };
-    let [first, second] = [0, 1].map(|node| {
-        let response = client.send_request(Route::Nodes(&[StoreNodeId(node)]), &request);
-        format!("{:?}", response.ok())
-    });
-    assert_eq!(first, second, "the replicas differ");
+    assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, 99..100]);
+    let result = client.list_relations(DATABASE, ReadPoint::At(lsn));
+    assert!(result.is_err(), "a read at a lost LSN returned {result:?}");
+}
+
+#[test]
+fn files_with_an_entry_that_the_log_has_replaced_are_rebuilt() {
+    // The files are either ahead of the log when the node starts, or within its committed part.
+    for is_ahead in [true, false] {
+        let mut cluster = start_with_relations();
+        let get_term = |cluster: &TestCluster| wait_for_replica(cluster, 1, GROUP, |_| true).term;
+        let backups = [0, 1, 2].map(|node| back_up_disk(&mut cluster, node));
+        create_lost_relations(&cluster);
+        let lost_term = get_term(&cluster);
+        cluster.stop_node(0);
+        let path = cluster.get_config_mut(0).data_directory.join("databases/0");
+        let lost_path = backups[0].with_extension("files");
+        copy_directory(&path, &lost_path);
+        cluster.start_node(0);
+
+        // All disks return to their backups, so the group needs no override and keeps its history.
+        for node in 0..3 {
+            cluster.get_config_mut(node).database.checkpoint_interval = TIMEOUT;
+        }
+        restart_with_disks(&mut cluster, &[0, 1, 2], &backups);
+        while get_term(&cluster) <= lost_term {
+            cluster.wait_until_ready();
+            (0..3).for_each(|node| cluster.stop_node(node));
+            (0..3).for_each(|node| cluster.start_node(node));
+        }
+        wait_for_full_replication(&cluster, &[0, 1, 2]);
+        if !is_ahead {
+            create_relations(&cluster, DATABASE, NEW_NUMBERS);
+            wait_for_full_replication(&cluster, &[0, 1, 2]);
+        }
+        cluster.stop_node(0);
+        copy_directory(&lost_path, &path);
+        cluster.start_node(0);
+        if is_ahead {
+            wait_for_replica(&cluster, 0, GROUP, |replica| replica.leader.is_some());
+            create_relations(&cluster, DATABASE, NEW_NUMBERS);
+        }
+        assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+        assert_eq!(count_saved_replicas(&mut cluster, 0), 1);
+    }
 }
 
 /// A known issue: see `journal/history-identifier.md`.
