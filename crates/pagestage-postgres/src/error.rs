@@ -200,7 +200,7 @@ impl Error {
     /// Raises the error in the server, which aborts the transaction.
     pub fn raise(self) -> ! {
         if matches!(self, Self::Manager(pagestage::Error::Interrupted)) {
-            raise_pending_cancel();
+            raise_pending_interrupt();
         } else if matches!(self, Self::Manager(pagestage::Error::NodeStopped { .. })) {
             STOP_HANDLER.get()();
         }
@@ -264,18 +264,15 @@ impl Error {
     }
 }
 
-/// Raises the server's own error for a pending cancel request, statement timeout or recovery conflict.
+/// Lets the server end the statement or the session for the interrupt that has ended a wait.
 ///
-/// A pending termination is left to the server's next interrupt check, because it would exit the
-/// process without unwinding the Rust frames.
-fn raise_pending_cancel() {
+/// The end of a session runs no destructor, as in any server function that checks for interrupts.
+/// The storage manager's call has returned by now, so the frames hold no lock.
+fn raise_pending_interrupt() {
     // SAFETY: the caller raises an error in any case, and that also resets the holdoff count.
     unsafe {
-        if pg_sys::QueryCancelPending != 0 && pg_sys::ProcDiePending == 0 {
-            pg_sys::InterruptHoldoffCount = 0;
-            pg_sys::ProcessInterrupts();
-        }
-        pg_sys::RaisePendingRecoveryConflict();
+        pg_sys::InterruptHoldoffCount = 0;
+        pg_sys::ProcessInterrupts();
     }
 }
 

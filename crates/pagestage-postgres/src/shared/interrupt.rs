@@ -74,22 +74,47 @@ pub fn is_interrupted() -> bool {
             pg_sys::smgr_absorb_barrier();
         }
     }
-    // SAFETY: reads process-local flags; signal handlers set the volatile ones.
-    let is_cancelled = unsafe {
-        let flags = [
-            &raw const pg_sys::QueryCancelPending,
-            &raw const pg_sys::ProcDiePending,
-            &raw const pg_sys::TransactionTimeoutPending,
-        ];
-        pg_sys::CritSectionCount == 0
-            && (flags.iter().any(|flag| flag.read_volatile() != 0)
-                || HasPendingRecoveryConflict()
-                || has_exit_timed_out())
-    };
-    (is_cancelled && !IS_CANCEL_IGNORED.get())
+    // SAFETY: reads a process-local variable.
+    let can_fail = unsafe { pg_sys::CritSectionCount } == 0 && !IS_CANCEL_IGNORED.get();
+    (can_fail && (has_ending_interrupt() || has_exit_timed_out()))
         || DEADLINE
             .get()
             .is_some_and(|deadline| Instant::now() >= deadline)
+}
+
+/// Returns whether the server's next interrupt check ends the statement or the session. It has one
+/// condition for each error of `ProcessInterrupts` that can occur during a statement.
+fn has_ending_interrupt() -> bool {
+    // SAFETY: reads process-local variables; signal handlers set the volatile ones.
+    unsafe {
+        let is_set = |flag: *const c_int| flag.read_volatile() != 0;
+        is_set(&raw const pg_sys::QueryCancelPending)
+            || is_set(&raw const pg_sys::ProcDiePending)
+            || HasPendingRecoveryConflict()
+            || is_set(&raw const pg_sys::TransactionTimeoutPending)
+            // These flags stay set during the exit that they cause.
+            || !pg_sys::proc_exit_inprogress
+                && (is_set(&raw const pg_sys::ClientConnectionLost)
+                    || is_set(&raw const pg_sys::CheckClientConnectionPending)
+                        && pg_sys::client_connection_check_interval > 0
+                        && has_client_disconnected())
+    }
+}
+
+/// Has the result of `pq_check_connection`, which can raise an error and replaces the wait event.
+fn has_client_disconnected() -> bool {
+    // SAFETY: the port is null, or lives as long as the process. `poll` gets one valid element.
+    unsafe {
+        let port = pg_sys::MyProcPort.cast::<pg_sys::libpq::be::Port>();
+        port.as_ref().is_some_and(|port| {
+            let mut descriptor = libc::pollfd {
+                fd: port.sock,
+                events: libc::POLLRDHUP,
+                revents: 0,
+            };
+            libc::poll(&mut descriptor, 1, 0) > 0
+        })
+    }
 }
 
 /// Returns whether a backend is exiting. Its signal handlers then request no interrupt.

@@ -17,6 +17,7 @@ mod drops;
 mod file_checks;
 mod gist_builds;
 mod index_moves;
+mod interrupts;
 mod late_errors;
 mod load;
 mod memory_limits;
