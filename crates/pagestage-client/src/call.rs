@@ -67,6 +67,9 @@ pub(crate) struct Call<'a> {
     retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
     /// Nodes that answered with a corrupt copy. They are asked again, because they repair it.
     corrupt_nodes: BTreeSet<StoreNodeId>,
+    /// Nodes whose last connection was refused for its configuration. Another program can have the
+    /// address of a stopped node, so they count as unreachable unless all candidates refuse.
+    refusing_nodes: BTreeSet<StoreNodeId>,
     /// The leader that a redirect named. It is asked next, even if it failed recently.
     redirect_target: Option<StoreNodeId>,
     last_error: Option<ClientError>,
@@ -93,6 +96,7 @@ impl<'a> Call<'a> {
             has_hedged_slow_response: false,
             retry_times: BTreeMap::new(),
             corrupt_nodes: BTreeSet::new(),
+            refusing_nodes: BTreeSet::new(),
             redirect_target: None,
             last_error: None,
         }
@@ -218,7 +222,9 @@ impl<'a> Call<'a> {
         let candidates = self.pool.routing.list_candidates(self.route);
         let is_exhausted = candidates.iter().all(|node| {
             self.retry_times.get(node) == Some(&None) || self.corrupt_nodes.contains(node)
-        });
+        }) || candidates
+            .iter()
+            .all(|node| self.refusing_nodes.contains(node));
         self.last_error.take_if(|_| is_exhausted).map(Err)
     }
 
@@ -330,11 +336,12 @@ impl<'a> Call<'a> {
     fn handle_transport_error(&mut self, node: StoreNodeId, cause: TransportError) {
         self.pool.close_connection(node);
         self.pool.routing.is_stale = true;
-        self.record_failure(
-            node,
-            !cause.is_permanent(),
-            ClientError::Transport { node, cause },
-        );
+        let is_refusal = cause.is_permanent();
+        self.record_failure(node, true, ClientError::Transport { node, cause });
+        if is_refusal {
+            self.refusing_nodes.insert(node);
+            (self.retry_times).insert(node, Some(Instant::now() + MAX_RETRY_DELAY));
+        }
     }
 
     fn record_failure(&mut self, node: StoreNodeId, is_retryable: bool, error: ClientError) {
@@ -342,6 +349,7 @@ impl<'a> Call<'a> {
         self.retry_times
             .insert(node, is_retryable.then(|| Instant::now() + delay));
         self.corrupt_nodes.remove(&node);
+        self.refusing_nodes.remove(&node);
         self.next_hedge_time = self.start_time;
         self.last_error = Some(error);
     }

@@ -20,7 +20,7 @@ pub enum ClientError {
     /// The interrupt check returned true. The outcome is unknown.
     #[error("the wait for the store was interrupted")]
     Interrupted,
-    /// On its own, a failure that no retry can fix, such as a rejected certificate.
+    /// On its own, a refusal by every node that could answer, such as of a certificate.
     #[error("store node {node}: {cause}")]
     Transport {
         node: StoreNodeId,

@@ -169,7 +169,9 @@ impl StoreClient {
                 // A former holder may have been stopped.
                 Err(ClientError::Timeout { .. }) if can_retry() => failed_runs = Some(runs),
                 // Every holder failed. That is final once the same holders are named again.
-                Err(ClientError::Store(_)) if failed_runs.as_ref() != Some(&runs) => {
+                Err(ClientError::Store(_) | ClientError::Transport { .. })
+                    if failed_runs.as_ref() != Some(&runs) =>
+                {
                     failed_runs = Some(runs)
                 }
                 Err(error) => return Err(error),

@@ -1,13 +1,14 @@
 //! The client against scripted store nodes that stall, corrupt, redirect and disconnect.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientConfig, ClientError, LogAppender, StoreClient};
+use pagestage_fault::choose_loopback_address;
 use pagestage_proto::*;
 use pagestage_transport::{Channel, Connection, Server, ServerConfig};
 use parking_lot::Mutex;
@@ -25,21 +26,34 @@ const RELATION: RelationId = RelationId {
 const AT: ReadPoint = ReadPoint::At(Lsn(5));
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+fn bind_node(cluster: ClusterId, node: StoreNodeId, listen_address: SocketAddr) -> Server {
+    let config = ServerConfig {
+        cluster,
+        node,
+        listen_address,
+        tls: None,
+        max_connections: 64,
+        reserved_connections: 0,
+    };
+    Server::bind(config).unwrap()
+}
+
+/// Stops `server`, and starts a node of another cluster at its address.
+fn replace_with_foreign_node(server: Server) -> Server {
+    let address = server.local_address();
+    drop(server);
+    let mut server = bind_node(ClusterId(2), StoreNodeId(0), address);
+    server.start(|_, _| {}).unwrap();
+    server
+}
+
 fn start_nodes(
     handler: impl Fn(u32, Channel, Connection) + Send + Sync + 'static,
 ) -> (Vec<Server>, StoreClient) {
     let handler = Arc::new(handler);
+    let listen_address = (choose_loopback_address(), 0).into();
     let start_node = |id| {
-        let listen_address = "127.0.0.1:0".parse().unwrap();
-        let config = ServerConfig {
-            cluster: ClusterId(1),
-            node: id,
-            listen_address,
-            tls: None,
-            max_connections: 64,
-            reserved_connections: 0,
-        };
-        let mut server = Server::bind(config).unwrap();
+        let mut server = bind_node(ClusterId(1), id, listen_address);
         let handler = handler.clone();
         server
             .start(move |connection, peer| handler(id.0, peer.channel, connection))
@@ -507,14 +521,14 @@ fn client_announces_each_change_of_read_pacing_once() {
     assert_eq!(*changes.lock(), [true, false]);
 }
 
-#[test]
-fn stopped_former_holder_named_by_a_lagging_replica_does_not_fail_the_read() {
+/// Only node 2, the leader, knows that the extent has left `former_holders`.
+fn start_nodes_with_moved_extent(former_holders: &[u32]) -> (Vec<Server>, StoreClient) {
     const LEADER: u32 = 2;
     let extent = ExtentDescriptor {
-        holders: vec![StoreNodeId(0), StoreNodeId(1)],
+        holders: former_holders.iter().copied().map(StoreNodeId).collect(),
         ..create_extent()
     };
-    let (mut servers, mut client) = start_nodes(move |node, _, connection| {
+    start_nodes(move |node, _, connection| {
         serve_requests(connection, |request| match (request, node) {
             (request @ Request::ReadPages { .. }, LEADER) => answer_read(request),
             (Request::ReadPages { range, .. }, _) => Ok(Response::Pages {
@@ -533,9 +547,58 @@ fn stopped_former_holder_named_by_a_lagging_replica_does_not_fail_the_read() {
             }),
             _ => Err(StoreError::ExtentNotFound(extent.id)),
         });
-    });
+    })
+}
+
+#[test]
+fn stopped_former_holder_named_by_a_lagging_replica_does_not_fail_the_read() {
+    let (mut servers, mut client) = start_nodes_with_moved_extent(&[0, 1]);
     servers.remove(1);
     check_read(&mut client, 4, 1).unwrap();
+}
+
+#[test]
+fn foreign_node_at_the_address_of_a_former_holder_does_not_fail_the_read() {
+    for former_holders in [&[0, 1][..], &[1]] {
+        let (mut servers, mut client) = start_nodes_with_moved_extent(former_holders);
+        let _foreign_node = replace_with_foreign_node(servers.remove(1));
+        check_read(&mut client, 4, 1).unwrap();
+    }
+}
+
+#[test]
+fn leader_is_asked_again_after_a_foreign_node_has_left_its_address() {
+    let (redirect_sender, redirects) = crossbeam_channel::unbounded();
+    let (mut servers, mut client) = start_nodes(move |_, _, connection| {
+        serve_requests(connection, |_| {
+            let _ = redirect_sender.send(());
+            Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(0)),
+            })
+        });
+    });
+    let foreign_node = replace_with_foreign_node(servers.remove(0));
+    client.set_timeout(Some(TIMEOUT));
+    let reader = thread::spawn(move || check_read(&mut client, 0, 1));
+    // These redirects take several retry delays, so the client has met the foreign node.
+    assert_eq!(redirects.iter().take(100).count(), 100);
+    let address = foreign_node.local_address();
+    drop(foreign_node);
+    let mut leader = bind_node(ClusterId(1), StoreNodeId(0), address);
+    (leader.start(|connection, _| serve_requests(connection, answer_read))).unwrap();
+    reader.join().unwrap().unwrap();
+}
+
+#[test]
+fn request_fails_without_a_timeout_if_every_node_is_foreign() {
+    let (servers, mut client) = start_nodes(|_, _, connection| ignore_requests(connection));
+    let _foreign_nodes = Vec::from_iter(servers.into_iter().map(replace_with_foreign_node));
+    client.set_timeout(Some(TIMEOUT));
+    let result = check_read(&mut client, 0, 1);
+    assert!(
+        matches!(result, Err(ClientError::Transport { .. })),
+        "{result:?}"
+    );
 }
 
 #[test]

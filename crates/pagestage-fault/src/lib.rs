@@ -8,6 +8,7 @@
 //! compiler removes its fault points.
 
 mod controller;
+mod loopback;
 mod mutation;
 mod point;
 mod power_loss;
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 pub use controller::{ArmedFault, FaultController};
+pub use loopback::choose_loopback_address;
 pub use mutation::{MUTATION_VARIABLE, Mutation, is_mutated};
 pub use point::{Action, Rule, check_io, hit, is_triggered};
 pub use power_loss::{

@@ -1,10 +1,10 @@
 //! A store cluster inside the calling process, for tests. Every method panics on failure.
 
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use pagestage_fault::choose_loopback_address;
 use pagestage_proto::{ClusterId, DatabaseId, Lsn, StoreAddress, StoreNodeId};
 use pagestage_transport::Server;
 use parking_lot::Mutex;
@@ -97,9 +97,7 @@ impl TestCluster {
         let node_id = StoreNodeId(self.configs.len() as u32);
         let data_directory = self.directory.path().join(format!("store-{node_id}"));
         let mut config = StoreConfig::new(self.cluster_id, node_id, data_directory, Vec::new());
-        // The cluster has its own loopback address, so no other socket takes a stopped node's port.
-        let [first_octet, second_octet, ..] = self.cluster_id.0.to_le_bytes();
-        config.listen_address = (Ipv4Addr::new(127, first_octet, second_octet, 2), 0).into();
+        config.listen_address = (choose_loopback_address(), 0).into();
         config.replication.disk_reserve = ByteSize::mib(1);
         configure(&mut config);
         let server = bind_server(&config).expect("bind a loopback port");

@@ -457,7 +457,8 @@ fn without_tls_both_ends_refuse_another_user() {
         server_user,
     };
     let has_ipv6 = TcpListener::bind("[::1]:0").is_ok();
-    for address in ["127.0.0.1:0", "[::1]:0"]
+    let ipv4_address = format!("{}:0", pagestage_fault::choose_loopback_address());
+    for address in [&ipv4_address, "[::1]:0"]
         .into_iter()
         .take(1 + usize::from(has_ipv6))
     {

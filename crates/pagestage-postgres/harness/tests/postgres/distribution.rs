@@ -94,10 +94,11 @@ fn postgis_returns_a_vector_tile_and_a_raster_image() -> Result<()> {
 
 #[test]
 fn client_verifies_the_server_with_tls() -> Result<()> {
-    let mut testbed = Testbed::create("ssl = on\nlisten_addresses = '127.0.0.1'")?;
-    let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+    let host = pagestage_fault::choose_loopback_address();
+    let mut testbed = Testbed::create(&format!("ssl = on\nlisten_addresses = '{host}'"))?;
+    let port = TcpListener::bind((host, 0))?.local_addr()?.port();
     testbed.server.append_settings(&format!("port = {port}"))?;
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let identity = rcgen::generate_simple_self_signed([host.to_string()])?;
     let [certificate_path, key_path] =
         ["server.crt", "server.key"].map(|name| testbed.server.get_data_directory().join(name));
     fs::write(&certificate_path, identity.cert.pem())?;
@@ -108,7 +109,7 @@ fn client_verifies_the_server_with_tls() -> Result<()> {
     let mut client = testbed.server.create_client_command("psql");
     client.env("HOME", testbed.directory.get_path());
     client.arg(format!(
-        "host=127.0.0.1 port={port} sslmode=verify-full sslrootcert={}",
+        "host={host} port={port} sslmode=verify-full sslrootcert={}",
         certificate_path.display()
     ));
     client.args([

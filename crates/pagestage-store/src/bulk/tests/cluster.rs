@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +26,7 @@ use crate::bulk::{BulkConfig, BulkStore, ClusterView};
 use crate::database::{BuildExtents, ExtentRelocation};
 use crate::testing;
 
+const CLUSTER: ClusterId = ClusterId(1);
 pub const BUILD: BuildId = BuildId {
     database: DatabaseId(0),
     generation: Generation(1 << 32 | 1),
@@ -234,9 +235,9 @@ impl TestCluster {
     fn listen(&self, index: usize) -> TestNode {
         let id = StoreNodeId(index as u32);
         let mut server = Server::bind(ServerConfig {
-            cluster: self.get_cluster_id(),
+            cluster: CLUSTER,
             node: id,
-            listen_address: "127.0.0.1:0".parse().unwrap(),
+            listen_address: (pagestage_fault::choose_loopback_address(), 0).into(),
             tls: None,
             max_connections: 256,
             reserved_connections: 0,
@@ -272,11 +273,6 @@ impl TestCluster {
         }
     }
 
-    /// Differs between tests, so that a port that another test reuses refuses the connection.
-    fn get_cluster_id(&self) -> ClusterId {
-        ClusterId(self.directory.path().metadata().unwrap().ino())
-    }
-
     pub fn start_node(&mut self, index: usize) -> std::io::Result<()> {
         let view = NodeView {
             id: StoreNodeId(index as u32),
@@ -288,7 +284,7 @@ impl TestCluster {
             &self.get_node_directory(index),
             StoreNodeId(index as u32),
             self.config.clone(),
-            Connector::new(self.get_cluster_id(), None).unwrap(),
+            Connector::new(CLUSTER, None).unwrap(),
             Arc::new(view),
             Arc::default(),
         )?);
@@ -319,7 +315,7 @@ impl TestCluster {
 
     pub fn connect(&self, index: usize) -> Connection {
         let member = self.log.lock().map.members[index].clone();
-        let connector = Connector::new(self.get_cluster_id(), None).unwrap();
+        let connector = Connector::new(CLUSTER, None).unwrap();
         let deadline = Instant::now() + TEST_TIMEOUT;
         connector
             .connect(member.id, &member.address, Channel::Bulk, deadline)
@@ -329,10 +325,7 @@ impl TestCluster {
     pub fn create_client(&self) -> StoreClient {
         let members = self.log.lock().map.members.clone();
         let to_address = |StoreMember { id, address, .. }| StoreAddress { id, address };
-        let config = ClientConfig::new(
-            self.get_cluster_id(),
-            members.into_iter().map(to_address).collect(),
-        );
+        let config = ClientConfig::new(CLUSTER, members.into_iter().map(to_address).collect());
         StoreClient::new(&config).unwrap()
     }
 
