@@ -113,7 +113,9 @@ impl<'a> Call<'a> {
                 self.track_attempt(ticket)
             }
             Some((_, Some(Ok(response)))) => {
-                if let Ok(response) = verify_response(self.request, response) {
+                if let Ok(response) =
+                    verify_response(self.request, response, self.pool.keeps_compression)
+                {
                     return Ok(response);
                 }
             }
@@ -287,7 +289,9 @@ impl<'a> Call<'a> {
     }
 
     fn handle_response(&mut self, node: StoreNodeId, response: ResponseResult) -> Outcome {
-        let verified = response.and_then(|response| verify_response(self.request, response));
+        let verified = response.and_then(|response| {
+            verify_response(self.request, response, self.pool.keeps_compression)
+        });
         let error = match verified {
             Ok(response) => {
                 if let Route::Leader(database) = self.route {

@@ -7,6 +7,7 @@ mod appender;
 mod attach;
 pub mod bulk;
 mod call;
+mod changes;
 mod client;
 mod config;
 mod error;

@@ -75,6 +75,8 @@ pub(crate) struct ConnectionPool {
     pub(crate) routing: RoutingTable,
     /// Whether reads are background work.
     pub(crate) is_paced: bool,
+    /// Whether responses have the page images as they are stored.
+    pub(crate) keeps_compression: bool,
     pub(crate) leader_latency: LeaderLatency,
     connections: BTreeMap<StoreNodeId, NodeConnection>,
     failure_times: BTreeMap<StoreNodeId, Instant>,
@@ -99,6 +101,7 @@ impl ConnectionPool {
             connector,
             routing,
             is_paced: false,
+            keeps_compression: false,
             leader_latency: LeaderLatency::default(),
             connections: BTreeMap::new(),
             failure_times: BTreeMap::new(),

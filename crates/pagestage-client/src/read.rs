@@ -35,7 +35,46 @@ fn intersect_extent(range: PageRange, extent: &ExtentDescriptor) -> PageRange {
     range.intersect(first_block..first_block.saturating_add(extent.block_count))
 }
 
+/// Receives the image of the block with an index in the range. A retry repeats blocks.
+type PageSink<'a> = &'a mut dyn FnMut(usize, &PageImage);
+
+fn copy_into(output: &mut [u8]) -> impl FnMut(usize, &PageImage) {
+    |index, image| output[index * PAGE_SIZE..][..PAGE_SIZE].copy_from_slice(&image.data)
+}
+
 impl StoreClient {
+    /// Reads `range` at [`ReadPoint::ProvisionalAt`] `lsn`, and returns its images compressed as the store
+    /// has them. Each has passed [`PageImage::is_intact`].
+    pub fn read_stored_images(
+        &mut self,
+        range: PageRange,
+        lsn: Lsn,
+    ) -> Result<Vec<PageImage>, ClientError> {
+        let (route, at) = (
+            Route::Replica(range.database),
+            ReadPoint::ProvisionalAt(lsn),
+        );
+        let mut images = vec![PageImage::ZERO_PAGE; range.block_count as usize];
+        let mut read_images = |client: &mut Self, part: PageRange| {
+            let images = &mut images[(part.first_block.0 - range.first_block.0) as usize..];
+            let sink: PageSink<'_> = &mut |index, image| images[index] = image.clone();
+            client.keep_compression(|client| client.read_part(route, part, at, sink).map(drop))
+        };
+        self.prefetch_pages(range, at);
+        for part in split_range(range) {
+            match read_images(self, part) {
+                // As in `read_single_pages`.
+                Err(ClientError::Store(StoreError::Corrupt { .. })) => {
+                    for block in (part.first_block.0..).take(part.block_count as usize) {
+                        read_images(self, part.intersect(block..block + 1))?;
+                    }
+                }
+                result => result?,
+            }
+        }
+        Ok(images)
+    }
+
     /// Reads `range`, of any length, into `output`, and returns the observed LSN. Every page has
     /// been checked against its writer's hash (R4). At [`ReadPoint::Writer`], replicas can answer
     /// at different LSNs, and the result is the lowest.
@@ -66,7 +105,9 @@ impl StoreClient {
                 }
             }
             let output = outputs.next().unwrap_or_default();
-            let lsn = match self.read_part(Route::for_read(range.database, at), part, at, output) {
+            let route = Route::for_read(range.database, at);
+            let result = self.read_part(route, part, at, &mut copy_into(output));
+            let lsn = match result {
                 Err(ClientError::Store(StoreError::Corrupt { .. })) => {
                     self.read_single_pages(part, at, output)?
                 }
@@ -101,7 +142,12 @@ impl StoreClient {
         let mut lowest_lsn = None;
         for (block, page) in (range.first_block.0..).zip(output.chunks_exact_mut(PAGE_SIZE)) {
             let part = range.intersect(block..block + 1);
-            let lsn = self.read_part(Route::Replica(range.database), part, at, page)?;
+            let lsn = self.read_part(
+                Route::Replica(range.database),
+                part,
+                at,
+                &mut copy_into(page),
+            )?;
             lowest_lsn = Some(lsn.min(lowest_lsn.unwrap_or(lsn)));
         }
         Ok(lowest_lsn.unwrap_or(Lsn(0)))
@@ -120,7 +166,7 @@ impl StoreClient {
     ) -> Result<Lsn, ClientError> {
         // A prefetched response may come from another replica.
         self.pool.take_prefetch(&Request::ReadPages { range, at });
-        self.read_part(Route::Nodes(&[replica]), range, at, output)
+        self.read_part(Route::Nodes(&[replica]), range, at, &mut copy_into(output))
     }
 
     /// Sends the requests of a later [`Self::read_pages`] with the same arguments, without waiting.
@@ -144,7 +190,7 @@ impl StoreClient {
         route: Route<'_>,
         range: PageRange,
         at: ReadPoint,
-        output: &mut [u8],
+        output: PageSink<'_>,
     ) -> Result<Lsn, ClientError> {
         self.prefetch_cached_extents(route, range, at);
         let start_time = Instant::now();
@@ -279,16 +325,16 @@ impl StoreClient {
         &mut self,
         range: PageRange,
         runs: &[PageRun],
-        output: &mut [u8],
+        output: PageSink<'_>,
     ) -> Result<(), ClientError> {
         self.request_extents(range, runs);
-        let mut pages = (range.first_block.0..=u32::MAX).zip(output.chunks_exact_mut(PAGE_SIZE));
+        let mut pages = (range.first_block.0..=u32::MAX).zip(0..range.block_count as usize);
         let mut take_page = || pages.next().ok_or(ClientError::UnexpectedResponse);
         let mut last_read: Option<(ExtentId, Vec<PageImage>)> = None;
         for run in runs {
             match run {
-                PageRun::Image(image) => take_page()?.1.copy_from_slice(&image.data),
-                PageRun::Zero => take_page()?.1.fill(0),
+                PageRun::Image(image) => output(take_page()?.1, image),
+                PageRun::Zero => output(take_page()?.1, &PageImage::ZERO_PAGE),
                 PageRun::InExtent {
                     extent,
                     block_count,
@@ -299,10 +345,10 @@ impl StoreClient {
                         _ => self.read_extent(extent, part)?,
                     };
                     for _ in 0..*block_count {
-                        let (block, page) = take_page()?;
+                        let (block, index) = take_page()?;
                         let image = (block.checked_sub(part.first_block.0))
                             .and_then(|index| images.get(index as usize));
-                        page.copy_from_slice(&image.ok_or(ClientError::UnexpectedResponse)?.data);
+                        output(index, image.ok_or(ClientError::UnexpectedResponse)?);
                     }
                     last_read = Some((extent.id, images));
                 }

@@ -2,10 +2,17 @@
 
 use pagestage_proto::{PageImage, PageRun, Request, Response, ResponseResult, StoreError};
 
-/// Decompresses the pages of `response`. Checks that it has as many as its request names, and that
-/// each matches its hash.
-pub(crate) fn verify_response(request: &Request, mut response: Response) -> ResponseResult {
+/// Checks that `response` has as many pages as its request names. Decompresses each and checks its
+/// hash, or with `keeps_compression` only checks its checksum.
+pub(crate) fn verify_response(
+    request: &Request,
+    mut response: Response,
+    keeps_compression: bool,
+) -> ResponseResult {
     let count_image = |image: &mut PageImage| {
+        if keeps_compression {
+            return image.is_intact().then_some(1);
+        }
         *image = image.decompress()?;
         Some(1)
     };
@@ -32,6 +39,11 @@ pub(crate) fn verify_response(request: &Request, mut response: Response) -> Resp
                 *first_block,
                 *block_count,
                 images.iter_mut().map(count_image).sum(),
+            ),
+            (Request::ReadWrittenPages { pages, .. }, Response::Pages { runs, .. }) => (
+                pages.first().map(|page| page.block).unwrap_or_default(),
+                pages.len() as u32,
+                runs.iter_mut().map(count_run).sum(),
             ),
             _ => return Ok(response),
         };

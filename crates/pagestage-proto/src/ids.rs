@@ -41,6 +41,8 @@ define_identifiers! {
     WriterId(u64);
     /// Random identity that a reader chooses for a lease.
     ReaderLeaseId(u64);
+    /// Random identity of a log. It tells a database from an earlier one with its number (R15).
+    LogId(u64);
     /// One history of a Raft group. Each override of the quarantine starts another (R13).
     HistoryId(u64);
     /// One attachment of a writer to a database, from 1. A higher epoch fences all lower ones.

@@ -8,6 +8,7 @@
 pub mod admin;
 mod build;
 pub mod bulk;
+mod change;
 mod codec;
 mod compression;
 pub mod duration;
@@ -23,6 +24,7 @@ mod request;
 mod zone;
 
 pub use build::*;
+pub use change::*;
 pub use codec::*;
 pub use compression::{Codec, PageCompressor};
 pub use error::*;

@@ -11,7 +11,7 @@ use crate::{
 pub const MAX_APPEND_BYTES: usize = 4 << 20;
 
 /// Whether nodes other than the writer can see a relation.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Visibility {
     /// Visible from the LSN of its create or commit record.
     #[default]

@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
-    BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, DatabaseHistory,
-    DatabaseId, Digest, Epoch, ExtentDescriptor, ExtentId, Fork, ForkSizes, Generation, HistoryId,
-    LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId,
-    RelationNumber, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId,
+    BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, Change,
+    ChangeCursor, DatabaseHistory, DatabaseId, Digest, Epoch, ExtentDescriptor, ExtentId, Fork,
+    ForkSizes, Generation, HistoryId, LogIdentity, LogPosition, Lsn, Manifest, PageImage,
+    ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
+    WriterEpoch, WriterId, WrittenPage,
 };
 
 /// Most blocks in one read request.
@@ -289,6 +290,27 @@ pub enum Request {
     },
     /// Linearizable; answers [`Response::History`].
     GetHistory { database: DatabaseId },
+    /// Linearizable; answers [`Response::LogIdentity`]. The first one logs a random identifier (R15).
+    IdentifyLog { database: DatabaseId },
+    /// A replica that has applied `last` answers [`Response::Changes`] with effects of the records after
+    /// `after`, which must not precede the horizon. `cursor` is that of the previous response.
+    ListChanges {
+        database: DatabaseId,
+        after: Lsn,
+        last: Lsn,
+        cursor: Option<ChangeCursor>,
+    },
+    /// A replica answers [`Response::Pages`] with the images of up to [`MAX_READ_BLOCKS`] listed writes.
+    ReadWrittenPages {
+        database: DatabaseId,
+        pages: Vec<WrittenPage>,
+    },
+    /// A replica that has applied `lsn` answers [`Response::Lsns`]. For each extent's worth of blocks, it
+    /// has an LSN since which they have had the contents that they have at `lsn`.
+    ListLastChanges { range: PageRange, lsn: Lsn },
+    /// Lets an epoch without records continue after `last_lsn`, so that a restored host can keep the
+    /// LSNs of its source. Answers [`Response::Done`].
+    SkipLsns { writer: WriterEpoch, last_lsn: Lsn },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -331,6 +353,13 @@ pub enum Response {
         history: DatabaseHistory,
         last_lsn: Lsn,
     },
+    LogIdentity(LogIdentity),
+    /// More changes follow if there is a `cursor`.
+    Changes {
+        changes: Vec<Change>,
+        cursor: Option<ChangeCursor>,
+    },
+    Lsns(Vec<Lsn>),
 }
 
 /// What a server sends for each [`Request`].

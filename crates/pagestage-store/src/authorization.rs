@@ -69,6 +69,12 @@ fn get_foreground_permission(request: &Request) -> Permission {
         Request::Heartbeat { writer, .. } | Request::ReleaseReadLease(writer) => {
             Write(writer.database)
         }
+        Request::SkipLsns { writer, .. } => Write(writer.database),
+        // A backup has the key files (K6).
+        Request::IdentifyLog { database }
+        | Request::ListChanges { database, .. }
+        | Request::ReadWrittenPages { database, .. } => ReadPrivate(*database),
+        Request::ListLastChanges { range, .. } => ReadPrivate(range.database),
         Request::PrepareBuild { build, .. } => Write(build.database),
         Request::AdmitBacklog(backlog) => Write(backlog.database),
         Request::ControlBuild { build, .. } => ControlBuilds(build.database),

@@ -24,7 +24,7 @@ pub use error::{BulkError, SourceError, UploadError};
 pub use inventory::Inventory;
 pub use pacer::CreditPacer;
 pub use pool::BulkPool;
-pub use uploader::{BlockRange, PageSource, Uploader};
+pub use uploader::{BlockRange, ImageSource, PageSource, Uploader};
 
 use std::time::Duration;
 

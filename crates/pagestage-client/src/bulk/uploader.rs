@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use pagestage_proto::bulk::BulkRequest;
 use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
 use pagestage_proto::{
-    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, StoreNodeId,
+    BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, PageImage,
+    StoreNodeId,
 };
 use pagestage_scheduler::{Work, lower_thread_priority, yield_cpu_if_due};
 use parking_lot::Mutex;
@@ -47,6 +48,18 @@ pub trait PageSource: Sync {
         pages: &mut [u8],
         hashes: &mut [PageHash],
     ) -> Result<(), SourceError>;
+}
+
+/// Supplies the pages of a build as images, which keep their compression.
+pub trait ImageSource: Sync {
+    /// Returns an intact image of each of `blocks`, which are those of one extent.
+    fn read_images(&self, fork: Fork, blocks: Range<u32>) -> Result<Vec<PageImage>, SourceError>;
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Pages(&'a dyn PageSource),
+    Images(&'a dyn ImageSource),
 }
 
 /// Uploads the extents of one build. It waits for an unreachable store until it is cancelled.
@@ -140,6 +153,19 @@ impl Uploader {
         ranges: &[BlockRange],
         source: &dyn PageSource,
     ) -> Result<(), UploadError> {
+        self.run_pass(ranges, Source::Pages(source))
+    }
+
+    /// Like [`Self::upload_pass`].
+    pub fn upload_images(
+        &mut self,
+        ranges: &[BlockRange],
+        source: &dyn ImageSource,
+    ) -> Result<(), UploadError> {
+        self.run_pass(ranges, Source::Images(source))
+    }
+
+    fn run_pass(&mut self, ranges: &[BlockRange], source: Source<'_>) -> Result<(), UploadError> {
         let extent_ranges = split_ranges(ranges, self.config.extent_page_count);
         let work = Vec::from_iter((self.next_sequence..).zip(extent_ranges));
         self.next_sequence += work.len() as u32;
@@ -190,7 +216,7 @@ impl Uploader {
             .collect()
     }
 
-    fn run_worker(&self, queue: &WorkQueue, source: &dyn PageSource) -> Result<(), UploadError> {
+    fn run_worker(&self, queue: &WorkQueue, source: Source<'_>) -> Result<(), UploadError> {
         lower_thread_priority();
         let mut encoder = ExtentEncoder::new(self.config.codec);
         let mut page_buffer = vec![0; READ_BATCH_PAGES * PAGE_SIZE];
@@ -298,12 +324,19 @@ fn split_ranges(ranges: &[BlockRange], page_count: u32) -> impl Iterator<Item = 
 
 /// Returns the time that compression took.
 fn encode_pages(
-    source: &dyn PageSource,
+    source: Source<'_>,
     (fork, blocks): BlockRange,
     page_buffer: &mut [u8],
     writer: &mut ExtentWriter<'_>,
 ) -> Result<Duration, SourceError> {
     let mut compression_time = Duration::ZERO;
+    let source = match source {
+        Source::Pages(source) => source,
+        Source::Images(source) => {
+            (source.read_images(fork, blocks)?.iter()).for_each(|image| writer.push_image(image));
+            return Ok(compression_time);
+        }
+    };
     let mut hashes = [PageHash::ZERO_PAGE; READ_BATCH_PAGES];
     for first_block in blocks.clone().step_by(READ_BATCH_PAGES) {
         let page_count = READ_BATCH_PAGES.min((blocks.end - first_block) as usize);

@@ -56,6 +56,8 @@ impl State {
         match command {
             Command::Noop => {}
             Command::StartHistory(id) => self.start_history(id),
+            Command::IdentifyLog(id) => self.identify_log(id),
+            Command::SkipLsns { writer, last_lsn } => return self.skip_lsns(writer, last_lsn),
             Command::Attach {
                 writer,
                 token,

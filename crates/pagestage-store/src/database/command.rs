@@ -2,7 +2,8 @@
 
 use pagestage_proto::{
     AppendRequest, BuildHistory, BuildId, DatabaseId, Epoch, ExtentDescriptor, Generation,
-    HistoryId, LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterId,
+    HistoryId, LogId, LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterEpoch,
+    WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,10 @@ pub enum Command {
     Append(AppendRequest),
     /// Stands for the empty entry with which a history starts (R14). It is not in the log itself.
     StartHistory(HistoryId),
+    /// Gives the log this identifier, unless it has one (R15).
+    IdentifyLog(LogId),
+    /// Moves the end of the log forward to `last_lsn`, before the first record of the open epoch.
+    SkipLsns { writer: WriterEpoch, last_lsn: Lsn },
 }
 
 /// A compare-and-set of one extent's holders.

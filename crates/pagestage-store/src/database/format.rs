@@ -5,12 +5,12 @@
 //! ```
 //!
 //! The body is the catalog, followed by the extents of its rewrites, the digest and the history of
-//! the log, and the term of the last applied entry.
+//! the log, the term of the last applied entry, and the log's identifier.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use pagestage_proto::{DatabaseHistory, DatabaseId, LogDigest, Lsn, decode, try_encode_to};
+use pagestage_proto::{DatabaseHistory, DatabaseId, LogDigest, LogId, Lsn, decode, try_encode_to};
 use serde::Serialize;
 
 use super::error::{IoContext, StorageError, StorageResult};
@@ -80,6 +80,7 @@ pub(super) fn write_state(
         state.log_digest,
         &state.history,
         state.applied_term,
+        state.log_id,
     );
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
@@ -126,18 +127,25 @@ pub(super) fn read_state(
     }
     if version < 4 {
         pagestage_proto::encode_into(
-            &(LogDigest::default(), DatabaseHistory::default(), 0_u64),
+            &(
+                LogDigest::default(),
+                DatabaseHistory::default(),
+                0_u64,
+                None::<LogId>,
+            ),
             &mut body,
         );
     }
-    let (mut state, rewrites, log_digest, history, applied_term): (
+    let (mut state, rewrites, log_digest, history, applied_term, log_id): (
         State,
         RewriteList,
         LogDigest,
         _,
         _,
+        _,
     ) = decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
     (state.log_digest, state.history, state.applied_term) = (log_digest, history, applied_term);
+    state.log_id = log_id;
     if version < 4 {
         state.reset_log_digest();
     }

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `command`, `apply` | Log entries and the deterministic transition function |
+//! | `changes` | The changes between two LSNs, for backups (R15) |
 //! | `history` | The numbers that a log skips after an override (R14) |
 //! | `state`, `relation`, `build`, `page_index`, `map_format` | The catalog, as persistent trees |
 //! | `cold`, `rewrite`, `rewrite_plan` | Extents of cold pages, the commands that add them, and which are due (R10) |
@@ -13,6 +14,7 @@
 
 mod apply;
 mod build;
+mod changes;
 mod checkpoint;
 mod cold;
 mod command;
@@ -48,8 +50,8 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BlockNumber, BuildId, BuildStatus, DatabaseHistory, DatabaseId, ExtentDescriptor, Fork,
-    LogPosition, Lsn, Manifest, PageImage, ReadPoint, ReaderLeaseId, ReaderLeaseStatus, RelationId,
-    StoreError, Visibility, WriterEpoch,
+    LogIdentity, LogPosition, Lsn, Manifest, PageImage, ReadPoint, ReaderLeaseId,
+    ReaderLeaseStatus, RelationId, StoreError, Visibility, WriterEpoch,
 };
 use parking_lot::Mutex;
 
@@ -231,6 +233,16 @@ impl Database {
     pub fn get_history(&self) -> (DatabaseHistory, Lsn) {
         let state = &self.storage.get_version().state;
         (state.history.clone(), state.last_lsn)
+    }
+
+    /// Returns `None` until a command has given the log an identifier (R15).
+    pub fn get_log_identity(&self) -> Option<LogIdentity> {
+        let state = &self.storage.get_version().state;
+        state.log_id.map(|id| LogIdentity {
+            id,
+            history: state.history.clone(),
+            last_lsn: state.last_lsn,
+        })
     }
 
     /// Fails unless the applied log has `lsn` (R14).

@@ -171,6 +171,12 @@ impl Leaf {
         join_fields(fields)
     }
 
+    /// Returns the highest LSN that the width of its field allows.
+    fn get_lsn_bound(&self) -> Lsn {
+        let mask = !u64::MAX.unbounded_shl(8 * u32::from(self.field_bytes[1]));
+        Lsn(self.minimums[1].saturating_add(mask))
+    }
+
     fn iter_entries(&self) -> impl Iterator<Item = PageEntry> {
         (0..self.entry_count.into()).map(|index| self.get_entry(index))
     }
@@ -234,6 +240,20 @@ impl PageIndex {
         (first_leaf.into_iter().chain(later_leaves))
             .flat_map(|(_, leaf)| leaf.iter_entries())
             .filter(move |(version, _)| Some(*version) > cursor)
+    }
+
+    /// Yields the versions after `cursor`, without the leaves that cannot have an LSN above `lsn`.
+    pub fn iter_recent(
+        &self,
+        cursor: Option<PageVersion>,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = PageVersion> {
+        let first_leaf = cursor.and_then(|version| self.leaves.get_prev(&version));
+        let later_leaves = (self.leaves).range((cursor.map_or(Unbounded, Excluded), Unbounded));
+        (first_leaf.into_iter().chain(later_leaves))
+            .filter(move |(_, leaf)| leaf.get_lsn_bound() > lsn)
+            .flat_map(|(_, leaf)| leaf.iter_entries().map(|(version, _)| version))
+            .filter(move |version| Some(*version) > cursor)
     }
 
     /// Yields the entries from `first` on.

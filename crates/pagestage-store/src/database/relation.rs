@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use pagestage_proto::{
-    BlockNumber, ExtentDescriptor, Fork, ForkSizes, Lsn, MAX_LISTED_EXTENTS, Manifest, Visibility,
+    BlockNumber, ChangeKind, ExtentDescriptor, Fork, ForkSizes, Lsn, MAX_LISTED_EXTENTS, Manifest,
+    Visibility,
 };
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +144,51 @@ impl Relation {
 
     pub fn is_modified_after(&self, lsn: Lsn) -> bool {
         self.modified_lsn > lsn
+    }
+
+    /// Like [`Self::is_modified_after`], and includes the exposure and the drop.
+    pub fn has_change_after(&self, lsn: Lsn) -> bool {
+        self.modified_lsn.max(self.created_lsn) > lsn || self.dropped_lsn > Some(lsn)
+    }
+
+    /// Lists the changes other than writes after `after`, which is retained and precedes `last`.
+    pub fn list_catalog_changes(&self, after: Lsn, last: Lsn) -> Vec<(Lsn, ChangeKind)> {
+        let mut changes = Vec::new();
+        let creation_lsn = self.find_creation_lsn();
+        for fork in Fork::ALL {
+            let keys = (Excluded((fork, after)), Included((fork, last)));
+            for (&(_, lsn), _) in self.previous_sizes.range(keys) {
+                let fork_sizes = Fork::ALL.map(|fork| self.get_fork_size(fork, lsn));
+                let kind = if Some(lsn) == creation_lsn {
+                    let (visibility, _) = self.get_visibility_at(lsn);
+                    ChangeKind::Create {
+                        visibility,
+                        fork_sizes,
+                    }
+                } else {
+                    let block_count = fork_sizes[usize::from(fork.0)].unwrap_or(0);
+                    ChangeKind::Resize { fork, block_count }
+                };
+                changes.push((lsn, kind));
+            }
+        }
+        if self.visibility == Visibility::Public && Some(self.created_lsn) != creation_lsn {
+            changes.push((self.created_lsn, ChangeKind::Expose));
+        }
+        changes.extend(self.dropped_lsn.map(|lsn| (lsn, ChangeKind::Drop)));
+        changes.retain(|(lsn, _)| after < *lsn && *lsn <= last);
+        changes
+    }
+
+    /// Returns an LSN since which a block has had its contents at `lsn`, or has been part of a build.
+    pub fn date_page(&self, fork: Fork, block: BlockNumber, lsn: Lsn) -> Lsn {
+        match self.locate_page(fork, block, lsn) {
+            // The truncation that has removed the block may be pruned.
+            PageSource::Zero => self.modified_lsn.min(lsn),
+            PageSource::Image(version, _) => version.lsn,
+            PageSource::Extent(_) => (self.cold.find_extent(fork, block, lsn))
+                .map_or(PageVersion::BUILD_LSN, |(extent_lsn, _)| extent_lsn),
+        }
     }
 
     /// Returns the LSNs at which the relation may be rewritten, in order: an older pinned LSN, and

@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{
     AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseHistory, DatabaseId,
-    Epoch, Generation, LogDigest, LogPosition, Lsn, Manifest, PageImage, RelationId,
+    Epoch, Generation, LogDigest, LogId, LogPosition, Lsn, Manifest, PageImage, RelationId,
     RelationNumber, StoreError, WriterEpoch, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,9 @@ pub(super) struct State {
     /// The Raft term of the entry at `applied_index`. [`super::format`] stores it after the catalog.
     #[serde(skip)]
     pub applied_term: u64,
+    /// `None` until a backup asks for it (R15). [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    pub log_id: Option<LogId>,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]

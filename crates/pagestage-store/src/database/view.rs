@@ -18,8 +18,8 @@ use super::storage::{Storage, Version};
 /// keeps compacted image files allocated until it is dropped.
 #[derive(Debug)]
 pub struct View<'a> {
-    storage: &'a Storage,
-    version: Arc<Version>,
+    pub(super) storage: &'a Storage,
+    pub(super) version: Arc<Version>,
     lsn: Lsn,
     at: ReadPoint,
 }
@@ -152,7 +152,7 @@ impl<'a> View<'a> {
         range: &PageRange,
         mut read_extent: impl FnMut(&ExtentDescriptor, BlockNumber, u32) -> Option<Vec<PageImage>>,
     ) -> Result<Vec<PageRun>, StoreError> {
-        let relation = self.check_range(range)?;
+        let relation = self.check_range(range, MAX_READ_BLOCKS)?;
         let mut block = range.first_block;
         let sources: Vec<_> = (block.0..block.0 + range.block_count)
             .map(|block| relation.locate_page(range.fork, BlockNumber(block), self.lsn))
@@ -187,7 +187,11 @@ impl<'a> View<'a> {
     }
 
     /// Returns the relation of `range` if every block of the range exists in this view.
-    fn check_range(&self, range: &PageRange) -> Result<&Relation, StoreError> {
+    pub(super) fn check_range(
+        &self,
+        range: &PageRange,
+        max_block_count: u32,
+    ) -> Result<&Relation, StoreError> {
         let PageRange {
             database,
             relation: id,
@@ -196,9 +200,9 @@ impl<'a> View<'a> {
             block_count,
         } = *range;
         self.version.state.check_database(database)?;
-        if fork.to_index().is_none() || block_count > MAX_READ_BLOCKS {
+        if fork.to_index().is_none() || block_count > max_block_count {
             let detail = format!(
-                "fork {fork} is out of range, or block_count {block_count} exceeds {MAX_READ_BLOCKS}"
+                "fork {fork} is out of range, or block_count {block_count} exceeds {max_block_count}"
             );
             return Err(StoreError::InvalidRequest { detail });
         }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, DatabaseId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint, Request,
-    Response, ResponseResult, StoreError,
+    BuildId, DatabaseId, LogId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint,
+    Request, Response, ResponseResult, StoreError, WrittenPage,
 };
 use pagestage_scheduler::{RequestKind, Scheduler, Work};
 use pagestage_transport::{Connection, Identity, Peer, Permission, TransportError};
@@ -42,10 +42,13 @@ fn is_urgent(request: &Request) -> bool {
 /// Returns the database of a read that any replica may answer.
 fn get_read_database(request: &Request) -> Option<DatabaseId> {
     match request {
-        Request::ReadPages { range, .. } => Some(range.database),
-        Request::LookupRelation { database, .. } | Request::ListRelations { database, .. } => {
-            Some(*database)
+        Request::ReadPages { range, .. } | Request::ListLastChanges { range, .. } => {
+            Some(range.database)
         }
+        Request::ListChanges { database, .. }
+        | Request::ReadWrittenPages { database, .. }
+        | Request::LookupRelation { database, .. }
+        | Request::ListRelations { database, .. } => Some(*database),
         _ => None,
     }
 }
@@ -247,6 +250,43 @@ impl Service {
                 let (history, last_lsn) = replica.database.get_history();
                 Ok(Response::History { history, last_lsn })
             }
+            Request::IdentifyLog { database } => {
+                let replica = find_replica(database)?;
+                replica.group.wait_for_read_barrier(deadline)?;
+                if replica.database.get_log_identity().is_none() {
+                    let command = Command::IdentifyLog(LogId(rand::random()));
+                    replica.group.execute_command(&command, deadline)?;
+                }
+                (replica
+                    .database
+                    .get_log_identity()
+                    .map(Response::LogIdentity))
+                .ok_or_else(|| build_unavailable_error("the replica has been reset"))
+            }
+            Request::ListChanges {
+                database,
+                after,
+                last,
+                cursor,
+            } => {
+                let replica = find_replica(database)?;
+                let view = replica.open_view(ReadPoint::ProvisionalAt(last), deadline)?;
+                let (changes, cursor) = view.list_changes(after, cursor)?;
+                Ok(Response::Changes { changes, cursor })
+            }
+            Request::ReadWrittenPages { database, pages } => {
+                self.read_written_pages(database, &pages, deadline, pacing)
+            }
+            Request::ListLastChanges { range, lsn } => {
+                let replica = find_replica(range.database)?;
+                let view = replica.open_view(ReadPoint::ProvisionalAt(lsn), deadline)?;
+                view.list_last_changes(&range).map(Response::Lsns)
+            }
+            Request::SkipLsns { writer, last_lsn } => {
+                let command = Command::SkipLsns { writer, last_lsn };
+                (find_replica(writer.database)?.group).execute_command(&command, deadline)?;
+                Ok(Response::Done)
+            }
             Request::GetBuildStatus { build } => find_replica(build.database)?
                 .get_build_status(build, deadline)
                 .map(Response::Build),
@@ -333,6 +373,26 @@ impl Service {
             lsn: view.get_lsn(),
             runs,
         })
+    }
+
+    fn read_written_pages(
+        &self,
+        database: DatabaseId,
+        pages: &[WrittenPage],
+        deadline: Instant,
+        pacing: &mut ReadPacing,
+    ) -> ResponseResult {
+        let lsn = pages.iter().map(|page| page.lsn).max().unwrap_or_default();
+        let replica = self.groups.route_request(database, deadline)?;
+        let view = replica.open_view(ReadPoint::ProvisionalAt(lsn), deadline)?;
+        // All relations share one rate.
+        let build = BuildId {
+            database,
+            generation: Default::default(),
+        };
+        let read = || view.read_written_pages(pages);
+        let runs = self.measure_read(build, pages.len() as u32, pacing, read)?;
+        Ok(Response::Pages { lsn, runs })
     }
 
     /// Runs `read` and charges it as background work, or reports its duration to the scheduler (R6).

@@ -1,6 +1,7 @@
 //! Tests of one database replica, without Raft or a network.
 
 mod builds;
+mod changes;
 mod compression;
 mod durability;
 mod epochs;

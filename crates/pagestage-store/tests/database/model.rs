@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagestage_proto::*;
-use pagestage_store::database::Command;
+use pagestage_store::database::{Command, View};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -352,7 +352,113 @@ impl Model {
         self.builds.insert(number, build);
     }
 
+    /// Applies the listed changes to the catalog at the horizon, and compares it at each LSN (R15).
+    fn check_changes(&self) {
+        let last_lsn = Lsn(self.get_next_lsn().0 - 1);
+        let open_view = |lsn| {
+            let at = ReadPoint::ProvisionalAt(lsn);
+            self.replica.database.get_view(at, Duration::ZERO).unwrap()
+        };
+        let view = open_view(last_lsn);
+        let (mut changes, cursor) = view.list_changes(self.horizon_lsn, None).unwrap();
+        assert_eq!(cursor, None);
+        changes.sort();
+        let mut changes = changes.into_iter().peekable();
+        let index_by_id = |catalog: &Catalog| {
+            BTreeMap::from_iter(
+                catalog
+                    .values()
+                    .map(|relation| (relation.id, (relation.visibility, relation.forks.clone()))),
+            )
+        };
+        let mut relations = index_by_id(&self.history[self.horizon_lsn.0 as usize]);
+        for lsn in (self.horizon_lsn.0 + 1..=last_lsn.0).map(Lsn) {
+            while let Some(change) = changes.next_if(|change| change.lsn == lsn) {
+                let relation = change.relation;
+                if let ChangeKind::Create {
+                    visibility,
+                    fork_sizes,
+                } = change.kind
+                {
+                    let at = ReadPoint::ProvisionalAt(lsn);
+                    let forks = Fork::ALL.map(|fork| {
+                        let blocks = 0..fork_sizes[usize::from(fork.0)]?;
+                        Some(self.replica.read_fork(at, relation, fork, blocks).unwrap())
+                    });
+                    relations.insert(relation, (visibility, forks));
+                }
+                let (visibility, forks) = relations.get_mut(&relation).unwrap();
+                match change.kind {
+                    ChangeKind::Create { .. } => {}
+                    ChangeKind::Resize { fork, block_count } => forks[usize::from(fork.0)]
+                        .get_or_insert_default()
+                        .resize(block_count as usize, 0),
+                    ChangeKind::Write { fork, block } => {
+                        let page = WrittenPage {
+                            relation,
+                            fork,
+                            block,
+                            lsn,
+                        };
+                        forks[usize::from(fork.0)].as_mut().unwrap()[block.0 as usize] =
+                            match &view.read_written_pages(&[page]).unwrap()[..] {
+                                [PageRun::Image(image)] => image.decompress().unwrap().data[0],
+                                [PageRun::Zero] => 0,
+                                runs => panic!("{runs:?} is not one page"),
+                            };
+                    }
+                    ChangeKind::Expose => *visibility = Visibility::Public,
+                    ChangeKind::Drop => drop(relations.remove(&relation)),
+                }
+            }
+            assert_eq!(
+                relations,
+                index_by_id(&self.history[lsn.0 as usize]),
+                "LSN {lsn}"
+            );
+        }
+        assert_eq!(changes.next(), None);
+        if let Some(reclaimed_lsn) = self.horizon_lsn.0.checked_sub(1) {
+            let result = view.list_changes(Lsn(reclaimed_lsn), None);
+            assert!(matches!(result, Err(StoreError::HistoryReclaimed { .. })));
+        }
+        for lsn in [self.horizon_lsn, last_lsn] {
+            self.check_last_changes(&open_view(lsn));
+        }
+    }
+
+    /// Checks that each block has had its contents since the reported LSN, whenever it has existed.
+    fn check_last_changes(&self, view: &View<'_>) {
+        let history = &self.history[..=view.get_lsn().0 as usize];
+        for (number, relation) in &history[history.len() - 1] {
+            for (block, fill) in relation.forks[0].iter().flatten().enumerate() {
+                let range = PageRange {
+                    database: DATABASE,
+                    relation: relation.id,
+                    fork: Fork::MAIN,
+                    first_block: BlockNumber(block as u32),
+                    block_count: 1,
+                };
+                let [lsn] = view.list_last_changes(&range).unwrap()[..] else {
+                    panic!("one block has one LSN");
+                };
+                let earlier = history[lsn.0 as usize..]
+                    .iter()
+                    .filter_map(|catalog| catalog.get(number));
+                for earlier in earlier.filter(|earlier| earlier.id == relation.id) {
+                    let earlier_fill = earlier.forks[0].as_ref().unwrap().get(block);
+                    assert_eq!(
+                        earlier_fill.unwrap_or(&0),
+                        fill,
+                        "block {block} since LSN {lsn}"
+                    );
+                }
+            }
+        }
+    }
+
     fn check_every_lsn(&self) {
+        self.check_changes();
         for number in 0..NUMBER_COUNT {
             let at = ReadPoint::Writer {
                 epoch: self.replica.epoch,
