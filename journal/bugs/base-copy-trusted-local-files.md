@@ -81,5 +81,5 @@ in `stamps/stamp.rs` and `renewal/segment.rs`. Two of the tests renew the copy u
 - A renewal does not verify the contents of `pg_xact` and `pg_multixact`, nor the other forks, `pg_twophase`, `pg_commit_ts` or the local files of the store's tablespace. A truncation of a status log excuses any missing segment of it in that renewal.
 - It does not miss a file that `CREATE DATABASE ... STRATEGY file_copy` has created since the previous copy, unless the WAL has written to it.
 - The first copy, the one after offline changes, and the first start after the upgrade take the files as they are.
-- A server that reads an older page of a single replaced file can log it as a full-page image. Only whole directories have stamps.
+- Only whole directories have stamps. [Another fix](older-page-enters-wal.md) covers a single replaced file.
 - A `DROP TABLESPACE` that fails on a server without the extension can remove the stamp. The next start with the extension is then refused.

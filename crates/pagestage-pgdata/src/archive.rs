@@ -13,7 +13,7 @@ use tar::{Builder, EntryType, Header};
 
 use crate::key_files::is_key_file;
 use crate::renewal::Renewal;
-use crate::{Error, PathContext, Result, stamps, state_file};
+use crate::{Error, PathContext, Result, page_lsns, stamps, state_file};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 pub const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
@@ -60,7 +60,7 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 18] = [
+const OMITTED_PATHS: [&str; 20] = [
     CONTROL_FILE,
     "current_logfiles",
     "pagestage/delay-lease",
@@ -68,6 +68,8 @@ const OMITTED_PATHS: [&str; 18] = [
     "pagestage/followed-run",
     "pagestage/foreign-base-copy",
     "pagestage/overlay",
+    page_lsns::DIRECTORY,
+    page_lsns::PENDING_DIRECTORY,
     "pagestage/required-wal",
     "pagestage/run",
     "pagestage/running",

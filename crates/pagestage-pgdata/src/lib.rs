@@ -12,6 +12,7 @@ mod followed_history;
 mod followed_run;
 mod key_files;
 pub mod layout;
+pub mod page_lsns;
 mod refresh;
 pub mod renewal;
 mod restore;

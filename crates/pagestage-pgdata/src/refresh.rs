@@ -14,7 +14,7 @@ use crate::restore::{
 use crate::stamps::{self, Stamps};
 use crate::tablespace_mapping::{is_incomplete, mark_complete, mark_incomplete};
 use crate::wal_reader::TablespaceHistory;
-use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, state_file};
+use crate::{Error, PathContext, Result, Snapshot, TablespaceMapping, page_lsns, state_file};
 
 /// The directories that redo changes. Logs, keys and settings stay the standby's own.
 const REPLAYED_DIRECTORIES: [&str; 12] = [
@@ -57,6 +57,7 @@ pub fn refresh_data_directory(
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
     mark_incomplete(Path::new(state_file::DIRECTORY))?;
+    page_lsns::remove_directory()?;
     let (links_path, mut tablespaces) = (Path::new(TABLESPACE_DIRECTORY), Vec::new());
     let mut locations = Vec::new();
     for link in list_tablespaces(Path::new(""))? {

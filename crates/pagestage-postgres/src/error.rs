@@ -162,6 +162,20 @@ pub enum Error {
         next = .0 + 1
     )]
     TimelineForked(u32),
+    #[error(
+        "block {block} of file {path:?} is outdated: it {}, but the server has written it with LSN {}; \
+         the file is an older copy, or its disk has lost a write; `pagestage postgres restore` \
+         recovers all commits; to give up the missing changes instead, remove the file {lsn_path:?}",
+        page_lsn.map_or("is missing".into(), |lsn| format!("has LSN {}", format_wal_position(lsn))),
+        format_wal_position(*recorded_lsn)
+    )]
+    PageOutdated {
+        path: std::path::PathBuf,
+        block: u32,
+        page_lsn: Option<u64>,
+        recorded_lsn: u64,
+        lsn_path: std::path::PathBuf,
+    },
     #[error("the configuration needs {0:?}, which is missing or unreadable")]
     ConfigurationMissing(std::path::PathBuf),
     #[error(
@@ -223,9 +237,8 @@ impl Error {
             Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,
             Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),
-            Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_)) => {
-                ERRCODE_DATA_CORRUPTED
-            }
+            Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_))
+            | Self::PageOutdated { .. } => ERRCODE_DATA_CORRUPTED,
             Self::DataDirectory(_) | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
             Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
             Self::RelationNotFound(_) => ERRCODE_UNDEFINED_FILE,

@@ -87,6 +87,12 @@ unsafe extern "C-unwind" {
         skip_fsync: bool,
     );
     pub fn mdnblocks(handle: SMgrRelation, fork: ForkNumber::Type) -> BlockNumber;
+    pub fn mdtruncate(
+        handle: SMgrRelation,
+        fork: ForkNumber::Type,
+        old_block_count: BlockNumber,
+        block_count: BlockNumber,
+    );
     pub fn mdimmedsync(handle: SMgrRelation, fork: ForkNumber::Type);
     pub fn mdregistersync(handle: SMgrRelation, fork: ForkNumber::Type);
 }

@@ -37,7 +37,9 @@ use crate::hooks::{
 };
 use crate::recovery::{base_copy, redo};
 use crate::shared::{memory_reserve, settings};
-use crate::storage::{backup, disks, exposure, readahead, tablespace, transaction, unpatched_redo};
+use crate::storage::{
+    backup, disks, exposure, local_pages, readahead, tablespace, transaction, unpatched_redo,
+};
 use crate::wal::{admission, consumers, record};
 
 pgrx::pg_module_magic!();
@@ -85,6 +87,9 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     confirm_login: Some(read_lease::confirm_login),
     file_copy_logged: Some(base_copy::record_file_copy),
     file_opened: Some(disks::check_opened_file),
+    wrap_local_smgr: Some(local_pages::wrap_callbacks),
+    sync_local_relation: Some(local_pages::sync_relation),
+    forget_local_database: Some(local_pages::forget_database),
     get_received_wal: Some(standby::get_received_wal),
     begin_promotion: Some(standby::promotion::begin_promotion),
     complete_promotion: Some(standby::promotion::complete_promotion),

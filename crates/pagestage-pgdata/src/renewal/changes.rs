@@ -10,6 +10,7 @@ use pagestage_proto::Page;
 use super::files::{Relation, SEGMENT_BLOCK_COUNT, Segment, StatusLog, parse_database_path};
 use super::record::FileChange;
 use super::transactions::TransactionChanges;
+use crate::page_lsns::get_page_lsn;
 
 /// From `storage/bufpage.h`.
 const PAGE_CHECKSUM_OFFSET: usize = 8;
@@ -124,7 +125,6 @@ impl BlockSource {
             }
         };
         let page = page?;
-        let read_word = |index: usize| u64::from(u32::from_ne_bytes(page.as_chunks().0[index]));
         let read_field = |offset: usize| u16::from_ne_bytes(page.as_chunks().0[offset / 2]);
         // A new page has no checksum, and consists of zeros.
         let is_corrupt = |compute: ChecksumFunction| match read_field(PAGE_UPPER_OFFSET) {
@@ -134,7 +134,7 @@ impl BlockSource {
         if compute_checksum.is_some_and(is_corrupt) {
             Some(Defect::WrongChecksum)
         } else {
-            let lsn = read_word(0) << 32 | read_word(1);
+            let lsn = get_page_lsn(page);
             outdated_lsns.contains(&lsn).then_some(Defect::Outdated)
         }
     }

@@ -5,7 +5,7 @@
 //! is harmless only if the WAL after the new redo position replaces it.
 
 mod changes;
-mod files;
+pub(crate) mod files;
 mod record;
 mod scan;
 mod segment;

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use pagestage_pgdata::state_file;
 use pagestage_pgdata::state_file::RunState;
+use pagestage_pgdata::{page_lsns, state_file};
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
@@ -15,7 +15,7 @@ use crate::recovery::startup::{self, RUNNING_FILE, recover_relations};
 use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
 use crate::storage::resolve::Occasion;
-use crate::storage::{disks, recovery_guard, resolve, tablespace, unlogged};
+use crate::storage::{disks, local_pages, recovery_guard, resolve, tablespace, unlogged};
 use crate::wal::scan::WalSummary;
 use crate::wal::{consumers, intent, record};
 use crate::{standby, wal};
@@ -64,6 +64,7 @@ pub unsafe extern "C-unwind" fn finish_startup() {
 fn complete_startup() -> Result<()> {
     // The sessions of a promoted standby can write already, so its promotion has done this.
     if node::get_node().read_only.is_none() {
+        local_pages::evict_zeroed_buffers();
         recover_relations()?;
     }
     state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
@@ -119,6 +120,7 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
+    local_pages::sync_directory()?;
     disks::advance_stamps()?;
     // The service, which has the pages of the deferred relations, exits at this flag.
     if is_shutdown && !unlogged::has_deferred_relations() {
@@ -160,8 +162,10 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         unsafe { (&mut *control_file, !pg_sys::IsUnderPostmaster) };
     if read_only::is_standby() && !is_single_user {
         standby::startup::begin_standby(control_file).or_raise();
+        local_pages::prepare_directory();
     } else if !is_single_user {
         startup::begin_primary(control_file).or_raise();
+        local_pages::prepare_directory();
         if standby::check_required_settings(control_file).is_err() {
             node::get_node().set_flag(Flag::SettingsLowered);
         }
@@ -180,5 +184,7 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
             (directory.describe_control_file()).check_shutdown_ends_wal(&directory.describe_wal());
         result.map_err(convert_refusal).or_raise();
         tablespace::check_directories(&WalSummary::default()).or_raise();
+        // A server without the extension may have changed the files since.
+        page_lsns::remove_directory().or_raise();
     }
 }

@@ -13,7 +13,7 @@ use pagestage_pgdata::start::legacy::SEQUENCE_FILE_NAME;
 use pagestage_pgdata::start::primary::{PrimaryState, Stage, Step};
 use pagestage_pgdata::start::{StoreState, plan_start};
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{Attachment, Control, RunId, Snapshot, StoredControl};
+use pagestage_pgdata::{Attachment, Control, RunId, Snapshot, StoredControl, page_lsns};
 use pagestage_proto::{DatabaseHistory, Lsn, RelationNumber};
 use pgrx::pg_sys::ControlFileData;
 
@@ -125,6 +125,10 @@ impl PrimaryStart<'_> {
                 pagestage_fault::hit("postgres.startup.file_written");
             }
             Step::WriteControl(control) => {
+                // The local files can have changes that neither the WAL nor their recorded LSNs have.
+                if control.base_copy.is_none() {
+                    page_lsns::remove_directory()?;
+                }
                 self.write_control(client, snapshot, store_wal_end, &control)?;
                 pagestage_fault::hit("postgres.startup.control_written");
             }

@@ -6,6 +6,7 @@ pub mod disks;
 pub mod drop_cascade;
 pub mod exposure;
 pub mod forks;
+pub mod local_pages;
 pub mod readahead;
 pub mod recovery_guard;
 pub mod removal;

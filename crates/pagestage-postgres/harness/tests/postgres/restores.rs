@@ -6,6 +6,7 @@ mod lost_disks;
 pub mod lost_writes;
 mod occupied_directories;
 mod older_disks;
+mod outdated_files;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use super::base_copies::wait_for_log_text;
 use super::*;
 
-const ROW_COUNT: i64 = 2000;
+pub const ROW_COUNT: i64 = 2000;
 const REFUSAL: &str = "could not renew the base copy";
 
 /// Starts a server with data checksums and the table `local`, and returns the path of its file.
-fn start_with_local_table(settings: &str) -> Result<(Testbed, Session, PathBuf)> {
+pub fn start_with_local_table(settings: &str) -> Result<(Testbed, Session, PathBuf)> {
     let mut testbed = Testbed::create_with_checksums(&format!("autovacuum = off\n{settings}"))?;
     testbed.server.enable_faults()?;
     testbed.start_server()?;
@@ -51,7 +51,7 @@ fn check_refusal(testbed: &Testbed, session: &mut Session, message: &str) -> Res
     Ok(())
 }
 
-fn check_restore(testbed: &mut Testbed, expected_count: i64) -> Result<()> {
+pub fn check_restore(testbed: &mut Testbed, expected_count: i64) -> Result<()> {
     testbed.destroy_and_restore()?;
     assert_eq!(testbed.connect()?.count_rows("local")?, expected_count);
     Ok(())
@@ -189,7 +189,7 @@ fn check_concurrent_renewals(mut testbed: Testbed) -> Result<()> {
     renew_base_copy(&mut other_session)?;
     let log = testbed.server.read_log();
     assert!(
-        !log.contains(REFUSAL) && !log.contains("keeps its blocks"),
+        !log.contains(REFUSAL) && !log.contains("keeps its blocks") && !log.contains("outdated"),
         "{log}"
     );
     let query = "SELECT md5(string_agg(mixed::text, '' ORDER BY ctid)) FROM mixed";
@@ -253,27 +253,4 @@ fn damaged_state_file_of_a_prepared_transaction_keeps_the_previous_copy() -> Res
         assert_eq!(session.count_rows("local")?, ROW_COUNT - id);
     }
     Ok(())
-}
-
-/// A known issue: see `journal/bugs/older-page-enters-wal.md`.
-#[test]
-#[should_panic(expected = "the restored table lacks a commit")]
-fn known_issue_page_of_an_older_file_enters_the_wal() {
-    let count_restored_rows = || -> Result<i64> {
-        let (mut testbed, mut session, path) = start_with_local_table("")?;
-        let older_contents = fs::read(&path)?;
-        session.run_statement("DELETE FROM local WHERE id = 1")?;
-        testbed.server.stop()?;
-        fs::write(path, older_contents)?;
-        testbed.server.start()?;
-        (testbed.connect()?).run_statement("DELETE FROM local WHERE id = 2")?;
-        testbed.destroy_and_restore()?;
-        testbed.connect()?.count_rows("local")
-    };
-    let row_count = count_restored_rows().unwrap();
-    assert_eq!(
-        row_count,
-        ROW_COUNT - 2,
-        "the restored table lacks a commit"
-    );
 }
