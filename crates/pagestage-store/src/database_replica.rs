@@ -4,14 +4,12 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagestage_consensus::{Entrance, History, LogPosition, Origin};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, HistoryId, ReadPoint, StoreError, decode};
 use parking_lot::Mutex;
 
-use crate::consensus::{
-    Context, Entrance, Group, History, LogPosition, Origin, SnapshotWriter, StateMachine,
-    open_machine,
-};
+use crate::consensus::{Context, Group, SnapshotWriter, StateMachine, open_machine};
 use crate::database::{Command, CommandResult, Database, ImageKey, View};
 use crate::error::build_unavailable_error;
 use crate::image_repair::fetch_from_voters;

@@ -8,22 +8,22 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use crossbeam_channel::Sender;
+use pagestage_consensus::{
+    ClusterState, Entrance, Health, History, MetadataCommand, Origin, Placement, Planner,
+    ReplicaChange, StoredReplica, Target,
+};
 use pagestage_proto::admin::{GroupId, ReplicaRole};
-use pagestage_proto::{DatabaseId, StoreError, StoreNodeId, ZoneMap};
+use pagestage_proto::{DatabaseId, StoreError, StoreNodeId};
 use parking_lot::Mutex;
 
-use crate::consensus::{
-    Context, Entrance, Group, History, Origin, StoredReplica, Target, open_machine,
-};
+use crate::consensus::{Context, Group, open_machine};
 use crate::data_directory::{remove_directory, set_aside};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
 use crate::error::build_unavailable_error;
-use crate::liveness::{Health, Liveness};
-use crate::metadata::REPLICA_COUNT;
-use crate::metadata::{ClusterState, Metadata, MetadataCommand, Placement};
+use crate::liveness::Liveness;
+use crate::metadata::Metadata;
 use crate::peer_activity::PeerActivities;
-use crate::placement::Planner;
 use crate::{NodeError, StoreConfig};
 
 /// Replicas that replay their logs at the same time during startup.
@@ -74,10 +74,7 @@ pub(crate) struct Groups {
 
 /// Returns the first voters of the metadata group: the configured members with the lowest ids.
 pub(crate) fn list_founders(config: &StoreConfig) -> Vec<StoreNodeId> {
-    let mut nodes: Vec<_> = config.members.iter().map(|member| member.id).collect();
-    nodes.sort();
-    nodes.truncate(REPLICA_COUNT);
-    nodes
+    pagestage_consensus::list_founders(config.members.iter().map(|member| member.id))
 }
 
 /// A client would take the metadata group's leader for the leader of its database.
@@ -155,13 +152,7 @@ impl Groups {
         let (metadata, history) = open_metadata(&context, &metadata_changes)?;
         (context.network).set_founding_id(metadata.get_state().get_founding_id());
         let metadata = Arc::new(metadata);
-        let origin = match list_founders(&config) {
-            voters if voters.contains(&config.node_id) => Origin::Founder {
-                voters,
-                is_new_group: false,
-            },
-            _ => Origin::Joiner,
-        };
+        let origin = Origin::for_metadata(config.node_id, list_founders(&config));
         Ok(Self {
             metadata_group: ArcSwap::new(Group::open(
                 &context,
@@ -316,7 +307,7 @@ impl Groups {
         // If the quorum needs a node that is restarting, this waits for its new incarnation. With the
         // previous one, its replica would be quarantined.
         self.wait_for_current_metadata(deadline)?;
-        let mut incarnations = self.liveness.collect_incarnations();
+        let incarnations = self.liveness.collect_incarnations();
         // After this node's own restart, a voter's first report can follow its heartbeats.
         let responsive_voters = self.get_metadata_group().list_responsive_voters();
         if let Some(node) = (responsive_voters.iter()).find(|node| !incarnations.contains_key(node))
@@ -325,23 +316,10 @@ impl Groups {
                 "store node {node} has not sent its first report yet"
             )));
         }
-        let reachable_nodes = incarnations
-            .keys()
-            .copied()
-            .filter(|node| self.liveness.get_health(*node) <= Health::Suspect)
-            .collect();
-        // A member that has never reported is a founder too, but no process of it skips the quarantine.
-        for node in self.metadata.get_state().members.keys() {
-            incarnations.entry(*node).or_default();
-        }
-        self.change_metadata(
-            &MetadataCommand::CreateDatabase {
-                database,
-                incarnations,
-                reachable_nodes,
-            },
-            deadline,
-        )
+        let is_reachable = |node| self.liveness.get_health(node) <= Health::Suspect;
+        let command =
+            (self.metadata.get_state()).build_creation(database, incarnations, is_reachable);
+        self.change_metadata(&command, deadline)
     }
 
     /// Must precede a database's first acknowledgement. Afterwards a majority of its replicas starts
@@ -352,13 +330,12 @@ impl Groups {
         deadline: Instant,
     ) -> Result<(), StoreError> {
         replica.group.wait_for_read_barrier(deadline)?;
-        let nodes = replica.group.list_voters_with_entries();
-        if 2 * nodes.len() <= replica.group.get_status().voters.len() {
-            return Err(build_unavailable_error(format!(
+        let nodes = replica.group.list_majority_with_entries().ok_or_else(|| {
+            build_unavailable_error(format!(
                 "a majority of the replicas of database {} has no log yet",
                 replica.id
-            )));
-        }
+            ))
+        })?;
         let database = replica.id;
         self.change_metadata(
             &MetadataCommand::RemoveFounders { database, nodes },
@@ -381,20 +358,8 @@ impl Groups {
         }
         let state = self.metadata.get_state();
         let zones = state.build_zone_map();
-        let mut metadata_target = self.build_target(&zones, state.get_replicas(GroupId::Metadata));
-        if state.members.is_empty() {
-            metadata_target.voters = list_founders(&self.config);
-        }
-        metadata_target.learners = state
-            .members
-            .keys()
-            .copied()
-            .filter(|node| !metadata_target.voters.contains(node))
-            .collect();
-        metadata_target.informed_nodes = state.members.keys().copied().collect();
-        metadata_target.removed_nodes = state.former_members.clone();
-        metadata_target.is_current = true;
-        self.get_metadata_group().set_target(metadata_target);
+        let metadata_target = state.build_metadata_target(&list_founders(&self.config));
+        self.set_target(&self.get_metadata_group(), metadata_target);
 
         // A quarantined copy may come from an old disk, and name placements that ended long ago.
         let is_current = self.get_metadata_group().is_serving();
@@ -407,25 +372,25 @@ impl Groups {
         }
         let probed_databases = std::mem::take(&mut *self.probed_databases.lock());
         for (database, placement) in state.iterate_databases() {
-            match (
-                self.get_database(database),
-                placement.replicas.contains(&self.config.node_id),
-            ) {
-                (None, true) if is_current => self.create_replica(database, placement),
-                // The placement is only the target of a move, and the group may still need this vote.
-                // Otherwise the replica learns that it is excluded, and is removed.
-                (None, false) if is_current && probed_databases.contains(&database) => {
-                    self.create_replica(database, placement)
-                }
-                (Some(replica), false) if is_current && replica.group.is_excluded() => {
+            let replica = self.get_database(database);
+            let change = placement.plan_replica_change(
+                self.config.node_id,
+                replica.as_ref().map(|replica| replica.group.is_excluded()),
+                probed_databases.contains(&database),
+            );
+            match (change.filter(|_| is_current), replica) {
+                (Some(ReplicaChange::Create), _) => self.create_replica(database, placement),
+                (Some(ReplicaChange::Remove), Some(replica)) => {
                     self.remove_replica(&replica, Disposal::Delete)
                 }
                 _ => {}
             }
             if let Some(replica) = self.get_database(database) {
-                replica
-                    .group
-                    .set_target(self.build_target(&zones, &placement.replicas));
+                let has_current_metadata = self.has_current_metadata.load(Ordering::Relaxed);
+                self.set_target(
+                    &replica.group,
+                    placement.build_target(&zones, has_current_metadata),
+                );
             }
         }
         if is_current {
@@ -445,36 +410,17 @@ impl Groups {
         is_current
     }
 
-    fn build_target(&self, zones: &ZoneMap, replicas: &[StoreNodeId]) -> Target {
-        Target {
-            voters: replicas.to_vec(),
-            learners: Vec::new(),
-            slow_node: self.liveness.find_slow_node(replicas),
-            zones: zones.clone(),
-            informed_nodes: replicas.to_vec(),
-            removed_nodes: Default::default(),
-            is_current: self.has_current_metadata.load(Ordering::Relaxed),
-        }
+    fn set_target(&self, group: &Group, mut target: Target) {
+        target.slow_node = self.liveness.find_slow_node(&target.voters);
+        group.set_target(target);
     }
 
     /// Returns how a new replica starts, or `None` if that cannot be decided now.
     fn choose_origin(&self, database: DatabaseId, placement: &Placement) -> Option<Origin> {
-        let get_founder_incarnation = |placement: &Placement| {
-            (placement.founders.as_ref()?.get(&self.config.node_id)).copied()
-        };
-        let Some(incarnation) = get_founder_incarnation(placement) else {
-            return Some(Origin::Joiner);
-        };
-        let is_new_group = incarnation == self.process_incarnation;
-        if !is_new_group {
-            // Nodes that the group has since left would otherwise found a second, empty group.
+        placement.choose_origin(self.config.node_id, self.process_incarnation, || {
             self.confirm_current_metadata().then_some(())?;
             let state = self.metadata.get_state();
-            get_founder_incarnation(state.placements.get(&GroupId::Database(database))?)?;
-        }
-        Some(Origin::Founder {
-            voters: placement.replicas.clone(),
-            is_new_group,
+            state.placements.get(&GroupId::Database(database)).cloned()
         })
     }
 

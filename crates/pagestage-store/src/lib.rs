@@ -33,7 +33,6 @@ mod metadata;
 mod metrics;
 mod node;
 mod peer_activity;
-mod placement;
 mod reader_lease;
 mod rewriter;
 mod service;

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
+use pagestage_consensus::{DiskUsage, Health, LeaderReport};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 use parking_lot::{Mutex, RwLock};
 
 use crate::ReplicationConfig;
-use crate::consensus::{LeaderReport, NodeReport};
-use crate::placement::DiskUsage;
+use crate::consensus::NodeReport;
 
 /// A node is slow if its log writes take at least this long,
 const SLOW_WRITE_LATENCY: Duration = Duration::from_millis(10);
@@ -21,19 +21,6 @@ const FULL_DISK_WEIGHT: u32 = 12;
 /// A node stays suspect for this many times `node_timeout` after it was degraded. Without replicas it
 /// is neither slow nor full, and would get them back at once.
 const SUSPICION_TIMEOUTS: u32 = 30;
-
-/// In order of decreasing fitness to keep a replica.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Health {
-    Reachable,
-    /// Reachable, but slow, full or recently degraded. It receives a replica only as a last resort.
-    Suspect,
-    Unreachable,
-    /// Reachable, but persistently slow or full. Its replicas move if a node can take them.
-    Degraded,
-    /// Unreachable for `node_timeout`.
-    Lost,
-}
 
 /// How long a node's disk has been slow or full.
 #[derive(Debug, Default)]
@@ -163,7 +150,7 @@ impl Liveness {
     }
 
     /// Returns the report of each group's newest reachable leader.
-    pub(crate) fn collect_leader_reports(&self) -> HashMap<GroupId, LeaderReport> {
+    pub(crate) fn collect_leader_reports(&self) -> BTreeMap<GroupId, LeaderReport> {
         let mut reports: Vec<_> = self
             .collect_values(|report| report.led_groups.clone())
             .into_values()

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_consensus::{FoundingId, MetadataCommand};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 
 use crate::NodeError;
-use crate::consensus::{FoundingId, LeaderReport, NodeReport, PeerMessage, PeerRequest};
+use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::image_repair::{call_peer, repair_images};
-use crate::metadata::MetadataCommand;
 use crate::rewriter::run_rewriter;
 use crate::service::{REQUEST_TIMEOUT, Service};
 
@@ -204,27 +204,7 @@ fn plan_metadata_change(groups: &Groups) -> Option<MetadataCommand> {
     if !unrecorded_zones.is_empty() {
         return Some(MetadataCommand::SetZones(unrecorded_zones));
     }
-    let mut leaders = groups.liveness.collect_leader_reports();
-    // The leader of a lost creation would end the founding of its successor (R13).
-    leaders.retain(|group, leader| match group {
-        GroupId::Metadata => true,
-        GroupId::Database(database) => !state.has_lost_creation(*database, &leader.history),
-    });
-    groups
-        .create_planner(&state)
-        .plan_move(|group| Some(leaders.get(&group)?.voters.clone()))
-        .or_else(|| {
-            // This clears `founders`, so that replicas with empty disks do not found the group again.
-            let (group, placement) = state.placements.iter().find(|(group, placement)| {
-                placement.founders.is_some()
-                    && leaders.get(group).is_some_and(LeaderReport::is_replicated)
-            })?;
-            Some(MetadataCommand::SetReplicas {
-                group: *group,
-                expected: placement.replicas.clone(),
-                replicas: placement.replicas.clone(),
-            })
-        })
+    (groups.create_planner(&state)).plan_command(groups.liveness.collect_leader_reports())
 }
 
 fn run_compaction(groups: &Groups) {

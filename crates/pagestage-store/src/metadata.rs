@@ -1,371 +1,20 @@
-//! The state machine of the metadata group: members and placements (R8).
+//! The state machine of the metadata group, and its file (R8).
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use crossbeam_channel::Sender;
-use pagestage_proto::admin::GroupId;
-use pagestage_proto::{
-    ClusterMap, DatabaseId, HistoryId, StoreAddress, StoreError, StoreMember, StoreNodeId, ZoneMap,
-    decode, encode,
-};
-use serde::{Deserialize, Serialize};
+use pagestage_consensus::{ClusterState, LogPosition};
+use pagestage_proto::{HistoryId, decode, encode};
 
 use crate::NodeError;
-use crate::consensus::{FoundingId, History, LogPosition, SnapshotWriter, StateMachine};
+use crate::consensus::{SnapshotWriter, StateMachine};
 use crate::database::{CommandResult, Reply};
-use crate::error::build_unavailable_error;
-use crate::placement::choose_replicas;
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
 
-/// Replicas of each database, in a cluster that has as many members.
-pub(crate) const REPLICA_COUNT: usize = 3;
-
 const MAX_SNAPSHOT_BYTES: u64 = 64 << 20;
-const MAX_GROUP_COUNT: usize = 4096;
-
-/// One entry of the metadata log. Entries are persisted by variant position.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum MetadataCommand {
-    /// The form of [`Self::Found`] in the logs of earlier releases.
-    Initialize {
-        members: Vec<StoreAddress>,
-        voters: Vec<StoreNodeId>,
-    },
-    /// Only in the logs of earlier releases. Unlike [`Self::AddNode`], it accepts a removed node.
-    AddAnyNode(StoreAddress),
-    DrainNode(StoreNodeId),
-    RemoveNode(StoreNodeId),
-    /// Places a database, unless it is placed. `incarnations` has the last known process
-    /// incarnation of each node, reachable or not.
-    CreateDatabase {
-        database: DatabaseId,
-        incarnations: BTreeMap<StoreNodeId, u64>,
-        reachable_nodes: Vec<StoreNodeId>,
-    },
-    /// Replaces the group's replicas if they are still `expected`.
-    SetReplicas {
-        group: GroupId,
-        expected: Vec<StoreNodeId>,
-        replicas: Vec<StoreNodeId>,
-    },
-    /// Records the zones that members have reported (R11).
-    SetZones(BTreeMap<StoreNodeId, Option<String>>),
-    /// Records that `nodes` have an entry in their log of `database`.
-    RemoveFounders {
-        database: DatabaseId,
-        nodes: Vec<StoreNodeId>,
-    },
-    /// Adds a member, or changes one's address and cancels its drain.
-    AddNode(StoreAddress),
-    /// Records the founding members. No effect once there are members.
-    Found {
-        members: Vec<StoreAddress>,
-        voters: Vec<StoreNodeId>,
-        founding_id: FoundingId,
-    },
-}
-
-/// The nodes that should hold a group. Its leader changes the Raft configuration to match.
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Placement {
-    /// The preferred leader is first.
-    pub(crate) replicas: Vec<StoreNodeId>,
-    /// The original replicas that are not known to have a log, and their process incarnations from
-    /// before the group existed. Such a process knows that it has forgotten nothing about it (R7).
-    pub(crate) founders: Option<BTreeMap<StoreNodeId, u64>>,
-}
-
-/// The replicated state.
-#[derive(Debug, Default, Clone, Serialize, Deserialize)]
-pub(crate) struct ClusterState {
-    pub(crate) applied_index: u64,
-    pub(crate) members: BTreeMap<StoreNodeId, StoreMember>,
-    pub(crate) placements: BTreeMap<GroupId, Placement>,
-    /// Nodes that have been removed. A repeated removal of one succeeds.
-    pub(crate) former_members: BTreeSet<StoreNodeId>,
-    /// Their last addresses. A removed node remains a voter until its groups have replaced it.
-    pub(crate) former_addresses: BTreeMap<StoreNodeId, String>,
-    /// The history of the last applied entry (R13).
-    history: HistoryId,
-    /// The value of `history` at the creation of each database. Format version 3 has none.
-    creation_histories: BTreeMap<DatabaseId, HistoryId>,
-    founding_id: FoundingId,
-    /// The Raft term of the entry at `applied_index`. Format version 3 has none.
-    applied_term: u64,
-}
-
-fn decode_version_3(body: &[u8]) -> Result<ClusterState, NodeError> {
-    let (applied_index, members, placements, former_members, former_addresses) = decode(body)?;
-    Ok(ClusterState {
-        applied_index,
-        members,
-        placements,
-        former_members,
-        former_addresses,
-        ..ClusterState::default()
-    })
-}
-
-fn decode_version_2(body: &[u8]) -> Result<ClusterState, NodeError> {
-    let (applied_index, members, placements, former_members) = decode(body)?;
-    Ok(ClusterState {
-        applied_index,
-        members,
-        placements,
-        former_members,
-        ..ClusterState::default()
-    })
-}
-
-/// Decodes the state of format version 1, which had no zones and no former members.
-fn decode_version_1(body: &[u8]) -> Result<ClusterState, NodeError> {
-    type Members = BTreeMap<StoreNodeId, (StoreNodeId, String, bool)>;
-    let (applied_index, members, placements): (_, Members, _) = decode(body)?;
-    let to_member = |(id, address, is_draining)| {
-        (
-            id,
-            StoreMember {
-                id,
-                address,
-                is_draining,
-                zone: None,
-            },
-        )
-    };
-    Ok(ClusterState {
-        applied_index,
-        members: members.into_values().map(to_member).collect(),
-        placements,
-        ..ClusterState::default()
-    })
-}
-
-impl ClusterState {
-    /// An old disk does not wait for a node that it has as removed, so an id is never used again (R7).
-    pub(crate) fn check_not_removed(&self, node: StoreNodeId) -> Result<(), StoreError> {
-        if self.former_members.contains(&node) && !self.members.contains_key(&node) {
-            let detail = format!(
-                "store node {node} was removed, and its id cannot be used again; add the machine as a new node"
-            );
-            return Err(StoreError::InvalidRequest { detail });
-        }
-        Ok(())
-    }
-
-    pub(crate) fn apply_command(&mut self, command: MetadataCommand) -> Result<(), StoreError> {
-        match command {
-            MetadataCommand::Initialize { members, voters } => {
-                self.found_cluster(members, voters, FoundingId::default())
-            }
-            MetadataCommand::Found {
-                members,
-                voters,
-                founding_id,
-            } => self.found_cluster(members, voters, founding_id),
-            _ if self.members.is_empty() => {
-                return Err(build_unavailable_error("the cluster is initializing"));
-            }
-            MetadataCommand::AddAnyNode(member) => self.insert_member(member),
-            MetadataCommand::AddNode(member) => {
-                self.check_not_removed(member.id)?;
-                self.insert_member(member)
-            }
-            MetadataCommand::DrainNode(node) => {
-                self.check_departure(node)?;
-                self.members
-                    .entry(node)
-                    .and_modify(|member| member.is_draining = true);
-            }
-            MetadataCommand::RemoveNode(node)
-                if self.former_members.contains(&node) && !self.members.contains_key(&node) => {}
-            MetadataCommand::RemoveNode(node) => {
-                self.check_departure(node)?;
-                let address = self
-                    .members
-                    .remove(&node)
-                    .map(|member| (node, member.address));
-                self.former_addresses.extend(address);
-                self.former_members.insert(node);
-            }
-            MetadataCommand::SetZones(zones) => {
-                for (node, zone) in zones {
-                    (self.members.entry(node)).and_modify(|member| member.zone = zone);
-                }
-            }
-            MetadataCommand::RemoveFounders { database, nodes } => {
-                let placement = self.placements.get_mut(&GroupId::Database(database));
-                if let Some(founders) = placement.and_then(|placement| placement.founders.as_mut())
-                {
-                    founders.retain(|node, _| !nodes.contains(node));
-                }
-            }
-            MetadataCommand::CreateDatabase {
-                database,
-                incarnations,
-                reachable_nodes,
-            } => self.place_database(database, incarnations, &reachable_nodes)?,
-            MetadataCommand::SetReplicas {
-                group,
-                expected,
-                replicas,
-            } => {
-                if self.get_replicas(group) == expected {
-                    self.placements.insert(
-                        group,
-                        Placement {
-                            replicas,
-                            founders: None,
-                        },
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn found_cluster(
-        &mut self,
-        members: Vec<StoreAddress>,
-        voters: Vec<StoreNodeId>,
-        founding_id: FoundingId,
-    ) {
-        if self.members.is_empty() {
-            (members.into_iter()).for_each(|member| self.insert_member(member));
-            let placement = Placement {
-                replicas: voters,
-                founders: None,
-            };
-            self.placements.insert(GroupId::Metadata, placement);
-            self.founding_id = founding_id;
-        }
-    }
-
-    /// Returns `None` until this copy has the cluster's founding.
-    pub(crate) fn get_founding_id(&self) -> Option<FoundingId> {
-        (!self.members.is_empty()).then_some(self.founding_id)
-    }
-
-    fn insert_member(&mut self, StoreAddress { id, address }: StoreAddress) {
-        self.former_addresses.remove(&id);
-        let zone = self.members.remove(&id).and_then(|member| member.zone);
-        self.members.insert(
-            id,
-            StoreMember {
-                id,
-                address,
-                is_draining: false,
-                zone,
-            },
-        );
-    }
-
-    fn check_departure(&self, node: StoreNodeId) -> Result<(), StoreError> {
-        let remaining_count = self
-            .iterate_active_nodes()
-            .filter(|other| *other != node)
-            .count();
-        let detail = if !self.members.contains_key(&node) {
-            format!("store node {node} is not a member")
-        } else if remaining_count < REPLICA_COUNT {
-            format!(
-                "without store node {node}, {remaining_count} members would remain for {REPLICA_COUNT} copies; add a node first"
-            )
-        } else {
-            return Ok(());
-        };
-        Err(StoreError::InvalidRequest { detail })
-    }
-
-    fn place_database(
-        &mut self,
-        database: DatabaseId,
-        mut incarnations: BTreeMap<StoreNodeId, u64>,
-        reachable_nodes: &[StoreNodeId],
-    ) -> Result<(), StoreError> {
-        let group = GroupId::Database(database);
-        if self.placements.contains_key(&group) {
-            return Ok(());
-        }
-        if self.placements.len() >= MAX_GROUP_COUNT {
-            return Err(StoreError::InvalidRequest {
-                detail: format!("the store has its limit of {MAX_GROUP_COUNT} groups"),
-            });
-        }
-        let replicas = choose_replicas(self, |node| reachable_nodes.contains(&node));
-        incarnations.retain(|node, _| replicas.contains(node));
-        self.creation_histories.insert(database, self.history);
-        self.placements.insert(
-            group,
-            Placement {
-                replicas,
-                founders: Some(incarnations),
-            },
-        );
-        Ok(())
-    }
-
-    /// Iterates over the members that are not draining.
-    pub(crate) fn iterate_active_nodes(&self) -> impl Iterator<Item = StoreNodeId> {
-        self.members
-            .values()
-            .filter(|member| !member.is_draining)
-            .map(|member| member.id)
-    }
-
-    /// Returns the history in which the group of `database` starts.
-    pub(crate) fn get_first_history(&self, database: DatabaseId) -> History {
-        History::from_creation(
-            self.creation_histories
-                .get(&database)
-                .copied()
-                .unwrap_or_default(),
-        )
-    }
-
-    /// Returns whether a replica of `database` in `history` is of a creation that an override has lost.
-    pub(crate) fn has_lost_creation(&self, database: DatabaseId, history: &History) -> bool {
-        self.history != HistoryId::ORIGINAL
-            && !(self.placements.contains_key(&GroupId::Database(database))
-                && history.is_descendant_of(&self.get_first_history(database)))
-    }
-
-    pub(crate) fn build_zone_map(&self) -> ZoneMap {
-        ZoneMap::new(self.members.values())
-    }
-
-    /// Returns the placement of `group`, which is empty if it has none.
-    pub(crate) fn get_replicas(&self, group: GroupId) -> &[StoreNodeId] {
-        self.placements
-            .get(&group)
-            .map_or(&[], |placement| &placement.replicas)
-    }
-
-    pub(crate) fn iterate_databases(&self) -> impl Iterator<Item = (DatabaseId, &Placement)> {
-        self.placements
-            .iter()
-            .filter_map(|(group, placement)| match group {
-                GroupId::Metadata => None,
-                GroupId::Database(database) => Some((*database, placement)),
-            })
-    }
-
-    pub(crate) fn to_cluster_map(&self) -> ClusterMap {
-        ClusterMap {
-            // A client that has a map of a lost history must take this one for newer.
-            version: (self.history.0 & !u64::from(u32::MAX)) + self.applied_index,
-            members: self.members.values().cloned().collect(),
-            placements: self
-                .iterate_databases()
-                .map(|(database, placement)| (database, placement.replicas.clone()))
-                .collect(),
-            silent_nodes: Vec::new(),
-        }
-    }
-}
 
 /// This node's copy of the state. It is small and rarely changes, so each entry rewrites its file.
 pub(crate) struct Metadata {
@@ -384,10 +33,7 @@ impl Metadata {
         })?;
         let stored_state = match stored_file {
             None => Ok(ClusterState::default()),
-            Some((1, body)) => decode_version_1(&body),
-            Some((2, body)) => decode_version_2(&body),
-            Some((3, body)) => decode_version_3(&body),
-            Some((_, body)) => decode(&body).map_err(NodeError::from),
+            Some((version, body)) => ClusterState::decode_version(version, &body),
         };
         // The checksum covers the body, so it is the version field that is damaged.
         let stored_state = stored_state.map_err(|_| NodeError::CorruptFile(path.clone()))?;
@@ -424,11 +70,7 @@ impl Metadata {
 
 impl StateMachine for Metadata {
     fn get_applied_position(&self) -> LogPosition {
-        let state = self.state.load();
-        LogPosition {
-            term: state.applied_term,
-            index: state.applied_index,
-        }
+        self.state.load().get_applied_position()
     }
 
     fn get_durable_index(&self) -> u64 {
@@ -437,12 +79,8 @@ impl StateMachine for Metadata {
 
     fn apply_entry(&self, position: LogPosition, data: &[u8]) -> Result<CommandResult, NodeError> {
         let mut state = ClusterState::clone(&self.get_state());
-        (state.applied_term, state.applied_index) = (position.term, position.index);
-        let result = if data.is_empty() {
-            Ok(())
-        } else {
-            state.apply_command(decode(data)?)
-        };
+        let command = (!data.is_empty()).then(|| decode(data)).transpose()?;
+        let result = state.apply_entry(position, command);
         self.replace_state(state)?;
         Ok(result.map(|()| Reply::Done))
     }
@@ -452,12 +90,9 @@ impl StateMachine for Metadata {
         position: LogPosition,
         history: HistoryId,
     ) -> Result<CommandResult, NodeError> {
-        self.replace_state(ClusterState {
-            applied_term: position.term,
-            applied_index: position.index,
-            history,
-            ..ClusterState::clone(&self.get_state())
-        })?;
+        let mut state = ClusterState::clone(&self.get_state());
+        state.start_history(position, history);
+        self.replace_state(state)?;
         Ok(Ok(Reply::Done))
     }
 

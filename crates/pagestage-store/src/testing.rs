@@ -44,10 +44,10 @@ pub trait FormatVisitor {
 pub fn visit_internal_formats(visitor: &mut impl FormatVisitor) {
     visitor.visit_format::<crate::consensus::PeerRequest>();
     visitor.visit_format::<crate::consensus::PeerMessage>();
-    visitor.visit_format::<crate::consensus::StoredReplica>();
+    visitor.visit_format::<pagestage_consensus::StoredReplica>();
     visitor.visit_format::<crate::database::Command>();
-    visitor.visit_format::<crate::metadata::MetadataCommand>();
-    visitor.visit_format::<crate::metadata::ClusterState>();
+    visitor.visit_format::<pagestage_consensus::MetadataCommand>();
+    visitor.visit_format::<pagestage_consensus::ClusterState>();
 }
 
 /// Store nodes with ids from 0, real loopback sockets and a temporary directory.

@@ -5,11 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::StoreNodeId;
 use parking_lot::{Condvar, Mutex};
-
-use super::replica::Replica;
-use super::to_raft_id;
 
 /// The writer may append the replica's progress divided by this.
 const PROGRESS_DIVISOR: u64 = 2;
@@ -113,39 +109,6 @@ impl WriteThrottle {
         let mut bucket = self.bucket.lock();
         while let Err(delay) = self.try_take_bytes(&mut bucket, byte_count, Instant::now()) {
             self.refilled.wait_for(&mut bucket, delay);
-        }
-    }
-}
-
-impl Replica {
-    /// Returns, on a leader, the index up to which `node` has the log.
-    pub(super) fn get_match_index(&self, node: StoreNodeId) -> Option<u64> {
-        let progress = self.node.raft.prs().get(to_raft_id(node));
-        progress
-            .map(|progress| progress.matched)
-            .filter(|_| self.is_leader())
-    }
-
-    /// Accounts for the entries after `previous_index` that `node` has just acknowledged. It is
-    /// catching up from a lag of `max_retained_log` until that is below `max_unapplied_log`.
-    pub(super) fn observe_acknowledgement(&mut self, node: StoreNodeId, previous_index: u64) {
-        let match_index = self.get_match_index(node);
-        let (Some(match_index), Some(peer)) = (
-            match_index.filter(|index| *index > previous_index),
-            self.peers.get_mut(&node),
-        ) else {
-            return;
-        };
-        let (config, log) = (&self.context.config, &self.node.raft.raft_log);
-        let entry_bytes = self.node.store().get_mean_entry_bytes();
-        let lag_bytes = log.committed.saturating_sub(match_index) * entry_bytes;
-        let was_catching_up = peer.is_catching_up;
-        peer.is_catching_up = lag_bytes > config.max_unapplied_log.as_u64()
-            && (was_catching_up || lag_bytes > config.max_retained_log.as_u64());
-        if peer.is_catching_up {
-            (self.throttle).record_progress((match_index - previous_index) * entry_bytes);
-        } else if was_catching_up {
-            self.throttle.deactivate();
         }
     }
 }

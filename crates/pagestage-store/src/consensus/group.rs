@@ -1,28 +1,28 @@
 //! The thread-safe handle of one replica, and its apply thread.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use crossbeam_channel::Receiver;
-use pagestage_fault::{Mutation, is_mutated};
+use crossbeam_channel::{Receiver, Sender};
+use pagestage_consensus::{
+    ApplyStep, Entrance, GroupMessage, History, LeaderReport, LogWrite, Origin, Target, plan_apply,
+    recover_log,
+};
 use pagestage_proto::admin::{GroupId, ReplicaStatus};
 use pagestage_proto::{MAX_APPEND_BYTES, StoreError, StoreNodeId, encode};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use raft::eraftpb::Entry;
 use serde::Serialize;
 
 use super::apply_delay::ApplyDelay;
 use super::catch_up::WriteThrottle;
-use super::history::History;
-use super::history_change::Entrance;
-use super::log_store::{LogWrite, Removal, StoredReplica};
+use super::environment::{Callback, NodeEnvironment, Replica};
 use super::peer_link::send_after;
-use super::quarantine::Quarantine;
 use super::read_batch::ReadBatcher;
-use super::recovery::{INITIAL_POSITION, Origin, apply_entry, recover_log};
-use super::replica::{ApplyBatch, Replica};
-use super::{Context, GroupMessage, LeaderReport, LogPosition, StateMachine, Target};
+use super::recovery::{StoredGroup, apply_entry};
+use super::{Context, StateMachine};
 use crate::NodeError;
 use crate::database::CommandResult;
 use crate::error::build_unavailable_error;
@@ -36,6 +36,9 @@ const CATCH_UP_RETENTION_FACTOR: u64 = 8;
 /// Bounds the time for which a follower that catches up reports no progress.
 const MAX_MERGED_BATCHES: usize = 64;
 
+/// Committed entries, each with the callback of its local proposer.
+type ApplyBatch = Vec<(Entry, Option<Callback>)>;
+
 /// This node's replica of a Raft group.
 pub(crate) struct Group {
     pub(crate) id: GroupId,
@@ -43,10 +46,13 @@ pub(crate) struct Group {
     pub(crate) history: History,
     pub(crate) context: Arc<Context>,
     pub(super) machine: Arc<dyn StateMachine>,
+    pub(super) weak_self: Weak<Self>,
+    /// `max_unapplied_log` bounds it. `None` once the replica is closed, which ends the apply thread.
+    pub(super) apply_queue: Mutex<Option<Sender<ApplyBatch>>>,
     /// Orders applies, snapshot installation and removal. The value is true once the replica is closed.
     pub(super) apply_lock: Mutex<bool>,
     pub(super) replica: Mutex<Replica>,
-    pub(crate) throttle: Arc<WriteThrottle>,
+    pub(crate) throttle: WriteThrottle,
     /// Signals a change of the applied index, the confirmed read or the leader.
     progress: Condvar,
     read_batcher: ReadBatcher,
@@ -65,30 +71,29 @@ impl Group {
         origin: Origin,
         entrance: Entrance,
     ) -> Result<Arc<Self>, NodeError> {
-        let mut log = recover_log(context, id, &*machine, &history, origin)?;
-        log.storage.state.history = history.clone();
-        let quarantine = if log.is_complete || is_mutated(Mutation::VoteFromOldDisk) {
-            Quarantine::Released
-        } else {
-            Quarantine::Isolated
+        let config = context.build_replica_config();
+        let mut disk = StoredGroup {
+            context,
+            group: id,
+            machine: &*machine,
         };
-        // The queue is bounded by `max_unapplied_log`.
+        let log = recover_log(&mut disk, &config, id, &history, origin)?;
+        let environment = NodeEnvironment {
+            group: id,
+            context: context.clone(),
+            machine: machine.clone(),
+        };
+        let replica = Replica::open(id, config, environment, log, entrance, rand::random())?;
         let (apply_queue, batches) = crossbeam_channel::unbounded();
-        let replica = Replica::new(
-            id,
-            context.clone(),
-            log.storage,
-            log.applied_index,
-            quarantine,
-            apply_queue,
-        )?;
-        let group = Arc::new(Self {
+        let group = Arc::new_cyclic(|weak_self| Self {
+            weak_self: weak_self.clone(),
+            apply_queue: Mutex::new(Some(apply_queue)),
             id,
             history,
             context: context.clone(),
             machine,
             apply_lock: Mutex::new(false),
-            throttle: replica.throttle.clone(),
+            throttle: WriteThrottle::new(context.config.max_unapplied_log.as_u64()),
             replica: Mutex::new(replica),
             progress: Condvar::new(),
             read_batcher: ReadBatcher::default(),
@@ -98,15 +103,7 @@ impl Group {
         context
             .lifecycle
             .spawn_thread("raft-apply", move || applier.apply_batches(&batches))?;
-
-        let mut replica = group.replica.lock();
-        replica.group = Arc::downgrade(&group);
-        replica.submit_write(log.removal, Vec::new());
-        for entry in &log.configuration_changes {
-            replica.apply_configuration_change(entry)?;
-        }
-        group.run_event(&mut replica, |replica| replica.enter_history(entrance));
-        drop(replica);
+        group.run_event(&mut group.replica.lock(), |_| {});
         Ok(group)
     }
 
@@ -115,25 +112,30 @@ impl Group {
         send_after(|| self.run_event(&mut self.replica.lock(), event))
     }
 
+    fn is_closed(&self, replica: &Replica) -> bool {
+        replica.is_closed() || self.context.lifecycle.is_stopping()
+    }
+
     fn run_event<T>(
         &self,
         replica: &mut Replica,
         event: impl FnOnce(&mut Replica) -> T,
     ) -> Option<T> {
-        if replica.is_closed() {
+        if self.is_closed(replica) {
             return None;
         }
         let get_progress = |replica: &Replica| {
             (
                 replica.get_applied_index(),
-                replica.reads.confirmed_sequence,
+                replica.get_confirmed_read_sequence(),
                 replica.get_leader(),
             )
         };
         let old_progress = get_progress(replica);
         let result = self.context.lifecycle.stop_on_panic(|| {
             let result = event(replica);
-            replica.process_ready();
+            replica.finish_event();
+            self.execute_effects(replica);
             result
         });
         if replica.is_released() && !self.is_serving() {
@@ -175,15 +177,14 @@ impl Group {
         }
         let mut applied_index = 0;
         for (entry, callback) in batch {
-            // The state machine was ahead of the log, with an entry that the group has since lost.
-            if (self.machine.get_applied_position()).conflicts_with(LogPosition::from_entry(&entry))
-            {
+            let step = plan_apply(self.machine.get_applied_position(), &self.history, &entry);
+            if step == ApplyStep::Conflict {
                 *is_removed = true;
                 self.update_replica(Replica::request_reopening);
                 return Ok(());
             }
             pagestage_fault::hit("store.apply.before");
-            let result = apply_entry(&self.context, &*self.machine, &self.history, &entry)?;
+            let result = apply_entry(&self.context, &*self.machine, &entry, &step)?;
             pagestage_fault::hit("store.apply.after");
             if let Some(callback) = callback {
                 callback(result.unwrap_or_else(|| {
@@ -210,7 +211,7 @@ impl Group {
     pub(crate) fn check_leadership(&self) -> Result<u64, StoreError> {
         let replica = self.replica.lock();
         if replica.is_leader() {
-            Ok(replica.node.raft.term)
+            Ok(replica.get_term())
         } else {
             Err(replica.build_redirect())
         }
@@ -236,7 +237,7 @@ impl Group {
     ) -> Result<MutexGuard<'_, Replica>, StoreError> {
         let mut replica = self.replica.lock();
         loop {
-            if replica.is_closed() || (needs_leadership && !replica.is_leader()) {
+            if self.is_closed(&replica) || (needs_leadership && !replica.is_leader()) {
                 return Err(replica.build_redirect());
             }
             if condition(&mut replica) {
@@ -287,7 +288,7 @@ impl Group {
         let mut replica = self.wait_until(deadline, "a leader with log capacity", |replica| {
             // During a transfer the successor would only redirect the client back here.
             replica.get_leader().is_some()
-                && replica.node.raft.lead_transferee.is_none()
+                && !replica.is_transferring_leadership()
                 && replica.count_unapplied_bytes() < max_unapplied_bytes
         })?;
         send_after(move || {
@@ -321,38 +322,29 @@ impl Group {
     }
 
     fn confirm_read_index(&self, deadline: Instant) -> Result<(), StoreError> {
-        let mut first_sequence = None;
-        let mut read_index = None;
+        let (mut sequence, mut read_index) = (None, None);
         let replica = self.wait_until(deadline, "a quorum", |replica| {
-            self.poll_read_index(replica, &mut first_sequence)
-                && replica.get_applied_index()
-                    >= *read_index.get_or_insert(replica.reads.confirmed_index)
+            read_index = read_index.or_else(|| self.poll_read_index(replica, &mut sequence));
+            read_index.is_some_and(|index| replica.get_applied_index() >= index)
         });
         replica.map(drop)
     }
 
     /// Waits until a quorum has confirmed a leader of this replica's history (R13), also on a follower.
     pub(crate) fn confirm_history(&self, deadline: Instant) -> Result<(), StoreError> {
-        let mut first_sequence = None;
+        let mut sequence = None;
         let is_confirmed =
-            |replica: &mut Replica| self.poll_read_index(replica, &mut first_sequence);
+            |replica: &mut Replica| self.poll_read_index(replica, &mut sequence).is_some();
         (self.wait_for_progress(false, deadline, "a quorum", is_confirmed)).map(drop)
     }
 
-    /// Returns whether a read index request since the first call with `first_sequence` is confirmed.
-    fn poll_read_index(&self, replica: &mut Replica, first_sequence: &mut Option<u64>) -> bool {
-        let first_sequence = *first_sequence.get_or_insert(replica.last_sequence + 1);
-        let is_idle = replica
-            .reads
-            .in_flight
-            .is_none_or(|(_, start)| start.elapsed() >= READ_RETRY_INTERVAL);
-        if replica.reads.confirmed_sequence < first_sequence
-            && is_idle
-            && replica.can_request_read_index()
-        {
+    /// Returns the read index once a request since the first call with `sequence` is confirmed.
+    fn poll_read_index(&self, replica: &mut Replica, sequence: &mut Option<u64>) -> Option<u64> {
+        let sequence = *sequence.get_or_insert(replica.get_next_read_sequence());
+        if replica.needs_read_request(sequence, READ_RETRY_INTERVAL) {
             self.run_event(replica, Replica::request_read_index);
         }
-        replica.reads.confirmed_sequence >= first_sequence
+        replica.get_read_index(sequence)
     }
 
     pub(crate) fn handle_message(&self, sender: StoreNodeId, message: GroupMessage) {
@@ -365,9 +357,7 @@ impl Group {
 
     /// Returns the leader if that is another node and this replica votes.
     pub(crate) fn get_followed_leader(&self) -> Option<StoreNodeId> {
-        let replica = self.replica.lock();
-        let is_voting_follower = replica.node.raft.promotable() && !replica.is_leader();
-        replica.get_leader().filter(|_| is_voting_follower)
+        self.replica.lock().get_followed_leader()
     }
 
     /// Starts a pre-vote if `node`, which is silent or closed its connection, is the leader.
@@ -387,16 +377,13 @@ impl Group {
 
     /// Starts a transfer of leadership to any suitable voter.
     pub(crate) fn resign_leadership(&self) {
-        self.update_replica(|replica| {
-            replica.is_resigning = true;
-            replica.transfer_leadership(usize::MAX);
-        });
+        self.update_replica(Replica::resign_leadership);
     }
 
     /// Waits until a transfer of leadership has produced another leader or has failed.
     pub(crate) fn wait_for_successor(&self, deadline: Instant) {
         let is_transferring = |replica: &mut Replica| {
-            !replica.is_closed() && replica.node.raft.lead_transferee.is_some()
+            !self.is_closed(replica) && replica.is_transferring_leadership()
         };
         self.progress
             .wait_while_until(&mut self.replica.lock(), is_transferring, deadline);
@@ -411,8 +398,7 @@ impl Group {
 
     /// Returns whether the replica has a witness, and its final state is not durable yet.
     pub(crate) fn is_syncing_final_state(&self) -> bool {
-        let replica = self.replica.lock();
-        replica.quarantine == Quarantine::Stopped && !replica.pending_writes.is_empty()
+        self.replica.lock().is_syncing_final_state()
     }
 
     /// Removes checkpointed entries. `replicated_index` is the leader's last report. Returns the
@@ -441,31 +427,28 @@ impl Group {
                 return 0;
             }
             replica.compact_log(durable_index, replicated_index, catch_up_bytes);
-            replica.node.store().get_retained_bytes()
+            replica.get_retained_bytes()
         })
         .unwrap_or(0)
     }
 
     /// Records that the group has committed an entry, so that empty replicas never found it again.
     pub(crate) fn mark_established(&self) {
-        self.update_replica(|replica| replica.evidence.is_established = true);
+        self.update_replica(Replica::mark_established);
     }
 
     /// Lets this replica found the cluster, unless it learns of an existing one.
     pub(crate) fn request_bootstrap(&self) {
-        self.update_replica(|replica| replica.evidence.is_bootstrap_requested = true);
+        self.update_replica(Replica::request_bootstrap);
     }
 
     pub(crate) fn needs_bootstrap(&self) -> bool {
         self.replica.lock().needs_bootstrap()
     }
 
-    /// Lists the voters that have an entry in their log, if this replica leads.
-    pub(crate) fn list_voters_with_entries(&self) -> Vec<StoreNodeId> {
-        let replica = self.replica.lock();
-        let mut voters = replica.get_configuration().voters.clone();
-        voters.retain(|voter| replica.get_match_index(*voter) > Some(INITIAL_POSITION.index));
-        voters
+    /// Lists the voters that have an entry in their log, if this replica leads and they are a majority.
+    pub(crate) fn list_majority_with_entries(&self) -> Option<Vec<StoreNodeId>> {
+        self.replica.lock().list_majority_with_entries()
     }
 
     /// Vouches for the replica's disk. Returns whether it waits for peers, and may do without them.
@@ -496,59 +479,58 @@ impl Group {
 
     /// Returns whether the newest known configuration of the group excludes this node.
     pub(crate) fn is_excluded(&self) -> bool {
-        let replica = self.replica.lock();
-        let configuration = replica.find_newest_configuration();
-        !configuration.voters.is_empty() && !configuration.contains(self.context.node_id)
+        self.replica.lock().is_excluded()
     }
 
     /// Closes the replica and replaces its log with a tombstone. Returns whether that is durable,
     /// after which the state machine's files may be deleted.
     pub(crate) fn remove_replica(&self) -> bool {
-        self.close_replica(|replica| {
-            let mut summary = replica.summarize_log();
-            summary.configuration = replica.find_newest_configuration().clone();
-            let tombstone = StoredReplica::Removed(summary, self.history.clone());
-            (tombstone, Some(Removal::All))
-        })
+        let write = self.close_replica(Replica::close_for_removal);
+        self.sync_last_write(write)
     }
 
     /// If the replica has stopped for a change of history, closes it and makes its log durable in that
     /// history. The caller must then open it again, with the result.
     pub(crate) fn close_for_history_change(&self) -> Option<Entrance> {
-        let (history, entrance) = self.replica.lock().history_progress.change.take()?;
-        tracing::warn!(group = %self.id, from = %self.history.get_id(), to = %history.get_id(), "the replica changes its history");
+        self.replica.lock().has_history_change().then_some(())?;
         pagestage_fault::hit("store.history.close");
-        let is_durable = self.close_replica(|replica| {
-            let (state, is_kept) = replica.convert_state(history);
-            (
-                StoredReplica::Live(state),
-                (!is_kept).then_some(Removal::All),
-            )
-        });
-        is_durable.then_some(entrance)
+        let (write, entrance) = self.close_replica(Replica::close_for_history_change)?;
+        self.sync_last_write(write).then_some(entrance)
     }
 
-    /// Ends the replica's work, and returns whether its last write is durable.
-    fn close_replica(
-        &self,
-        build_last_write: impl FnOnce(&mut Replica) -> (StoredReplica, Option<Removal>),
-    ) -> bool {
-        let (state, removal) = {
-            let mut replica = self.replica.lock();
-            replica.apply_queue = None;
-            self.is_serving.store(false, Ordering::Release);
-            replica.fail_proposals(u64::MAX);
-            build_last_write(&mut replica)
-        };
+    /// Calls `close`, and waits until the replica applies nothing more.
+    fn close_replica<T>(&self, close: impl FnOnce(&mut Replica) -> T) -> T {
+        let mut replica = self.replica.lock();
+        self.is_serving.store(false, Ordering::Release);
+        let result = close(&mut replica);
+        self.execute_effects(&mut replica);
+        *self.apply_queue.lock() = None;
+        drop(replica);
         *self.apply_lock.lock() = true;
+        result
+    }
+
+    /// Returns whether the last write of a closed replica is durable.
+    fn sync_last_write(&self, write: LogWrite) -> bool {
         let (sender, receiver) = crossbeam_channel::bounded(1);
-        self.context.log.submit_write(LogWrite {
-            group: self.id,
-            removal,
-            entries: Vec::new(),
-            state,
-            on_durable: Box::new(move || sender.send(()).unwrap_or_default()),
-        });
+        (self.context.log).submit_write(self.id, write, move || _ = sender.send(()));
         self.context.lifecycle.receive_item(&receiver).is_some()
     }
+}
+
+/// Lets the replicas that have a witness send their final state without their pending writes.
+pub(crate) fn abandon_pending_writes(context: &Context, groups: &[Arc<Group>]) -> io::Result<()> {
+    let (mut witnesses, mut storing_groups) = (Vec::new(), Vec::new());
+    for group in groups {
+        let replica = group.replica.lock();
+        witnesses.extend((replica.get_durable_state().witness).map(|witness| (group.id, witness)));
+        if replica.is_storing_final_state() {
+            storing_groups.push(group);
+        }
+    }
+    context.log.witness_file.save_witnesses(&witnesses)?;
+    for group in storing_groups {
+        group.replica.lock().abandon_pending_writes();
+    }
+    Ok(())
 }

@@ -1,14 +1,11 @@
-//! The history of a state machine's files (R13).
-//!
-//! The log and the state machine can be lost or restored separately, so each records its history. A
-//! change of history writes the log's first, and the next open makes the files follow it.
+//! The file that records the history of a state machine's files (R13).
 
+use pagestage_consensus::{FileAction, History, plan_file_action};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::decode;
 
-use super::history::History;
-use super::{Context, StateMachine, StoredReplica};
+use super::{Context, StateMachine};
 use crate::NodeError;
 use crate::data_directory::{open_or_replace, set_aside};
 use crate::versioned_file::{read_versioned_file, write_versioned_file};
@@ -38,29 +35,19 @@ pub(crate) fn open_machine<M: StateMachine>(
     let path = directory.get_state_path(group);
     let mut machine = open_or_replace(&path, context.has_peers(), &open)?;
     let stamp = read_stamp(context, group)?;
-    let position = machine.get_applied_position();
-    let mut has_conflict = false;
-    let history = match (context.log.read_state(group)?, &stamp) {
-        (Some(StoredReplica::Live(state)), _) => {
-            // The group has committed another entry in place of the files' last one (R7).
-            has_conflict = state.has_conflict(position, state.commit_index);
-            state.history
-        }
-        (_, Some(stamp)) if stamp.is_descendant_of(&first_history) => stamp.clone(),
-        _ => first_history,
-    };
-    if stamp.as_ref() == Some(&history) && !has_conflict {
+    let (stored, position) = (
+        context.log.read_state(group)?,
+        machine.get_applied_position(),
+    );
+    let (history, action) = plan_file_action(stored, stamp.as_ref(), first_history, position);
+    if action == FileAction::Keep {
         return Ok((machine, history));
     }
-    let applied_index = position.index;
-    let is_kept = applied_index == 0
-        || stamp.is_some_and(|stamp| history.includes_state(&stamp, applied_index))
-        || is_mutated(Mutation::IgnoreHistory);
-    if !is_kept || has_conflict {
+    if action == FileAction::Replace && !is_mutated(Mutation::IgnoreHistory) {
         // Its threads could write another checkpoint.
         drop(machine);
         let saved_path = set_aside(&path)?;
-        tracing::warn!(%group, applied_index, saved_path = %saved_path.display(), "rebuilding data that is not a state of its group's log");
+        tracing::warn!(%group, position.index, saved_path = %saved_path.display(), "rebuilding data that is not a state of its group's log");
         machine = open()?;
     }
     pagestage_fault::hit("store.history.stamp");

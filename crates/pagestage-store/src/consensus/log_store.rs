@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_consensus::{LogPosition, LogWrite, Removal, StoredReplica};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, PAGE_SIZE, decode, encode};
@@ -15,15 +16,11 @@ use pagestage_scheduler::RequestKind;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
-use serde::{Deserialize, Serialize};
 
 use super::engine_panic::call_engine;
 use super::file_system::{LogFileSystem, check_file_headers, sync_and_evict_files};
-use super::history::History;
-use super::message::LogSummary;
 use super::queue_bounds::QueueBounds;
 use super::recovery_guard::{BatchMarker, RecoveryGuard, load_batch_marker};
-use super::storage::{DurableState, LogPosition};
 use super::witness_file::WitnessFile;
 use crate::data_directory::{DataDirectory, create_directory, open_or_replace};
 use crate::disk::{is_disk_full, sync_directory};
@@ -61,39 +58,10 @@ impl MessageExt for EntryCodec {
     }
 }
 
-/// The record that the log store keeps beside a group's entries.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum StoredReplica {
-    Live(DurableState),
-    /// The last state of a replica that left its group. It keeps a peer with an old disk from
-    /// mistaking this node for an empty member (R7).
-    Removed(LogSummary, #[serde(skip)] History),
-}
-
-impl StoredReplica {
-    fn get_history_mut(&mut self) -> &mut History {
-        match self {
-            Self::Live(state) => &mut state.history,
-            Self::Removed(_, history) => history,
-        }
-    }
-}
-
-/// Entries that a write removes before it appends.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Removal {
-    Before(u64),
-    All,
-}
-
-/// One atomic change to a group's log.
-pub(super) struct LogWrite {
-    pub(super) group: GroupId,
-    pub(super) removal: Option<Removal>,
-    pub(super) entries: Vec<Entry>,
-    pub(super) state: StoredReplica,
-    /// Runs on the log writer's thread, in submission order, once the write is durable.
-    pub(super) on_durable: Job,
+struct QueuedWrite {
+    group: GroupId,
+    write: LogWrite,
+    on_durable: Job,
 }
 
 #[derive(Default)]
@@ -107,7 +75,7 @@ struct WriteLatency {
 /// `max_unapplied_log`, and reads by one per follower.
 pub(crate) struct LogStore {
     engine: Arc<Engine>,
-    writes: Sender<LogWrite>,
+    writes: Sender<QueuedWrite>,
     reads: Sender<Job>,
     pub(super) witness_file: Arc<WitnessFile>,
     latency: Arc<Mutex<WriteLatency>>,
@@ -253,9 +221,20 @@ impl LogStore {
         })
     }
 
-    /// Queues `write`. It is dropped if the node is stopping.
-    pub(super) fn submit_write(&self, write: LogWrite) {
-        let _ = self.writes.send(write);
+    /// Queues `write`. It is dropped if the node is stopping. `on_durable` runs on the log writer's
+    /// thread, in submission order.
+    pub(super) fn submit_write(
+        &self,
+        group: GroupId,
+        write: LogWrite,
+        on_durable: impl FnOnce() + Send + 'static,
+    ) {
+        let on_durable = Box::new(on_durable);
+        let _ = self.writes.send(QueuedWrite {
+            group,
+            write,
+            on_durable,
+        });
     }
 
     /// Runs `job` on the reader thread. It is dropped if the node is stopping.
@@ -367,7 +346,7 @@ struct LogWriter {
     lifecycle: Arc<Lifecycle>,
     latency: Arc<Mutex<WriteLatency>>,
     metrics: Metrics,
-    writes: Receiver<LogWrite>,
+    writes: Receiver<QueuedWrite>,
     batch: LogBatch,
     witness_file: Arc<WitnessFile>,
     batch_marker: BatchMarker,
@@ -389,7 +368,7 @@ impl LogWriter {
         }
     }
 
-    fn write_batch(&mut self, first_write: LogWrite) -> Result<(), NodeError> {
+    fn write_batch(&mut self, first_write: QueuedWrite) -> Result<(), NodeError> {
         let mut callbacks = vec![self.add_write(first_write)?];
         while self.batch.approximate_size() < MAX_BATCH_BYTES
             && let Ok(write) = self.writes.try_recv()
@@ -418,13 +397,18 @@ impl LogWriter {
         Ok(())
     }
 
-    fn add_write(&mut self, mut write: LogWrite) -> Result<Job, NodeError> {
-        let region = to_region_id(write.group);
-        if is_mutated(Mutation::AcknowledgeBeforeFsync) && write.group != GroupId::Metadata {
+    fn add_write(&mut self, queued: QueuedWrite) -> Result<Job, NodeError> {
+        let QueuedWrite {
+            group,
+            mut write,
+            on_durable,
+        } = queued;
+        let region = to_region_id(group);
+        if is_mutated(Mutation::AcknowledgeBeforeFsync) && group != GroupId::Metadata {
             if (write.entries.iter()).any(|entry| !entry.data.is_empty()) {
-                self.databases_with_command.insert(write.group);
+                self.databases_with_command.insert(group);
             }
-            self.has_new_database |= !self.databases_with_command.contains(&write.group);
+            self.has_new_database |= !self.databases_with_command.contains(&group);
         }
         self.has_foreground_entry |=
             (write.entries.iter()).any(|entry| FOREGROUND_ENTRY_BYTES.contains(&entry.data.len()));
@@ -452,7 +436,7 @@ impl LogWriter {
             }
             (self.batch).put(region, WITNESS_KEY.to_vec(), encode(&state.witness))?;
         }
-        Ok(write.on_durable)
+        Ok(on_durable)
     }
 
     fn record_write(&mut self, written_bytes: usize, duration: Duration) {

@@ -5,17 +5,16 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytesize::ByteSize;
+use pagestage_consensus::{LogWrite, Origin, Removal, ReplicaStorage, StoredReplica, recover_log};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{ClusterId, DatabaseId, StoreAddress};
 use raft::Storage;
 use raft::eraftpb::Entry;
 
-use super::log_store::{LogWrite, Removal};
-use super::recovery::recover_log;
+use super::recovery::StoredGroup;
 use super::recovery_guard::{
     APPEND_EXTENSION, BatchMarker, REWRITE_EXTENSION, list_paths, parse_sequence,
 };
-use super::storage::ReplicaStorage;
 use super::*;
 use crate::database::Database;
 
@@ -53,13 +52,13 @@ impl TestLog {
 
     fn write_log(&self, group: GroupId, removal: Option<Removal>, entries: Vec<Entry>) {
         let (sender, receiver) = crossbeam_channel::bounded(1);
-        self.context.log.submit_write(LogWrite {
-            group,
+        let state = StoredReplica::Live(self.storage.state.clone());
+        let write = LogWrite {
             removal,
             entries,
-            state: StoredReplica::Live(self.storage.state.clone()),
-            on_durable: Box::new(move || sender.send(()).unwrap()),
-        });
+            state,
+        };
+        (self.context.log).submit_write(group, write, move || sender.send(()).unwrap());
         receiver.recv().expect("the write succeeds");
     }
 
@@ -103,10 +102,16 @@ impl TestLog {
         let (config, space) = Default::default();
         let database = Database::open(path.path(), DatabaseId(0), &config, space).unwrap();
         database.apply_entry(compacted, &[]).unwrap().unwrap();
+        let mut disk = StoredGroup {
+            context: &log.context,
+            group: GROUP,
+            machine: &database,
+        };
+        let config = log.context.build_replica_config();
         let recovered = recover_log(
-            &log.context,
+            &mut disk,
+            &config,
             GROUP,
-            &database,
             &Default::default(),
             Origin::Joiner,
         )

@@ -11,11 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreAddress, StoreNodeId};
 use parking_lot::Mutex;
 
-use super::replica::Replica;
 use crate::StoreConfig;
 
 type ReadMembers = dyn Fn() -> Result<Vec<StoreAddress>, String> + Send + Sync;
@@ -77,21 +75,8 @@ impl MemberLists {
         Some(member.address.clone())
     }
 
-    fn list_all_nodes(&self) -> BTreeSet<StoreNodeId> {
+    pub(super) fn list_all_nodes(&self) -> BTreeSet<StoreNodeId> {
         let lists = self.lists.lock();
         lists.values().flatten().map(|member| member.id).collect()
-    }
-}
-
-impl Replica {
-    /// Lists the nodes that know the group's current voters, even if this replica's are from an old disk.
-    pub(super) fn list_informed_nodes(&self) -> Vec<StoreNodeId> {
-        let mut nodes = self.target.informed_nodes.clone();
-        // No other group has this one's placement.
-        if self.id == GroupId::Metadata {
-            let listed_nodes = self.context.network.get_member_lists().list_all_nodes();
-            nodes.extend(listed_nodes.difference(&self.target.removed_nodes));
-        }
-        nodes
     }
 }

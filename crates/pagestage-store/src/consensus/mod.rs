@@ -1,43 +1,36 @@
-//! Many Raft groups on one log store and one set of peer connections.
+//! Many Raft groups on one log store and one set of peer connections. This module is the threaded
+//! driver of `pagestage-consensus`, which makes the decisions.
 //!
-//! There is no Raft thread. Each [`Group`] keeps its Raft state behind a mutex, and the thread
+//! There is no Raft thread. Each [`Group`] keeps its replica behind a mutex, and the thread
 //! that has an event (a proposal, a peer's message, a completed fsync, a tick) advances the group
 //! itself. Nothing under that mutex blocks: writes go to the log writer, messages to the peer links,
 //! committed entries to the group's apply thread and reads of old entries to the log reader.
 
 mod apply_delay;
 mod catch_up;
-mod election;
+mod effects;
 mod engine_panic;
+mod environment;
 mod file_system;
-mod fork_plan;
 mod group;
-mod history;
-mod history_change;
 mod history_stamp;
 mod log_store;
 #[cfg(test)]
 mod log_tests;
 mod member_lists;
-mod membership;
 mod message;
 mod network;
 mod peer_link;
 mod process_registry;
-mod quarantine;
 mod queue_bounds;
 mod read_batch;
-mod ready;
 mod record_file;
 mod recovery;
 mod recovery_guard;
-mod replica;
 mod snapshot;
 mod start_time_files;
-mod storage;
 #[cfg(test)]
 mod tests;
-mod witness;
 mod witness_file;
 
 use std::io::{Read, Write};
@@ -45,22 +38,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use pagestage_consensus::{ELECTION_TICKS, LogPosition, ReplicaConfig};
 use pagestage_proto::{HistoryId, StoreNodeId};
 
 pub use engine_panic::is_panic_handled;
-pub(crate) use group::Group;
-pub(crate) use history::History;
-pub(crate) use history_change::Entrance;
+pub(crate) use group::{Group, abandon_pending_writes};
 pub(crate) use history_stamp::open_machine;
-pub(crate) use log_store::StoredReplica;
 pub use member_lists::MemberSource;
-pub(crate) use membership::Target;
-pub(crate) use message::{GroupMessage, LeaderReport, NodeReport, PeerMessage, PeerRequest};
-pub(crate) use process_registry::FoundingId;
-pub(crate) use recovery::Origin;
+pub(crate) use message::{NodeReport, PeerMessage, PeerRequest};
 pub(crate) use snapshot::receive_snapshot;
-pub(crate) use storage::LogPosition;
-pub(crate) use witness::abandon_pending_writes;
 
 use crate::data_directory::DataDirectory;
 use crate::database::CommandResult;
@@ -71,8 +57,7 @@ use crate::{NodeError, ReplicationConfig, StoreConfig};
 use log_store::LogStore;
 use network::Network;
 
-const HEARTBEAT_TICKS: usize = 2;
-const ELECTION_TICKS: usize = 12;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// An apply that is pending for less than this may only be waiting for a core or a lock.
 const MIN_SLOW_APPLY_DURATION: Duration = Duration::from_millis(100);
@@ -161,6 +146,17 @@ impl Context {
         }))
     }
 
+    fn build_replica_config(&self) -> ReplicaConfig {
+        ReplicaConfig {
+            node_id: self.node_id,
+            configured_nodes: self.configured_nodes.clone(),
+            node_timeout: self.config.node_timeout,
+            max_message_bytes: MAX_MESSAGE_BYTES as u64,
+            max_unapplied_bytes: self.config.max_unapplied_log.as_u64(),
+            max_retained_bytes: self.config.max_retained_log.as_u64(),
+        }
+    }
+
     /// Returns whether the configuration's `members` list another node.
     fn has_peers(&self) -> bool {
         self.configured_nodes
@@ -185,13 +181,4 @@ impl Context {
     pub(crate) fn get_tick_interval(&self) -> Duration {
         self.config.election_timeout / ELECTION_TICKS as u32
     }
-}
-
-/// Raft reserves identifier 0, and node identifiers start at 0.
-fn to_raft_id(node: StoreNodeId) -> u64 {
-    u64::from(node.0) + 1
-}
-
-fn to_node_id(raft_id: u64) -> Option<StoreNodeId> {
-    Some(StoreNodeId(raft_id.checked_sub(1)?.try_into().ok()?))
 }

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagestage_consensus::{FoundingId, NodeReplaced, StartTimes};
 use pagestage_proto::StoreNodeId;
 use pagestage_transport::{Channel, Connection, Connector, TransportError};
 use parking_lot::RwLock;
@@ -13,7 +14,7 @@ use parking_lot::RwLock;
 use super::member_lists::MemberLists;
 use super::message::{PeerMessage, PeerRequest};
 use super::peer_link::PeerLink;
-use super::process_registry::{FoundingId, NodeReplaced, ProcessRegistry, StartTimes};
+use super::process_registry::ProcessRegistry;
 use crate::data_directory::DataDirectory;
 use crate::lifecycle::Lifecycle;
 use crate::{NodeError, StoreConfig};

@@ -1,21 +1,14 @@
-//! Which process speaks for each store node (R7).
-//!
-//! A machine that was replaced while it was only frozen would vote beside its replacement. Each node
-//! therefore keeps the latest start time that it knows for every node id, and ignores processes that
-//! started earlier. Every link sends a changed table before its next message, so a node that acts on
-//! a message ignores every process that the sender ignored. A file keeps the table across a restart,
-//! and a new process stays quarantined until a peer in its group has saved its start time.
+//! Shares a process's [`StartTimeTable`] and its founding ID among its threads, and saves the table (R7).
 
-use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, Sender};
+use pagestage_consensus::{FoundingId, NodeReplaced, StartTimeTable, StartTimes};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{StoreNodeId, decode};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 
 use super::start_time_files::StartTimeFiles;
 use crate::NodeError;
@@ -25,30 +18,10 @@ use crate::versioned_file::read_versioned_file;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// A process whose clock is behind adds a random number of microseconds, up to this, to its
-/// predecessor's start time. Two successors of one process would otherwise be accepted together.
-const MAX_START_TIME_INCREMENT: u64 = 1 << 24;
-
-/// Microseconds since the Unix epoch. Only the values of one node id are compared.
-pub(crate) type StartTimes = BTreeMap<StoreNodeId, u64>;
-
-/// Drawn at a bootstrap, and zero in the cluster of an earlier release. A second bootstrap keeps the
-/// cluster ID and uses the same terms and indexes, so nodes of different foundings ignore each other.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FoundingId(pub(crate) u64);
-
-/// A later process has this node's id.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct NodeReplaced;
-
 pub(super) struct ProcessRegistry {
-    node_id: StoreNodeId,
-    /// The entry of `node_id` is always that of this process.
-    start_times: RwLock<StartTimes>,
-    saved_times: RwLock<StartTimes>,
+    table: RwLock<StartTimeTable>,
     founding_id: RwLock<Option<FoundingId>>,
     version: AtomicU64,
-    has_merged: AtomicBool,
     /// Holds a signal while the table has a change that is not being saved.
     changes: (Sender<()>, Receiver<()>),
 }
@@ -57,12 +30,9 @@ impl ProcessRegistry {
     pub(super) fn new(node_id: StoreNodeId) -> Self {
         let start_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Self {
-            node_id,
-            start_times: RwLock::new([(node_id, start_time)].into()),
-            saved_times: RwLock::default(),
+            table: RwLock::new(StartTimeTable::new(node_id, start_time, rand::random())),
             founding_id: RwLock::default(),
             version: AtomicU64::new(1),
-            has_merged: AtomicBool::new(false),
             changes: crossbeam_channel::bounded(1),
         }
     }
@@ -77,9 +47,7 @@ impl ProcessRegistry {
             .retry_while_full(is_disk_full, || StartTimeFiles::open(path))
             .map_err(NodeError::for_file("open", path))?;
         for start_times in [saved_times, read_legacy_file(path)?] {
-            self.merge_start_times(&start_times)
-                .expect("no peer's table has been merged");
-            self.has_merged.store(false, Ordering::Relaxed);
+            self.update_table(|table| table.merge_saved_times(&start_times));
         }
         Ok(files)
     }
@@ -94,7 +62,7 @@ impl ProcessRegistry {
     ) {
         let mut save_table = || {
             let start_times = self.get_start_times();
-            (files.save_table(&start_times)).map(|()| *self.saved_times.write() = start_times)
+            (files.save_table(&start_times)).map(|()| self.table.write().record_save(start_times))
         };
         let changes = &self.changes.1;
         while lifecycle.receive_item(changes).is_some() || changes.try_recv().is_ok() {
@@ -123,17 +91,15 @@ impl ProcessRegistry {
     }
 
     pub(super) fn get_start_times(&self) -> StartTimes {
-        self.start_times.read().clone()
+        self.table.read().get_start_times().clone()
     }
 
     pub(super) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
-        let saved_time = self.saved_times.read().get(&node).copied();
-        saved_time.is_some_and(|time| !self.is_replaced(node, time))
-            || is_mutated(Mutation::AcceptReplacedProcess)
+        self.table.read().has_saved_start_time(node) || is_mutated(Mutation::AcceptReplacedProcess)
     }
 
     pub(super) fn is_replaced(&self, node: StoreNodeId, start_time: u64) -> bool {
-        (self.start_times.read().get(&node)).is_some_and(|latest| start_time < *latest)
+        self.table.read().is_replaced(node, start_time)
     }
 
     /// Merges a peer's table, and returns the nodes whose known process was replaced.
@@ -144,29 +110,18 @@ impl ProcessRegistry {
         if is_mutated(Mutation::AcceptReplacedProcess) {
             return Ok(Vec::new());
         }
-        let mut start_times = self.start_times.write();
-        let has_merged = self.has_merged.swap(true, Ordering::Relaxed);
-        let mut replaced_nodes = Vec::new();
-        for (&node, &reported_time) in reported_times {
-            let known_time = start_times.get(&node).copied();
-            if Some(reported_time) <= known_time {
-                continue;
-            }
-            if node != self.node_id {
-                start_times.insert(node, reported_time);
-                replaced_nodes.extend(known_time.map(|_| node));
-            } else if has_merged {
-                return Err(NodeReplaced);
-            } else {
-                // This process has received no message yet, so it may count as starting now. Its
-                // clock can be behind that of its predecessor.
-                let increment = rand::random_range(1..=MAX_START_TIME_INCREMENT);
-                start_times.insert(node, reported_time.saturating_add(increment));
-            }
+        self.update_table(|table| table.merge_start_times(reported_times))
+    }
+
+    fn update_table<T>(&self, update: impl FnOnce(&mut StartTimeTable) -> T) -> T {
+        let mut table = self.table.write();
+        let change_count = table.get_change_count();
+        let result = update(&mut table);
+        if table.get_change_count() != change_count {
             self.version.fetch_add(1, Ordering::Release);
             let _ = self.changes.0.try_send(());
         }
-        Ok(replaced_nodes)
+        result
     }
 }
 
@@ -188,31 +143,6 @@ mod tests {
     use super::*;
 
     const NODE: StoreNodeId = StoreNodeId(0);
-    const PEER: StoreNodeId = StoreNodeId(1);
-
-    #[test]
-    fn the_later_process_of_a_peer_wins_in_any_order() {
-        for (start_times, expected) in [([1, 2], vec![PEER]), ([2, 1], Vec::new())] {
-            let registry = ProcessRegistry::new(NODE);
-            let results =
-                start_times.map(|time| registry.merge_start_times(&[(PEER, time)].into()));
-            assert_eq!(results, [Ok(Vec::new()), Ok(expected)]);
-            assert!(registry.is_replaced(PEER, 1) && !registry.is_replaced(PEER, 2));
-        }
-    }
-
-    #[test]
-    fn a_new_process_succeeds_a_predecessor_whose_clock_was_ahead() {
-        let registry = ProcessRegistry::new(NODE);
-        let future_time = 2 * registry.get_start_times()[&NODE];
-        let merge_time = |time| registry.merge_start_times(&[(NODE, time)].into());
-        assert_eq!(merge_time(future_time), Ok(Vec::new()));
-        let start_time = registry.get_start_times()[&NODE];
-        assert!(start_time > future_time);
-        assert!(start_time <= future_time + MAX_START_TIME_INCREMENT);
-        assert_eq!(merge_time(start_time), Ok(Vec::new()));
-        assert_eq!(merge_time(start_time + 1), Err(NodeReplaced));
-    }
 
     #[test]
     fn two_successors_of_one_process_have_different_start_times() {

@@ -1,27 +1,23 @@
 //! Snapshot transfer to a replica that the log can no longer catch up.
 //!
 //! A snapshot streams over its own connection into the receiver's state machine, and only then does
-//! Raft see its message. Committed state is valid in any term, so a state machine may be ahead of
-//! its log. If a crash between the two steps leaves a log that conflicts with it, recovery discards
-//! that log (R7).
+//! Raft see its message. `pagestage-consensus` has the order of the steps.
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, BufWriter, Read, Write};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use pagestage_consensus::{GroupMessage, LogPosition};
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 use pagestage_scheduler::{TICK_INTERVAL, Work};
 use pagestage_transport::{Connection, TransportError};
-use raft::SnapshotStatus;
-use raft::eraftpb::{Message, MessageType};
 
-use super::message::{Body, GroupMessage, PeerRequest};
-use super::recovery::INITIAL_POSITION;
-use super::replica::Replica;
-use super::{Context, Group, LogPosition, to_raft_id};
+use super::environment::Replica;
+use super::{Context, Group, PeerRequest};
 use crate::NodeError;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -35,122 +31,50 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts a thread that sends a snapshot. A node sends one database at a time; Raft asks again for
-/// a refused transfer after the next heartbeat.
-pub(super) fn start_snapshot_transfer(replica: &mut Replica, receiver: StoreNodeId) {
-    let context = replica.context.clone();
-    let is_limited = replica.id != GroupId::Metadata;
+/// Returns whether it has started a thread that sends a snapshot. A node sends one database at a time.
+pub(super) fn start_snapshot_transfer(group: Arc<Group>, receiver: StoreNodeId) -> bool {
+    let context = group.context.clone();
+    let is_limited = group.id != GroupId::Metadata;
     let release_slot = move |context: &Context| {
         context
             .is_sending_snapshot
             .fetch_and(!is_limited, Ordering::Relaxed)
     };
-    let Some(group) = replica.group.upgrade() else {
-        return;
-    };
     if is_limited && context.is_sending_snapshot.swap(true, Ordering::Relaxed) {
-        return replica
-            .node
-            .report_snapshot(to_raft_id(receiver), SnapshotStatus::Failure);
+        return false;
     }
     let transfer = move || {
-        let status = match send_snapshot(&group, receiver) {
-            Ok(()) => SnapshotStatus::Finish,
-            Err(error) => {
-                tracing::warn!(group = %group.id, %receiver, %error, "cannot send a snapshot");
-                // A receiver that fails repeatedly, as with a full disk, must not slow the writer.
-                group.throttle.deactivate();
-                SnapshotStatus::Failure
-            }
-        };
+        let result = send_snapshot(&group, receiver).inspect_err(|error| {
+            tracing::warn!(group = %group.id, %receiver, %error, "cannot send a snapshot");
+            // A receiver that fails repeatedly, as with a full disk, must not slow the writer.
+            group.throttle.deactivate();
+        });
         release_slot(&group.context);
-        if status == SnapshotStatus::Failure {
+        if result.is_err() {
             group.context.lifecycle.sleep(RETRY_DELAY);
         }
-        group.update_replica(|replica| replica.node.report_snapshot(to_raft_id(receiver), status));
+        group.update_replica(|replica| replica.report_snapshot(receiver, result.is_ok()));
     };
-    if context
-        .lifecycle
-        .spawn_thread("raft-snapshot", transfer)
-        .is_err()
-    {
-        release_slot(&context);
-        replica
-            .node
-            .report_snapshot(to_raft_id(receiver), SnapshotStatus::Failure);
-    }
-}
-
-/// Returns the Raft message of a snapshot at `index`, if the replica still leads and knows the
-/// term and the configuration at that index.
-fn build_snapshot_message(
-    replica: &mut Replica,
-    receiver: StoreNodeId,
-    index: u64,
-) -> Option<(GroupMessage, LogPosition)> {
-    let raft = &replica.node.raft;
-    let configuration = replica.get_configuration();
-    let first_index = configuration
-        .index
-        .max(replica.node.store().state.compacted.index);
-    // Configuration changes take effect when they are both committed and persisted.
-    let last_index = raft.raft_log.committed.min(raft.raft_log.persisted);
-    if !replica.is_leader() || !(first_index..=last_index).contains(&index) {
-        return None;
-    }
-    let mut message = Message {
-        msg_type: MessageType::MsgSnapshot,
-        from: raft.id,
-        to: to_raft_id(receiver),
-        term: raft.term,
-        ..Message::default()
-    };
-    let term = raft.raft_log.term(index).ok()?;
-    let metadata = message.mut_snapshot().mut_metadata();
-    (metadata.index, metadata.term) = (index, term);
-    metadata.set_conf_state(configuration.to_conf_state());
-    // Replication resumes after this index when the transfer finishes.
-    replica
-        .node
-        .raft
-        .mut_prs()
-        .get_mut(message.to)?
-        .become_snapshot(index);
-    if let Some(peer) = replica.peers.get_mut(&receiver) {
-        peer.is_catching_up = true;
-    }
-    Some((
-        replica.build_message(receiver, message.into()),
-        LogPosition { term, index },
-    ))
+    (context.lifecycle.spawn_thread("raft-snapshot", transfer))
+        .inspect_err(|_| _ = release_slot(&context))
+        .is_ok()
 }
 
 fn send_snapshot(group: &Group, receiver: StoreNodeId) -> Result<(), NodeError> {
     let context = &*group.context;
     let mut connection = context.network.connect(receiver)?;
-    // After a restart the checkpoint can be ahead of the stored commit index. A leader's log has
-    // every committed entry, so it may take the checkpoint's index as committed.
-    let applied_index = group.machine.get_applied_index();
-    group.update_replica(|replica| {
-        if replica.is_leader() && replica.is_machine_in_log() {
-            replica.node.raft.raft_log.commit_to(applied_index);
-        }
-    });
-    // The change that added the receiver must be applied, or the snapshot would predate it.
-    // This must not need a quorum, because every follower may be waiting for a snapshot.
-    let is_applied =
-        |replica: &mut Replica| replica.get_applied_index() >= replica.get_configuration().index;
+    group.update_replica(Replica::commit_machine_state);
     group
         .wait_until(
             Instant::now() + CHUNK_TIMEOUT,
             "its apply thread",
-            is_applied,
+            |replica| replica.has_applied_configuration(),
         )
         .map(drop)
         .map_err(io::Error::other)?;
     let (index, write_state) = group.machine.take_snapshot();
-    let index = index.max(INITIAL_POSITION.index);
-    let (message, position) = build_snapshot_message(&mut group.replica.lock(), receiver, index)
+    let (message, position) = (group.replica.lock())
+        .build_snapshot_message(receiver, index)
         .ok_or_else(|| io::Error::other("the leader or the configuration changed"))?;
     let request = PeerRequest::InstallSnapshot {
         sender: context.node_id,
@@ -207,21 +131,7 @@ pub(crate) fn receive_snapshot(
     position: LogPosition,
     message: GroupMessage,
 ) -> Result<(), NodeError> {
-    let (term, is_own_history) = {
-        let replica = group.replica.lock();
-        (
-            replica.node.raft.term,
-            replica.is_own_history(message.history),
-        )
-    };
-    if !is_own_history {
-        let detail = format!("store node {sender} leads in another history");
-        return Err(io::Error::other(detail).into());
-    }
-    if !matches!(&message.body, Body::Raft(message) if message.0.term >= term) {
-        let detail = format!("store node {sender} leads in a term before {term}");
-        return Err(io::Error::other(detail).into());
-    }
+    (group.replica.lock().check_snapshot(sender, &message)).map_err(io::Error::other)?;
     let link = Link::new(&group.context, connection);
     let mut input = ChunkReceiver::new(&link);
     {
@@ -230,9 +140,7 @@ pub(crate) fn receive_snapshot(
         if is_removed.as_deref() != Some(&false) {
             return Err(io::Error::other("the replica is busy or removed").into());
         }
-        let applied_position = group.machine.get_applied_position();
-        let is_needed =
-            position.index > applied_position.index || position.conflicts_with(applied_position);
+        let is_needed = (group.machine.get_applied_position()).needs_snapshot(position);
         (link.connection.borrow_mut()).send(&is_needed, Instant::now() + CHUNK_TIMEOUT)?;
         if is_needed {
             let mut requests = BufWriter::with_capacity(REQUEST_CHUNK_BYTES, &link);

@@ -6,7 +6,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::process_registry::StartTimes;
+use pagestage_consensus::StartTimes;
+
 use super::record_file::RecordFile;
 use crate::disk::sync_parent;
 

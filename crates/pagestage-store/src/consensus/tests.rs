@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use pagestage_consensus::{GroupMessage, LogWrite, MetadataCommand, StoredReplica, to_raft_id};
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::{DatabaseId, encode};
 use protobuf::Message as _;
@@ -9,9 +10,8 @@ use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, Messa
 use raft_engine::env::FileSystem;
 
 use super::file_system::LogFileSystem;
-use super::log_store::LogWrite;
 use super::*;
-use crate::metadata::{Metadata, MetadataCommand};
+use crate::metadata::Metadata;
 use crate::testing::{TestCluster, wait_until};
 
 /// Appends `entries` to the metadata log of a stopped node.
@@ -23,13 +23,12 @@ fn append_entries(config: &StoreConfig, entries: &[Entry], commit_index: u64) {
     };
     state.commit_index = commit_index;
     let (sender, receiver) = crossbeam_channel::bounded(1);
-    context.log.submit_write(LogWrite {
-        group: GroupId::Metadata,
+    let write = LogWrite {
         removal: None,
         entries: entries.to_vec(),
         state: StoredReplica::Live(state),
-        on_durable: Box::new(move || sender.send(()).unwrap()),
-    });
+    };
+    (context.log).submit_write(GroupId::Metadata, write, move || sender.send(()).unwrap());
     receiver.recv().unwrap();
     lifecycle.join_threads();
 }
@@ -157,14 +156,7 @@ fn a_snapshot_of_an_earlier_term_is_refused_before_its_transfer() {
             term: 1,
             index: 1000,
         },
-        message: GroupMessage {
-            group: GroupId::Metadata,
-            history: HistoryId::ORIGINAL,
-            sender_incarnation: 1,
-            receiver_incarnation: 0,
-            is_sender_eligible: true,
-            body: snapshot.into(),
-        },
+        message: GroupMessage::from_raft_message(GroupId::Metadata, snapshot),
     };
     let deadline = Instant::now() + Duration::from_secs(60);
     let mut connection = wait_until(|| context.network.connect(StoreNodeId(0)));
@@ -222,7 +214,7 @@ fn the_position_of_a_removed_voter_survives_restarts() {
     let get_group = |cluster: &TestCluster| cluster.get_node(0).get_groups().get_metadata_group();
     let stop_after_writes = |cluster: &mut TestCluster| {
         wait_until(|| {
-            let is_durable = get_group(cluster).replica.lock().pending_writes.is_empty();
+            let is_durable = !get_group(cluster).replica.lock().has_pending_writes();
             is_durable.then_some(()).ok_or("a write is pending")
         });
         cluster.stop_node(0);
@@ -230,7 +222,7 @@ fn the_position_of_a_removed_voter_survives_restarts() {
     // Without peers, node 0 stays isolated and its log does not change.
     (0..3).for_each(|node| cluster.stop_node(node));
     cluster.start_node(0);
-    let summary = get_group(&cluster).replica.lock().summarize_log();
+    let mut position = get_group(&cluster).replica.lock().get_last_position();
     stop_after_writes(&mut cluster);
 
     let change = ConfChange {
@@ -238,7 +230,6 @@ fn the_position_of_a_removed_voter_survives_restarts() {
         node_id: to_raft_id(StoreNodeId(2)),
         ..ConfChange::default()
     };
-    let mut position = summary.last_position;
     position.index += 1;
     let removal = Entry {
         entry_type: EntryType::EntryConfChange,
@@ -253,7 +244,11 @@ fn the_position_of_a_removed_voter_survives_restarts() {
     let assert_position = |cluster: &mut TestCluster, expected| {
         for _ in 0..3 {
             cluster.start_node(0);
-            let state = get_group(cluster).replica.lock().node.store().state.clone();
+            let state = get_group(cluster)
+                .replica
+                .lock()
+                .get_durable_state()
+                .clone();
             assert_eq!(state.configuration.voters, [0, 1].map(StoreNodeId));
             assert_eq!(state.removal_position, expected);
             stop_after_writes(cluster);
@@ -288,19 +283,19 @@ fn the_position_of_a_drained_voter_survives_restarts() {
         (learners == [StoreNodeId(2)]).then_some(()).ok_or(learners)
     });
     let replica = group.replica.lock();
-    let expected = replica.node.store().state.removal_position;
+    let expected = replica.get_durable_state().removal_position;
     drop(replica);
     assert!(expected.index > drain_index, "{expected:?}");
     wait_until(|| {
         let replica = group.replica.lock();
-        (replica.pending_writes.is_empty().then_some(())).ok_or("a write is pending")
+        ((!replica.has_pending_writes()).then_some(())).ok_or("a write is pending")
     });
     drop((groups, group));
     (0..4).for_each(|node| cluster.stop_node(node));
     for _ in 0..2 {
         cluster.start_node(0);
         let group = cluster.get_node(0).get_groups().get_metadata_group();
-        let position = group.replica.lock().node.store().state.removal_position;
+        let position = group.replica.lock().get_durable_state().removal_position;
         assert!(position >= expected, "{position:?}");
         drop(group);
         cluster.stop_node(0);

@@ -6,11 +6,11 @@
 use std::io;
 use std::path::Path;
 
+use pagestage_consensus::Witness;
 use pagestage_proto::admin::GroupId;
 use parking_lot::Mutex;
 
 use super::record_file::RecordFile;
-use super::witness::Witness;
 
 const FILE_NAME: &str = "witnesses";
 

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use pagestage_consensus::MetadataCommand;
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
 use pagestage_proto::{ReaderLeaseId, StoreError, StoreMember, StoreNodeId};
 use pagestage_transport::{Identity, Permission};
@@ -11,7 +12,6 @@ use crate::bulk::ClusterView;
 use crate::config::validate_address;
 use crate::disk::check_write_duration;
 use crate::error::build_unavailable_error;
-use crate::metadata::MetadataCommand;
 
 /// Failed connection attempts after which a member without a report counts as stopped.
 const REMOVAL_PROBE_COUNT: usize = 2;

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Instant;
 
+use pagestage_consensus::GroupMessage;
 use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
 use pagestage_transport::{Connection, Identity};
@@ -10,7 +11,7 @@ use pagestage_transport::{Connection, Identity};
 use super::{IDLE_TIMEOUT, MAX_REPAIR_IMAGES, SEND_TIMEOUT, Service};
 use crate::NodeError;
 use crate::authorization::{AnyRequest, authorize_request};
-use crate::consensus::{GroupMessage, PeerMessage, PeerRequest, StoredReplica, receive_snapshot};
+use crate::consensus::{PeerMessage, PeerRequest, receive_snapshot};
 
 impl Service {
     pub(super) fn serve_peer(
@@ -159,19 +160,12 @@ impl Service {
         let context = &self.groups.context;
         let stored_replica = context.log.read_state(message.group)?;
         let has_record = stored_replica.is_some();
-        let (summary, history) = match stored_replica {
-            // The replica is being created and will answer the next probe.
-            Some(StoredReplica::Live(_)) => return Ok(()),
-            Some(StoredReplica::Removed(summary, history)) => (summary, history),
-            None => Default::default(),
-        };
         let has_saved_start_time = context.network.has_saved_start_time(sender);
-        if let Some(answer) = message.answer_without_replica(summary, history, has_saved_start_time)
-        {
-            // Files that have outlasted their log can show that the peers' logs are old, so the replica
-            // that opens them must answer (R13).
+        if let Some(answer) = message.answer_without_replica(stored_replica, has_saved_start_time) {
             if has_record || !context.directory.get_state_path(message.group).exists() {
-                context.network.send_message(sender, answer);
+                context
+                    .network
+                    .send_message(sender, PeerMessage::Group(answer));
             }
             if let (GroupId::Database(database), false) = (message.group, has_record) {
                 self.groups.probed_databases.lock().insert(database);

@@ -7,29 +7,29 @@
 use pagestage_proto::HistoryId;
 use serde::{Deserialize, Serialize};
 
-use super::recovery::INITIAL_POSITION;
-use super::storage::LogPosition;
+use crate::recovery::INITIAL_POSITION;
+use crate::storage::LogPosition;
 
 /// The start of a history, as a copy of one log of its parent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Fork {
-    pub(super) id: HistoryId,
+pub(crate) struct Fork {
+    pub(crate) id: HistoryId,
     /// The end of that log. The history's own entries follow it, and have higher terms.
-    pub(super) last_position: LogPosition,
+    pub(crate) last_position: LogPosition,
     /// That log has every entry that the parent has committed up to this index.
-    pub(super) commit_index: u64,
+    pub(crate) commit_index: u64,
 }
 
 /// The forks that lead to a history, oldest first. A group that was never overridden has none.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct History {
+pub struct History {
     forks: Vec<Fork>,
 }
 
 impl History {
     /// Returns the first history of a database that the metadata history `id` has created. It shares
     /// nothing with a database of the same number whose creation an override has lost.
-    pub(crate) fn from_creation(id: HistoryId) -> Self {
+    pub fn from_creation(id: HistoryId) -> Self {
         let fork = Fork {
             id,
             last_position: INITIAL_POSITION,
@@ -40,29 +40,29 @@ impl History {
         }
     }
 
-    pub(super) fn append_fork(&self, fork: Fork) -> Self {
+    pub(crate) fn append_fork(&self, fork: Fork) -> Self {
         Self {
             forks: [&self.forks[..], &[fork]].concat(),
         }
     }
 
     /// It is greater than the identifier of each ancestor.
-    pub(crate) fn get_id(&self) -> HistoryId {
+    pub fn get_id(&self) -> HistoryId {
         (self.forks.last()).map_or(HistoryId::ORIGINAL, |fork| fork.id)
     }
 
     /// Returns the position that the log of each leader of this history reaches.
-    pub(super) fn get_fork_position(&self) -> LogPosition {
+    pub(crate) fn get_fork_position(&self) -> LogPosition {
         (self.forks.last()).map_or_else(LogPosition::default, |fork| fork.last_position)
     }
 
     /// Returns true also for equal histories.
-    pub(crate) fn is_descendant_of(&self, ancestor: &Self) -> bool {
+    pub fn is_descendant_of(&self, ancestor: &Self) -> bool {
         self.forks.starts_with(&ancestor.forks)
     }
 
     /// Returns the history whose leader wrote the entry at `position` of a log of this history.
-    pub(super) fn find_author(&self, position: LogPosition) -> HistoryId {
+    pub(crate) fn find_author(&self, position: LogPosition) -> HistoryId {
         (self
             .forks
             .iter()
@@ -72,7 +72,7 @@ impl History {
 
     /// Returns the history whose first own entry has `index`. That is the empty entry of its first
     /// leader.
-    pub(super) fn find_start_at(&self, index: u64) -> Option<HistoryId> {
+    pub(crate) fn find_start_at(&self, index: u64) -> Option<HistoryId> {
         let fork = (self.forks.iter()).rfind(|fork| fork.last_position.index < index)?;
         (fork.last_position.index + 1 == index).then_some(fork.id)
     }
@@ -85,13 +85,13 @@ impl History {
     }
 
     /// Returns whether the state that `other` has after `commit_index` is a state of this history.
-    pub(super) fn includes_state(&self, other: &Self, commit_index: u64) -> bool {
+    pub(crate) fn includes_state(&self, other: &Self, commit_index: u64) -> bool {
         (self.iterate_separating_forks(other)).all(|fork| commit_index <= fork.commit_index)
     }
 
     /// Returns whether a log of `other` is a valid old disk of this history: what it has committed
     /// is in this history, and each of its other entries is too, or can be told from those that are.
-    pub(super) fn includes_log(
+    pub(crate) fn includes_log(
         &self,
         other: &Self,
         last_position: LogPosition,

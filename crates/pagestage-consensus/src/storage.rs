@@ -9,22 +9,23 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
-use super::history::History;
-use super::witness::Witness;
-use super::{to_node_id, to_raft_id};
+use crate::history::History;
+use crate::message::LogSummary;
+use crate::witness::Witness;
+use crate::{to_node_id, to_raft_id};
 
 /// Memory charged to an entry in addition to its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 /// The term and index of an entry. A greater position means a more up-to-date log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogPosition {
-    pub(crate) term: u64,
-    pub(crate) index: u64,
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
 }
 
 impl LogPosition {
-    pub(super) fn from_entry(entry: &Entry) -> Self {
+    pub fn from_entry(entry: &Entry) -> Self {
         Self {
             term: entry.term,
             index: entry.index,
@@ -33,22 +34,22 @@ impl LogPosition {
 
     /// Returns whether both name different entries at one index. Term 0 is unknown, as in the
     /// checkpoints of earlier releases.
-    pub(super) fn conflicts_with(self, other: Self) -> bool {
+    pub(crate) fn conflicts_with(self, other: Self) -> bool {
         self.index == other.index && self.term != other.term && self.term.min(other.term) > 0
     }
 }
 
 /// The members of a group.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Configuration {
+pub struct Configuration {
     /// Log index at which it was in effect; a higher one is newer.
-    pub(super) index: u64,
-    pub(super) voters: Vec<StoreNodeId>,
-    pub(super) learners: Vec<StoreNodeId>,
+    pub index: u64,
+    pub voters: Vec<StoreNodeId>,
+    pub learners: Vec<StoreNodeId>,
 }
 
 impl Configuration {
-    pub(super) fn from_conf_state(index: u64, state: &ConfState) -> Self {
+    pub(crate) fn from_conf_state(index: u64, state: &ConfState) -> Self {
         let convert_ids = |raft_ids: &[u64]| {
             let mut nodes: Vec<_> = raft_ids.iter().copied().filter_map(to_node_id).collect();
             nodes.sort();
@@ -61,52 +62,52 @@ impl Configuration {
         }
     }
 
-    pub(super) fn to_conf_state(&self) -> ConfState {
+    pub(crate) fn to_conf_state(&self) -> ConfState {
         ConfState::from((
             self.voters.iter().copied().map(to_raft_id),
             self.learners.iter().copied().map(to_raft_id),
         ))
     }
 
-    pub(super) fn contains(&self, node: StoreNodeId) -> bool {
+    pub fn contains(&self, node: StoreNodeId) -> bool {
         self.voters.contains(&node) || self.learners.contains(&node)
     }
 }
 
 /// A replica's Raft state. It is part of every write to the replica's log.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DurableState {
-    pub(super) term: u64,
-    pub(super) vote: u64,
+pub struct DurableState {
+    pub term: u64,
+    pub vote: u64,
     /// May lag, because a change of it alone causes no write.
-    pub(super) commit_index: u64,
+    pub commit_index: u64,
     /// `configuration` includes every change up to this index.
-    pub(super) applied_index: u64,
-    pub(super) configuration: Configuration,
+    pub applied_index: u64,
+    pub configuration: Configuration,
     /// The entry before the log's first one.
-    pub(super) compacted: LogPosition,
+    pub compacted: LogPosition,
     /// The first entry of each later term, so that finding an entry's term reads no file.
     term_starts: Vec<LogPosition>,
     /// A removed voter that missed the commit of its removal can campaign with a log up to this
     /// position. It is outside every quorum that a restarted replica asks. The log store keeps it
     /// under its own key, which the logs of earlier releases lack.
     #[serde(skip)]
-    pub(super) removal_position: LogPosition,
+    pub removal_position: LogPosition,
     /// Set from a clean shutdown until the end of the next isolation. It also has its own key.
     #[serde(skip)]
-    pub(super) witness: Option<Witness>,
+    pub witness: Option<Witness>,
     /// The position that the replica had to reach when it last started without a log. A log that
     /// ends before it can lack acknowledged entries. It also has its own key.
     #[serde(skip)]
-    pub(super) rebuild_position: LogPosition,
+    pub rebuild_position: LogPosition,
     /// The history to which the terms and indexes belong (R13). It also has its own key.
     #[serde(skip)]
-    pub(super) history: History,
+    pub history: History,
 }
 
 impl DurableState {
     /// Returns the state of an empty log that has seen `term`.
-    pub(super) fn from_term(term: u64) -> Self {
+    pub(crate) fn from_term(term: u64) -> Self {
         Self {
             term,
             ..Self::default()
@@ -114,7 +115,7 @@ impl DurableState {
     }
 
     /// Makes the log empty, to continue after `position`.
-    pub(super) fn reset_log(&mut self, position: LogPosition, configuration: Configuration) {
+    pub(crate) fn reset_log(&mut self, position: LogPosition, configuration: Configuration) {
         self.commit_index = position.index;
         self.applied_index = position.index;
         self.configuration = configuration;
@@ -123,13 +124,13 @@ impl DurableState {
     }
 
     /// Returns whether the log, up to `last_index`, has another entry at the index of `position`.
-    pub(super) fn has_conflict(&self, position: LogPosition, last_index: u64) -> bool {
+    pub(crate) fn has_conflict(&self, position: LogPosition, last_index: u64) -> bool {
         let (term, index) = (self.get_term(position.index), position.index);
         (self.compacted.index..=last_index).contains(&index)
             && position.conflicts_with(LogPosition { term, index })
     }
 
-    pub(super) fn get_term(&self, index: u64) -> u64 {
+    pub(crate) fn get_term(&self, index: u64) -> u64 {
         self.term_starts
             .iter()
             .rfind(|start| start.index <= index)
@@ -138,15 +139,40 @@ impl DurableState {
     }
 }
 
+/// The record that the log store keeps beside a group's entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum StoredReplica {
+    Live(DurableState),
+    /// The last state of a replica that left its group. It keeps a peer with an old disk from
+    /// mistaking this node for an empty member (R7).
+    Removed(LogSummary, #[serde(skip)] History),
+}
+
+impl StoredReplica {
+    pub fn get_history_mut(&mut self) -> &mut History {
+        match self {
+            Self::Live(state) => &mut state.history,
+            Self::Removed(_, history) => history,
+        }
+    }
+}
+
+/// Entries that a write removes before it appends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Removal {
+    Before(u64),
+    All,
+}
+
 /// Reads of entries that left the cache before a follower received them.
 #[derive(Default)]
-pub(super) struct Fetches {
+pub(crate) struct Fetches {
     /// Reads that the replica has yet to submit.
-    pub(super) requests: Vec<(Range<u64>, GetEntriesContext)>,
+    pub(crate) requests: Vec<(Range<u64>, GetEntriesContext)>,
     /// First indexes of the reads that are requested or running.
-    pub(super) pending_indexes: Vec<u64>,
+    pub(crate) pending_indexes: Vec<u64>,
     /// The result that is being delivered to Raft.
-    pub(super) result: Vec<Entry>,
+    pub(crate) result: Vec<Entry>,
 }
 
 struct CachedEntry {
@@ -157,9 +183,9 @@ struct CachedEntry {
 
 /// The log's metadata, and a cache that holds at least every entry that is not applied.
 #[derive(Default)]
-pub(super) struct ReplicaStorage {
-    pub(super) state: DurableState,
-    pub(super) fetches: RefCell<Fetches>,
+pub struct ReplicaStorage {
+    pub state: DurableState,
+    pub(crate) fetches: RefCell<Fetches>,
     last_index: u64,
     cache: VecDeque<CachedEntry>,
     end_offset: u64,
@@ -169,7 +195,7 @@ pub(super) struct ReplicaStorage {
 
 impl ReplicaStorage {
     /// Creates the storage of a log that ends at its commit index and is applied up to there.
-    pub(super) fn new(state: DurableState) -> Self {
+    pub(crate) fn new(state: DurableState) -> Self {
         Self {
             last_index: state.commit_index,
             state,
@@ -178,7 +204,7 @@ impl ReplicaStorage {
     }
 
     /// Appends `entries`, replacing any conflicting suffix.
-    pub(super) fn append_entries(&mut self, entries: &[Entry]) {
+    pub fn append_entries(&mut self, entries: &[Entry]) {
         let Some(first_entry) = entries.first() else {
             return;
         };
@@ -210,7 +236,7 @@ impl ReplicaStorage {
     }
 
     /// Empties the log, because a snapshot at `position` replaced it.
-    pub(super) fn reset_log(&mut self, position: LogPosition, configuration: Configuration) {
+    pub(crate) fn reset_log(&mut self, position: LogPosition, configuration: Configuration) {
         self.state.reset_log(position, configuration);
         self.last_index = position.index;
         self.cache.clear();
@@ -218,7 +244,7 @@ impl ReplicaStorage {
     }
 
     /// Forgets the applied entries up to `index`.
-    pub(super) fn compact_log(&mut self, index: u64) {
+    pub fn compact_log(&mut self, index: u64) {
         let entry_count = self.last_index - self.state.compacted.index;
         self.retained_bytes = self.retained_bytes / entry_count * (self.last_index - index);
         self.state.compacted = LogPosition {
@@ -230,7 +256,7 @@ impl ReplicaStorage {
     }
 
     /// Drops cached entries up to `index` while the cache is larger than `target_bytes`.
-    pub(super) fn evict_entries(&mut self, index: u64, target_bytes: u64) {
+    pub(crate) fn evict_entries(&mut self, index: u64, target_bytes: u64) {
         let end_offset = self.end_offset;
         let is_evictable = |cached: &mut CachedEntry| {
             cached.entry.index <= index && end_offset - cached.offset > target_bytes
@@ -239,18 +265,18 @@ impl ReplicaStorage {
     }
 
     /// Returns the size of the cached entries after `index`.
-    pub(super) fn count_bytes_after(&self, index: u64) -> u64 {
+    pub(crate) fn count_bytes_after(&self, index: u64) -> u64 {
         let skipped_count = (index + 1).saturating_sub(self.get_first_cached_index());
         self.cache
             .get(skipped_count as usize)
             .map_or(0, |cached| self.end_offset - cached.offset)
     }
 
-    pub(super) fn get_retained_bytes(&self) -> u64 {
+    pub(crate) fn get_retained_bytes(&self) -> u64 {
         self.retained_bytes
     }
 
-    pub(super) fn get_mean_entry_bytes(&self) -> u64 {
+    pub(crate) fn get_mean_entry_bytes(&self) -> u64 {
         self.retained_bytes / (self.last_index - self.state.compacted.index).max(1)
     }
 

@@ -9,19 +9,19 @@ use std::collections::BTreeMap;
 
 use pagestage_proto::{HistoryId, StoreNodeId};
 
-use super::message::ReplicaSummary;
-use super::quarantine::Quarantine;
-use super::storage::{Configuration, LogPosition};
+use crate::message::ReplicaSummary;
+use crate::quarantine::Quarantine;
+use crate::storage::{Configuration, LogPosition};
 
-pub(super) type Summaries<'a> = BTreeMap<StoreNodeId, &'a ReplicaSummary>;
+pub(crate) type Summaries<'a> = BTreeMap<StoreNodeId, &'a ReplicaSummary>;
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct ForkPlan {
+pub(crate) struct ForkPlan {
     /// The replica whose log the new history inherits.
-    pub(super) source: StoreNodeId,
+    pub(crate) source: StoreNodeId,
     /// The replicas that enter the new history without a leader. They are the source and the trusted
     /// members, which include a majority of the voters.
-    pub(super) participants: Vec<StoreNodeId>,
+    pub(crate) participants: Vec<StoreNodeId>,
 }
 
 impl ReplicaSummary {
@@ -77,7 +77,7 @@ fn can_elect_leader(summaries: &Summaries, configuration: &Configuration) -> boo
 }
 
 /// Returns `None` unless an operator has asked for a fork, and the group needs one and can make it.
-pub(super) fn plan_fork(summaries: &Summaries) -> Option<ForkPlan> {
+pub(crate) fn plan_fork(summaries: &Summaries) -> Option<ForkPlan> {
     // A stopped replica may be the source of another fork.
     if !summaries.values().any(|summary| summary.is_overridden)
         || (summaries.values()).any(|summary| summary.quarantine == Quarantine::Stopped)
@@ -113,8 +113,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::consensus::history::{Fork, History};
-    use crate::consensus::message::LogSummary;
+    use crate::history::{Fork, History};
+    use crate::message::LogSummary;
 
     const VOTER_COUNT: u32 = 3;
     const LEARNER: StoreNodeId = StoreNodeId(VOTER_COUNT);

@@ -8,21 +8,21 @@ use pagestage_proto::StoreNodeId;
 use raft::StateRole;
 use raft::eraftpb::Message;
 
-use super::ELECTION_TICKS;
-use super::replica::Replica;
-use super::storage::LogPosition;
+use crate::ELECTION_TICKS;
+use crate::storage::LogPosition;
+use crate::{Environment, Replica};
 
 /// A leader that this replica tries to replace.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Suspicion {
+pub(crate) struct Suspicion {
     leader: StoreNodeId,
     term: u64,
     start_tick: u64,
 }
 
-impl Replica {
+impl<E: Environment> Replica<E> {
     /// Starts or repeats a pre-vote if `node` is the leader of the current term.
-    pub(super) fn suspect_node(&mut self, node: StoreNodeId) {
+    pub fn suspect_node(&mut self, node: StoreNodeId) {
         if self.get_leader() == Some(node) {
             self.suspicion = Some(Suspicion {
                 leader: node,
@@ -41,7 +41,7 @@ impl Replica {
 
     /// A suspicion ends with the term, so that it does not disturb the election that it caused. If
     /// it causes none, Raft's randomized timeouts take over.
-    pub(super) fn get_suspected_leader(&self) -> Option<StoreNodeId> {
+    pub(crate) fn get_suspected_leader(&self) -> Option<StoreNodeId> {
         let suspicion = self.suspicion?;
         let is_current = suspicion.term == self.node.raft.term
             && self.get_leader().is_none()
@@ -52,7 +52,7 @@ impl Replica {
     /// Returns whether to ignore the pre-vote `request` of `sender`. Two simultaneous candidates
     /// with equal logs would both pass the pre-vote and then split the vote, so the one that is
     /// earlier in the placement has precedence.
-    pub(super) fn has_precedence(&self, sender: StoreNodeId, request: &Message) -> bool {
+    pub(crate) fn has_precedence(&self, sender: StoreNodeId, request: &Message) -> bool {
         let get_rank = |node: StoreNodeId| {
             let index = self.target.voters.iter().position(|voter| *voter == node);
             (index.unwrap_or(usize::MAX), node)
@@ -64,6 +64,6 @@ impl Replica {
         self.node.raft.state == StateRole::PreCandidate
             && self.get_suspected_leader().is_some()
             && sender_position == self.get_last_position()
-            && get_rank(self.context.node_id) < get_rank(sender)
+            && get_rank(self.config.node_id) < get_rank(sender)
     }
 }

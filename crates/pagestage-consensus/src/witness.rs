@@ -12,21 +12,17 @@
 //! An operator's override is the one way out that does not need the witness. A record therefore
 //! expires, the replica writes its witness to its log, and an override waits for one of the two.
 
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use pagestage_proto::StoreNodeId;
-use pagestage_transport::get_boot_time;
 use raft::eraftpb::{EntryType, MessageType};
 use raft::{GetEntriesContext, INVALID_ID};
 use serde::{Deserialize, Serialize};
 
-use super::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
-use super::quarantine::Quarantine;
-use super::replica::Replica;
-use super::storage::LogPosition;
-use super::{Context, Group};
+use crate::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
+use crate::quarantine::Quarantine;
+use crate::storage::LogPosition;
+use crate::{Environment, Replica};
 
 /// With more voters, a majority can exclude both a replica and its witness.
 const MAX_WITNESSED_VOTERS: usize = 4;
@@ -39,14 +35,14 @@ const CLOCK_RATE_DIVISOR: u32 = 10;
 
 /// A voter that may hold this replica's final state, for at most `lifetime` after its offer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Witness {
+pub struct Witness {
     node: StoreNodeId,
     lifetime: Duration,
 }
 
 /// The steps of a clean shutdown, in order.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum WitnessMessage {
+pub(crate) enum WitnessMessage {
     /// Sent to every other voter.
     Request,
     /// The `nonce` ties the final state to this offer, so that a delayed one cannot restore a record
@@ -62,7 +58,7 @@ pub(super) enum WitnessMessage {
 
 /// What a witness keeps about one peer.
 #[derive(Debug)]
-pub(super) struct WitnessRecord {
+pub(crate) struct WitnessRecord {
     nonce: u64,
     /// On `CLOCK_BOOTTIME`: an override does not wait longer for a witness that is suspended.
     offer_time: Duration,
@@ -74,13 +70,9 @@ pub(super) struct WitnessRecord {
     final_state: Option<LogSummary>,
 }
 
-fn is_within_lifetime(offer_time: Duration, lifetime: Duration) -> bool {
-    get_boot_time().saturating_sub(offer_time) < lifetime
-}
-
 /// The progress of this replica's own shutdown.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Shutdown {
+pub(crate) enum Shutdown {
     #[default]
     NotStarted,
     SeekingWitness,
@@ -93,42 +85,17 @@ pub(super) enum Shutdown {
     Complete,
 }
 
-/// Lets the replicas that have a witness send their final state without their pending writes.
-pub(crate) fn abandon_pending_writes(context: &Context, groups: &[Arc<Group>]) -> io::Result<()> {
-    let (mut witnesses, mut storing_groups) = (Vec::new(), Vec::new());
-    for group in groups {
-        let replica = group.replica.lock();
-        witnesses.extend((replica.node.store().state.witness).map(|witness| (group.id, witness)));
-        if matches!(replica.shutdown, Shutdown::Storing { .. }) {
-            storing_groups.push(group);
-        }
-    }
-    context.log.witness_file.save_witnesses(&witnesses)?;
-    for group in storing_groups {
-        let replica = &mut *group.replica.lock();
-        if let Shutdown::Storing {
-            has_abandoned_writes,
-            ..
-        } = &mut replica.shutdown
-        {
-            *has_abandoned_writes = true;
-            (replica.pending_writes.iter_mut()).for_each(|write| write.messages.clear());
-        }
-    }
-    Ok(())
-}
-
-impl Replica {
+impl<E: Environment> Replica<E> {
     /// Takes the next step of a clean shutdown, and returns whether it must be called again.
-    pub(super) fn advance_shutdown(&mut self) -> bool {
+    pub fn advance_shutdown(&mut self) -> bool {
         match self.shutdown {
             Shutdown::NotStarted | Shutdown::SeekingWitness => {
                 self.shutdown = Shutdown::SeekingWitness;
-                if !self.is_witnessed_voter(self.context.node_id) {
+                if !self.is_witnessed_voter(self.config.node_id) {
                     return false;
                 }
                 let mut voters = self.get_configuration().voters.clone();
-                voters.retain(|voter| *voter != self.context.node_id);
+                voters.retain(|voter| *voter != self.config.node_id);
                 for voter in &voters {
                     self.send_body(*voter, Body::Witness(WitnessMessage::Request));
                 }
@@ -160,6 +127,29 @@ impl Replica {
         }
     }
 
+    /// Returns whether the replica has a witness, and its final state is not durable yet.
+    pub fn is_syncing_final_state(&self) -> bool {
+        self.quarantine == Quarantine::Stopped && self.has_pending_writes()
+    }
+
+    /// Returns whether the replica is sending its final state to its witness, or waits to do so.
+    pub fn is_storing_final_state(&self) -> bool {
+        matches!(self.shutdown, Shutdown::Storing { .. })
+    }
+
+    /// Lets the replica send its final state without its pending writes. The driver must first have
+    /// saved the witness of [`Self::get_durable_state`] outside the log.
+    pub fn abandon_pending_writes(&mut self) {
+        if let Shutdown::Storing {
+            has_abandoned_writes,
+            ..
+        } = &mut self.shutdown
+        {
+            *has_abandoned_writes = true;
+            (self.pending_writes.iter_mut()).for_each(|write| write.messages.clear());
+        }
+    }
+
     /// Returns the end of the log's durable prefix, unless the write of a snapshot is pending.
     fn get_durable_position(&self) -> Option<LogPosition> {
         let log = &self.node.raft.raft_log;
@@ -169,7 +159,7 @@ impl Replica {
     }
 
     /// Handles a message that is addressed to this incarnation.
-    pub(super) fn handle_witness_message(&mut self, sender: StoreNodeId, message: WitnessMessage) {
+    pub(crate) fn handle_witness_message(&mut self, sender: StoreNodeId, message: WitnessMessage) {
         match message {
             WitnessMessage::Request => self.offer_witness(sender),
             WitnessMessage::Offer { nonce, lifetime } => {
@@ -199,7 +189,8 @@ impl Replica {
             WitnessMessage::Done => self.shutdown = Shutdown::Complete,
             WitnessMessage::FinalState(state) => {
                 if self.quarantine == Quarantine::Isolated {
-                    pagestage_fault::hit("store.witness.final_state");
+                    self.environment
+                        .hit_fault_point("store.witness.final_state");
                     self.require_position(state.term, state.last_position);
                 }
             }
@@ -226,7 +217,7 @@ impl Replica {
             .take_if(|record| record.predecessor != predecessor || record.voters != voters);
         let record = peer.witness_record.get_or_insert(WitnessRecord {
             nonce,
-            offer_time: get_boot_time(),
+            offer_time: self.environment.get_boot_time(),
             voters,
             predecessor,
             successor: None,
@@ -240,20 +231,22 @@ impl Replica {
     }
 
     fn get_record_lifetime(&self) -> Duration {
-        (self.context.config.node_timeout).saturating_mul(RECORD_LIFETIME_TIMEOUTS)
+        self.config
+            .node_timeout
+            .saturating_mul(RECORD_LIFETIME_TIMEOUTS)
     }
 
     /// Returns the witness of the last shutdown and the time until its record has expired, if it has
     /// not seen this incarnation. It would give that record to the next one.
-    pub(super) fn get_witness_wait(&self) -> Option<(StoreNodeId, Duration)> {
+    pub fn get_witness_wait(&self) -> Option<(StoreNodeId, Duration)> {
         let Witness { node, lifetime } = self.node.store().state.witness?;
         let duration = (lifetime.saturating_add(lifetime / CLOCK_RATE_DIVISOR))
-            .checked_sub(self.start_time.elapsed())?;
+            .checked_sub(self.environment.get_boot_time() - self.start_time)?;
         self.get_answer(node).is_none().then_some((node, duration))
     }
 
     /// Discards the records that `message` may have outdated. Must precede its handling.
-    pub(super) fn expire_witness_records(&mut self, sender: StoreNodeId, message: &GroupMessage) {
+    pub(crate) fn expire_witness_records(&mut self, sender: StoreNodeId, message: &GroupMessage) {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestVote, MsgSnapshot};
         let seeks_quorum = matches!(&message.body, Body::Raft(message)
             if matches!(message.0.msg_type, MsgAppend | MsgHeartbeat | MsgRequestVote | MsgSnapshot));
@@ -276,12 +269,16 @@ impl Replica {
     }
 
     /// Sends `peer_id` the final state of its previous incarnation, if this replica has it.
-    pub(super) fn send_final_state(&self, peer_id: StoreNodeId) {
+    pub(crate) fn send_final_state(&mut self, peer_id: StoreNodeId) {
         let peer = &self.peers[&peer_id];
         if let Some(record) = &peer.witness_record
             && let Some(final_state) = &record.final_state
             && record.successor == Some(peer.incarnation)
-            && is_within_lifetime(record.offer_time, self.get_record_lifetime())
+            && self
+                .environment
+                .get_boot_time()
+                .saturating_sub(record.offer_time)
+                < self.get_record_lifetime()
             && record.voters == self.get_configuration().voters
         {
             self.send_body(
@@ -302,39 +299,10 @@ impl Replica {
         let log = &self.node.raft.raft_log;
         let configuration_index = self.get_configuration().index;
         let first_index = log.applied.max(configuration_index) + 1;
-        self.is_witnessed_voter(self.context.node_id)
+        self.is_witnessed_voter(self.config.node_id)
             && self.is_witnessed_voter(peer)
             && (log.entries(first_index, None, GetEntriesContext::empty(false))).is_ok_and(
                 |entries| (entries.iter()).all(|entry| entry.entry_type == EntryType::EntryNormal),
             )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::process::Command;
-
-    use super::*;
-
-    /// The test runs again in a time namespace. As after a suspension, only `CLOCK_BOOTTIME` is ahead there.
-    #[test]
-    fn record_expires_during_a_suspension() {
-        const VARIABLE: &str = "PAGESTAGE_TEST_OFFER_TIME_S";
-        let lifetime = Duration::from_mins(10);
-        if let Ok(text) = std::env::var(VARIABLE) {
-            let offer_time = Duration::from_secs(text.parse().unwrap());
-            return println!("is_valid={}", is_within_lifetime(offer_time, lifetime));
-        }
-        for (suspension_s, expected) in [("60", "is_valid=true"), ("601", "is_valid=false")] {
-            let output = Command::new("unshare")
-                .args(["--map-root-user", "--time", "--boottime", suspension_s])
-                .arg(std::env::current_exe().unwrap())
-                .args(["record_expires_during_a_suspension", "--nocapture"])
-                .env(VARIABLE, get_boot_time().as_secs().to_string())
-                .output()
-                .unwrap();
-            let text = String::from_utf8_lossy(&output.stdout);
-            assert!(text.contains(expected), "{output:?}");
-        }
     }
 }

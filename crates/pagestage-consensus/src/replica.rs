@@ -1,33 +1,31 @@
 //! The Raft state of one replica, and the events that change it.
 
-use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use crossbeam_channel::Sender;
 use pagestage_proto::admin::{GroupId, ReplicaRole, ReplicaStatus};
 use pagestage_proto::{StoreError, StoreNodeId, encode};
-use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{INVALID_ID, ProgressState, RawNode, StateRole};
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
-use super::catch_up::WriteThrottle;
-use super::election::Suspicion;
-use super::history_change::HistoryProgress;
-use super::log_store::Removal;
-use super::membership::{PreferredProgress, Takeover, Target};
-use super::message::{Body, GroupMessage, LeaderReport, PeerMessage};
-use super::quarantine::{GroupEvidence, PeerState, Quarantine};
-use super::ready::{PendingWrite, ReadPurpose};
-use super::storage::{Configuration, ReplicaStorage};
-use super::witness::Shutdown;
-use super::{Context, ELECTION_TICKS, Group, HEARTBEAT_TICKS, to_node_id, to_raft_id};
-use crate::NodeError;
-use crate::database::CommandResult;
-use crate::disk::measure_free_bytes;
+use crate::election::Suspicion;
+use crate::history_change::{Entrance, HistoryProgress};
+use crate::invariants::Observation;
+use crate::membership::{PreferredProgress, Takeover, Target};
+use crate::message::{Body, GroupMessage, LeaderReport};
+use crate::quarantine::{GroupEvidence, PeerState, Quarantine};
+use crate::ready::{PendingWrite, ReadPurpose};
+use crate::storage::{Configuration, DurableState, Removal, ReplicaStorage, StoredReplica};
+use crate::witness::Shutdown;
+use crate::{
+    Bug, ELECTION_TICKS, Effect, Environment, HEARTBEAT_TICKS, LogWrite, RecoveredLog,
+    ReplicaConfig, to_node_id, to_raft_id,
+};
 
 /// Unacknowledged appends per follower. Further entries wait and then share a message.
-pub(super) const MAX_INFLIGHT_MESSAGES: usize = 32;
-pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+pub(crate) const MAX_INFLIGHT_MESSAGES: usize = 32;
 
 /// Committed entries that a replica may have left to apply when it is promoted or made leader.
 const MAX_ELIGIBLE_APPLY_LAG: u64 = 128;
@@ -35,75 +33,74 @@ const MAX_ELIGIBLE_APPLY_LAG: u64 = 128;
 /// Ticks after which a follower forgets a proposal that it forwarded without result.
 const FORWARDED_PROPOSAL_TICKS: u64 = 4 * ELECTION_TICKS as u64;
 
-/// Receives the result of a proposal. A retryable error means that the outcome is unknown.
-pub(super) type Callback = Box<dyn FnOnce(CommandResult) + Send>;
-
-/// Committed entries, each with the callback of its local proposer.
-pub(super) type ApplyBatch = Vec<(Entry, Option<Callback>)>;
+/// A follower campaigns after a random number of ticks from [`ELECTION_TICKS`] up to this.
+const MAX_ELECTION_TICKS: usize = ELECTION_TICKS * 3 / 2;
 
 /// Progress of read index requests. A confirmed request serves all readers that arrived before it.
 #[derive(Default)]
-pub(super) struct ReadProgress {
+pub(crate) struct ReadProgress {
     /// The unconfirmed request and when it was issued.
-    pub(super) in_flight: Option<(u64, Instant)>,
-    pub(super) confirmed_sequence: u64,
-    pub(super) confirmed_index: u64,
+    pub(crate) in_flight: Option<(u64, Duration)>,
+    pub(crate) confirmed_sequence: u64,
+    pub(crate) confirmed_index: u64,
 }
 
-/// Everything behind a group's mutex. No method blocks.
-pub(super) struct Replica {
-    pub(super) id: GroupId,
-    pub(super) context: Arc<Context>,
-    pub(super) group: Weak<Group>,
-    pub(super) node: RawNode<ReplicaStorage>,
-    pub(super) incarnation: u64,
-    pub(super) quarantine: Quarantine,
-    pub(super) evidence: GroupEvidence,
-    pub(super) history_progress: HistoryProgress,
-    pub(super) peers: HashMap<StoreNodeId, PeerState>,
-    pub(super) target: Target,
-    pub(super) throttle: Arc<WriteThrottle>,
-    pub(super) start_time: Instant,
-    pub(super) tick_count: u64,
+/// One node's part of a Raft group. No method blocks or performs I/O.
+pub struct Replica<E: Environment> {
+    pub(crate) id: GroupId,
+    pub(crate) config: ReplicaConfig,
+    pub(crate) environment: E,
+    pub(crate) effects: VecDeque<Effect<E::Proposer>>,
+    pub(crate) rng: Xoshiro256PlusPlus,
+    pub(crate) node: RawNode<ReplicaStorage>,
+    pub(crate) incarnation: u64,
+    pub(crate) quarantine: Quarantine,
+    pub(crate) evidence: GroupEvidence,
+    pub(crate) history_progress: HistoryProgress,
+    pub(crate) peers: BTreeMap<StoreNodeId, PeerState>,
+    pub(crate) target: Target,
+    pub(crate) start_time: Duration,
+    pub(crate) tick_count: u64,
     /// Numbers this incarnation's proposals and read index requests.
-    pub(super) last_sequence: u64,
-    /// Callback and submission tick of each uncommitted proposal, by sequence number.
-    pub(super) proposals: HashMap<u64, (Callback, u64)>,
-    pub(super) reads: ReadProgress,
-    pub(super) pending_writes: VecDeque<PendingWrite>,
-    pub(super) durable_term: u64,
+    pub(crate) last_sequence: u64,
+    /// Proposer and submission tick of each uncommitted proposal, by sequence number.
+    pub(crate) proposals: BTreeMap<u64, (E::Proposer, u64)>,
+    pub(crate) reads: ReadProgress,
+    pub(crate) pending_writes: VecDeque<PendingWrite>,
+    pub(crate) durable_term: u64,
     /// The stored commit index at the start of this incarnation.
     recovered_commit_index: u64,
-    pub(super) announced_commit_index: u64,
-    /// `None` once the replica is closed.
-    pub(super) apply_queue: Option<Sender<ApplyBatch>>,
+    pub(crate) announced_commit_index: u64,
+    is_closed: bool,
     /// The last term whose leader this incarnation has seen, or zero.
-    pub(super) last_leader_term: u64,
-    pub(super) suspicion: Option<Suspicion>,
-    pub(super) next_transfer_tick: u64,
-    pub(super) preferred_progress: PreferredProgress,
-    pub(super) takeover: Takeover,
+    pub(crate) last_leader_term: u64,
+    pub(crate) suspicion: Option<Suspicion>,
+    pub(crate) next_transfer_tick: u64,
+    pub(crate) preferred_progress: PreferredProgress,
+    pub(crate) takeover: Takeover,
     /// The node is shutting down.
-    pub(super) is_resigning: bool,
-    pub(super) shutdown: Shutdown,
+    pub(crate) is_resigning: bool,
+    pub(crate) shutdown: Shutdown,
+    pub(crate) last_observation: Option<Observation>,
 }
 
-impl Replica {
-    pub(super) fn new(
+impl<E: Environment> Replica<E> {
+    /// Starts a replica from its recovered `log`. This is an event. `seed` must differ for each call.
+    pub fn open(
         id: GroupId,
-        context: Arc<Context>,
-        storage: ReplicaStorage,
-        applied_index: u64,
-        quarantine: Quarantine,
-        apply_queue: Sender<ApplyBatch>,
-    ) -> Result<Self, NodeError> {
-        let config = raft::Config {
-            id: to_raft_id(context.node_id),
-            applied: applied_index,
+        config: ReplicaConfig,
+        environment: E,
+        log: RecoveredLog,
+        entrance: Entrance,
+        seed: u64,
+    ) -> raft::Result<Self> {
+        let raft_config = raft::Config {
+            id: to_raft_id(config.node_id),
+            applied: log.applied_index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
-            max_election_tick: ELECTION_TICKS * 3 / 2,
-            max_size_per_msg: MAX_MESSAGE_BYTES as u64,
+            max_election_tick: MAX_ELECTION_TICKS,
+            max_size_per_msg: config.max_message_bytes,
             max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
             check_quorum: true,
             pre_vote: true,
@@ -111,31 +108,37 @@ impl Replica {
             skip_bcast_commit: true,
             ..raft::Config::default()
         };
-        Ok(Self {
+        let is_complete = log.is_complete || environment.has_bug(Bug::SkipQuarantine);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut replica = Self {
             id,
-            throttle: WriteThrottle::new(context.config.max_unapplied_log.as_u64()).into(),
-            context,
-            group: Weak::new(),
-            durable_term: storage.state.term,
-            recovered_commit_index: storage.state.commit_index,
+            config,
+            start_time: environment.get_boot_time(),
+            environment,
+            effects: VecDeque::new(),
+            durable_term: log.storage.state.term,
+            recovered_commit_index: log.storage.state.commit_index,
             node: RawNode::new(
-                &config,
-                storage,
+                &raft_config,
+                log.storage,
                 &slog::Logger::root(slog::Discard, slog::o!()),
             )?,
-            incarnation: rand::random::<u64>().max(1),
-            quarantine,
+            incarnation: rng.random::<u64>().max(1),
+            rng,
+            quarantine: match is_complete {
+                true => Quarantine::Released,
+                false => Quarantine::Isolated,
+            },
             evidence: GroupEvidence::default(),
             history_progress: HistoryProgress::default(),
-            peers: HashMap::new(),
+            peers: BTreeMap::new(),
             target: Target::default(),
-            start_time: Instant::now(),
             tick_count: 0,
             last_sequence: 0,
-            proposals: HashMap::new(),
+            proposals: BTreeMap::new(),
             reads: ReadProgress::default(),
             pending_writes: VecDeque::new(),
-            apply_queue: Some(apply_queue),
+            is_closed: false,
             announced_commit_index: 0,
             last_leader_term: 0,
             suspicion: None,
@@ -144,53 +147,93 @@ impl Replica {
             takeover: Takeover::default(),
             is_resigning: false,
             shutdown: Shutdown::default(),
-        })
+            last_observation: None,
+        };
+        replica.submit_write(log.removal, Vec::new());
+        for entry in &log.configuration_changes {
+            replica.apply_configuration_change(entry)?;
+        }
+        replica.enter_history(entrance);
+        Ok(replica)
     }
 
-    pub(super) fn is_closed(&self) -> bool {
-        self.apply_queue.is_none() || self.context.lifecycle.is_stopping()
+    /// Returns whether the replica takes no more events. Its remaining effects must still be executed.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
-    pub(super) fn is_leader(&self) -> bool {
+    pub(crate) fn close(&mut self) {
+        self.is_closed = true;
+        self.fail_proposals(u64::MAX);
+    }
+
+    /// Closes the replica, and returns the write that replaces its log with a tombstone.
+    pub fn close_for_removal(&mut self) -> LogWrite {
+        self.close();
+        let mut summary = self.summarize_log();
+        summary.configuration = self.find_newest_configuration().clone();
+        LogWrite {
+            removal: Some(Removal::All),
+            entries: Vec::new(),
+            state: StoredReplica::Removed(summary, self.get_history().clone()),
+        }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    /// Returns the state of the last write, which may be pending.
+    pub fn get_durable_state(&self) -> &DurableState {
+        &self.node.store().state
+    }
+
+    /// Returns the leader if that is another node and this replica votes.
+    pub fn get_followed_leader(&self) -> Option<StoreNodeId> {
+        let is_voting_follower = self.node.raft.promotable() && !self.is_leader();
+        self.get_leader().filter(|_| is_voting_follower)
+    }
+
+    pub fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 
-    pub(super) fn get_leader(&self) -> Option<StoreNodeId> {
+    pub fn get_leader(&self) -> Option<StoreNodeId> {
         to_node_id(self.node.raft.leader_id)
     }
 
-    pub(super) fn get_applied_index(&self) -> u64 {
+    pub fn get_applied_index(&self) -> u64 {
         self.node.raft.raft_log.applied
     }
 
-    pub(super) fn get_configuration(&self) -> &Configuration {
+    pub fn get_configuration(&self) -> &Configuration {
         &self.node.store().state.configuration
     }
 
-    pub(super) fn count_unapplied_bytes(&self) -> u64 {
+    pub fn count_unapplied_bytes(&self) -> u64 {
         self.node
             .store()
             .count_bytes_after(self.get_applied_index())
     }
 
-    pub(super) fn allocate_sequence(&mut self) -> u64 {
+    pub(crate) fn allocate_sequence(&mut self) -> u64 {
         self.last_sequence += 1;
         self.last_sequence
     }
 
     /// Returns the refusal that points a client to the current or the next leader.
-    pub(super) fn build_redirect(&self) -> StoreError {
+    pub fn build_redirect(&self) -> StoreError {
         let leader = self
             .node
             .raft
             .lead_transferee
             .map_or(self.get_leader(), to_node_id);
         StoreError::NotLeader {
-            leader: leader.filter(|leader| *leader != self.context.node_id),
+            leader: leader.filter(|leader| *leader != self.config.node_id),
         }
     }
 
-    pub(super) fn can_campaign(&self) -> bool {
+    pub(crate) fn can_campaign(&self) -> bool {
         self.is_released()
             && self.node.raft.promotable()
             && self.has_applied_snapshot()
@@ -199,24 +242,33 @@ impl Replica {
 
     /// A replica whose replay waits for space serves nothing as the leader, so it must resign. It
     /// still campaigns, because quarantined peers can need the end of its log.
-    pub(super) fn has_replayed_log(&self) -> bool {
+    pub fn has_replayed_log(&self) -> bool {
         self.get_applied_index() >= self.recovered_commit_index
     }
 
     /// `raft` reads the entries after the applied index when it campaigns, and they do not exist
     /// while the write that records a snapshot is pending.
-    pub(super) fn has_applied_snapshot(&self) -> bool {
+    pub(crate) fn has_applied_snapshot(&self) -> bool {
         self.get_applied_index() >= self.node.store().state.compacted.index
     }
 
-    pub(super) fn tick(&mut self) {
+    pub fn tick(&mut self) {
         self.tick_count += 1;
+        // `raft` draws this timeout from a generator that cannot be seeded, whenever it resets its timer.
+        if self.node.raft.election_elapsed == 0 {
+            let timeout_ticks = self.rng.random_range(ELECTION_TICKS..MAX_ELECTION_TICKS);
+            (self.node.raft).set_randomized_election_timeout(timeout_ticks);
+        }
         self.observe_preferred_leader();
         if self.is_leader() {
             self.history_progress.last_participation_tick = Some(self.tick_count);
         }
         if self.can_campaign() || (self.is_leader() && self.is_released_learner()) {
-            if self.is_leader() || !pagestage_fault::is_triggered("store.election.skip_tick") {
+            if self.is_leader()
+                || !self
+                    .environment
+                    .is_fault_triggered("store.election.skip_tick")
+            {
                 self.node.tick();
             }
         } else {
@@ -238,11 +290,11 @@ impl Replica {
     /// Probes the peers, which ends a quarantine or reveals a removal. The preferred leader of a
     /// starting group, the source of a fork and a voter that suspects its leader also campaign without
     /// waiting for a timeout; pre-vote makes that harmless.
-    pub(super) fn search_for_leader(&mut self) {
+    pub(crate) fn search_for_leader(&mut self) {
         self.send_probes();
         self.evaluate_summaries();
         self.advance_override();
-        let is_preferred = self.target.voters.first() == Some(&self.context.node_id)
+        let is_preferred = self.target.voters.first() == Some(&self.config.node_id)
             || !self.history_progress.invitations.is_empty();
         let is_first_candidate = is_preferred && self.last_leader_term == 0;
         let is_early_candidate =
@@ -255,7 +307,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_message(&mut self, sender: StoreNodeId, message: GroupMessage) {
+    pub fn handle_message(&mut self, sender: StoreNodeId, message: GroupMessage) {
         self.observe_sender(sender, &message);
         let is_current = message.receiver_incarnation == self.incarnation;
         let is_foreign = !self.is_own_history(message.history);
@@ -326,7 +378,12 @@ impl Replica {
                 MessageType::MsgRequestPreVoteResponse => {
                     message.reject || message.term > self.node.raft.term
                 }
-                MessageType::MsgAppend => !self.is_overloaded() && !self.is_saving_space(),
+                MessageType::MsgAppend => {
+                    !self.is_overloaded()
+                        && !self
+                            .environment
+                            .is_saving_space(self.count_unapplied_bytes())
+                }
                 _ => true,
             };
         let match_index = self.get_match_index(sender);
@@ -341,60 +398,71 @@ impl Replica {
         }
     }
 
-    /// Returns whether a follower must drop appends, so that its log does not take all the space that
-    /// an early reclamation has freed. It would lack the space for the checkpoint that frees the log.
-    fn is_saving_space(&self) -> bool {
-        let directory = &self.context.directory;
-        self.id != GroupId::Metadata
-            && directory.get_shared_space().has_recent_early_reclamation()
-            && measure_free_bytes(&directory.data_volume.path).is_ok_and(|free_bytes| {
-                // An entry can still take space in the log and in an image file.
-                free_bytes.saturating_sub(2 * self.count_unapplied_bytes())
-                    < self.context.config.disk_reserve.as_u64()
-            })
-    }
-
     /// Returns whether a follower must drop appends to bound its memory. A backlog that only waits
     /// for its commit does not count, because a new leader needs one more entry to commit it. Nor do
     /// the entries of an incomplete replay: a new leader needs that entry before it serves reads.
     fn is_overloaded(&self) -> bool {
         let log = &self.node.raft.raft_log;
         let index = log.applied.max(self.recovered_commit_index);
-        self.node.store().count_bytes_after(index) / 2
-            > self.context.config.max_unapplied_log.as_u64()
+        self.node.store().count_bytes_after(index) / 2 > self.config.max_unapplied_bytes
             && (log.applied < log.committed || log.persisted < log.last_index())
     }
 
     /// Appends `data` to the log; a follower forwards it to the leader.
-    pub(super) fn propose_entry(
+    pub fn propose_entry(
         &mut self,
         data: Vec<u8>,
-        callback: Callback,
+        proposer: E::Proposer,
     ) -> Result<(), StoreError> {
         let sequence = self.allocate_sequence();
         self.node
             .propose(encode(&(self.incarnation, sequence)), data)
             .map_err(|_| self.build_redirect())?;
-        self.proposals.insert(sequence, (callback, self.tick_count));
+        self.proposals.insert(sequence, (proposer, self.tick_count));
         Ok(())
     }
 
     /// Reports an unknown outcome for the proposals from before `end_tick`.
-    pub(super) fn fail_proposals(&mut self, end_tick: u64) {
+    pub(crate) fn fail_proposals(&mut self, end_tick: u64) {
         let redirect = self.build_redirect();
-        for (_, (callback, _)) in self.proposals.extract_if(|_, (_, tick)| *tick < end_tick) {
-            callback(Err(redirect.clone()));
+        for (_, (proposer, _)) in self
+            .proposals
+            .extract_if(.., |_, (_, tick)| *tick < end_tick)
+        {
+            (self.effects).push_back(Effect::FailProposal(proposer, redirect.clone()));
         }
     }
 
-    /// Raft drops the read index requests of a leader that has not committed an entry of its term.
-    pub(super) fn can_request_read_index(&self) -> bool {
-        self.is_released() && (!self.is_leader() || self.node.raft.commit_to_current_term())
+    /// Returns the number of a read that starts now.
+    pub fn get_next_read_sequence(&self) -> u64 {
+        self.last_sequence + 1
     }
 
-    pub(super) fn request_read_index(&mut self) {
+    /// Returns the number of the last read that a quorum has confirmed.
+    pub fn get_confirmed_read_sequence(&self) -> u64 {
+        self.reads.confirmed_sequence
+    }
+
+    /// Returns the index that the read `sequence` must wait for, once a quorum has confirmed it (R4).
+    pub fn get_read_index(&self, sequence: u64) -> Option<u64> {
+        (self.reads.confirmed_sequence >= sequence).then_some(self.reads.confirmed_index)
+    }
+
+    /// Returns whether the read `sequence` needs a call of [`Self::request_read_index`]. Raft drops a
+    /// request silently, as on a follower without a leader, so one is repeated after `retry_interval`.
+    pub fn needs_read_request(&self, sequence: u64, retry_interval: Duration) -> bool {
+        let is_overdue =
+            |start_time| self.environment.get_boot_time() - start_time >= retry_interval;
+        self.get_read_index(sequence).is_none()
+            && (self.reads.in_flight).is_none_or(|(_, start_time)| is_overdue(start_time))
+            && self.is_released()
+            // Raft drops the requests of a leader that has not committed an entry of its term.
+            && (!self.is_leader() || self.node.raft.commit_to_current_term())
+    }
+
+    pub fn request_read_index(&mut self) {
         let sequence = self.allocate_sequence();
-        self.reads.in_flight = Some((sequence, Instant::now()));
+        self.reads.in_flight = Some((sequence, self.environment.get_boot_time()));
         self.node.read_index(encode(&ReadPurpose::Barrier {
             incarnation: self.incarnation,
             sequence,
@@ -412,7 +480,7 @@ impl Replica {
         match_indexes.min().filter(|_| self.is_leader())
     }
 
-    pub(super) fn record_applied_index(&mut self, index: u64) {
+    pub fn record_applied_index(&mut self, index: u64) {
         // A snapshot can overtake the apply thread.
         if index <= self.get_applied_index() {
             return;
@@ -428,35 +496,7 @@ impl Replica {
         let replicated_index = self.get_replicated_index().unwrap_or(index);
         let storage = self.node.mut_store();
         storage.evict_entries(index.min(replicated_index), 0);
-        storage.evict_entries(index, self.context.config.max_unapplied_log.as_u64());
-    }
-
-    /// Removes the entries up to `durable_index`, but keeps those after `replicated_index` while
-    /// the log is within `max_retained_bytes`.
-    pub(super) fn compact_log(
-        &mut self,
-        durable_index: u64,
-        replicated_index: u64,
-        max_retained_bytes: u64,
-    ) {
-        let mut index = durable_index.min(self.get_applied_index());
-        if self.node.store().get_retained_bytes() < max_retained_bytes {
-            index = index.min(replicated_index);
-        }
-        if index > self.node.store().state.compacted.index {
-            self.node.mut_store().compact_log(index);
-            self.submit_write(Some(Removal::Before(index + 1)), Vec::new());
-        }
-    }
-
-    pub(super) fn has_active_lagging_follower(&self, index: u64) -> bool {
-        self.is_leader()
-            && self.node.raft.prs().iter().any(|(raft_id, progress)| {
-                // A snapshot transfer has its own timeout, and can delay its receiver's heartbeats.
-                progress.matched < index
-                    && (progress.state == ProgressState::Snapshot
-                        || to_node_id(*raft_id).is_some_and(|node| self.is_responsive(node)))
-            })
+        storage.evict_entries(index, self.config.max_unapplied_bytes);
     }
 
     /// A new leader acknowledges nothing until it has applied its log, so a replica that has
@@ -470,7 +510,7 @@ impl Replica {
     }
 
     /// Addresses `body` to the incarnation of `receiver` that this replica currently knows.
-    pub(super) fn build_message(&self, receiver: StoreNodeId, body: Body) -> GroupMessage {
+    pub(crate) fn build_message(&self, receiver: StoreNodeId, body: Body) -> GroupMessage {
         GroupMessage {
             group: self.id,
             history: self.get_history().get_id(),
@@ -481,14 +521,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_body(&self, receiver: StoreNodeId, body: Body) {
-        self.context.network.send_message(
-            receiver,
-            PeerMessage::Group(self.build_message(receiver, body)),
-        );
+    pub(crate) fn send_body(&mut self, receiver: StoreNodeId, body: Body) {
+        let message = self.build_message(receiver, body);
+        self.effects.push_back(Effect::Send(receiver, message));
     }
 
-    pub(super) fn build_leader_report(&self) -> Option<LeaderReport> {
+    pub fn build_leader_report(&self) -> Option<LeaderReport> {
         Some(LeaderReport {
             replicated_index: self.get_replicated_index()?,
             group: self.id,
@@ -498,7 +536,7 @@ impl Replica {
         })
     }
 
-    pub(super) fn get_status(&self) -> ReplicaStatus {
+    pub fn get_status(&self) -> ReplicaStatus {
         let raft = &self.node.raft;
         let role = match raft.state {
             _ if !self.is_released() => ReplicaRole::Quarantined,

@@ -5,7 +5,7 @@
 //!
 //! 1. `Isolated`: it ignores all Raft messages and probes its peers. It learns a term and a log
 //!    position that cover whatever it may have forgotten, from a leader that a quorum confirmed
-//!    without it, as the maximum over all other voters, or from the [witness](super::witness) of its
+//!    without it, as the maximum over all other voters, or from the [witness](crate::witness) of its
 //!    clean shutdown.
 //! 2. `CatchingUp`: it follows leaders of that term or later, and behaves in elections as if its
 //!    log ended at that position. It neither campaigns nor serves reads.
@@ -15,7 +15,7 @@
 //! within the fault model, but a majority of empty voters releases nobody. Founders with empty disks
 //! cannot tell a new cluster from one that they are cut off from, so they wait for an operator.
 //!
-//! An operator's override releases no replica in its own history. It [forks](super::fork_plan) the log.
+//! An operator's override releases no replica in its own history. It [forks](crate::fork_plan) the log.
 
 use std::sync::LazyLock;
 
@@ -25,13 +25,13 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress};
 use serde::{Deserialize, Serialize};
 
-use super::message::{Body, GroupMessage, LogSummary, ReplicaSummary};
-use super::ready::ReadPurpose;
-use super::recovery::INITIAL_POSITION;
-use super::replica::{MAX_INFLIGHT_MESSAGES, Replica};
-use super::storage::{Configuration, LogPosition};
-use super::witness::WitnessRecord;
-use super::{ELECTION_TICKS, to_raft_id};
+use crate::message::{Body, GroupMessage, LogSummary, ReplicaSummary};
+use crate::ready::ReadPurpose;
+use crate::recovery::INITIAL_POSITION;
+use crate::replica::{MAX_INFLIGHT_MESSAGES, Replica};
+use crate::storage::{Configuration, LogPosition};
+use crate::witness::WitnessRecord;
+use crate::{ELECTION_TICKS, Environment, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.
 const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
@@ -45,16 +45,16 @@ const MAX_FULLY_CONFIRMING_VOTERS: usize = 4;
 
 /// What peers have shown about the group. Unlike their summaries, it does not expire.
 #[derive(Debug, Default)]
-pub(super) struct GroupEvidence {
+pub(crate) struct GroupEvidence {
     /// The group has committed an entry.
-    pub(super) is_established: bool,
+    pub(crate) is_established: bool,
     /// An operator has told this process that the cluster is new.
-    pub(super) is_bootstrap_requested: bool,
+    pub(crate) is_bootstrap_requested: bool,
     newest_configuration: Configuration,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Quarantine {
+pub(crate) enum Quarantine {
     #[default]
     Isolated,
     CatchingUp(LogPosition),
@@ -64,7 +64,7 @@ pub(super) enum Quarantine {
 }
 
 impl Quarantine {
-    pub(super) fn accepts_message(self, message: &Message) -> bool {
+    pub(crate) fn accepts_message(self, message: &Message) -> bool {
         match (self, message.msg_type) {
             (Self::Released, _) => true,
             (Self::Isolated | Self::Stopped, _) => false,
@@ -84,29 +84,29 @@ impl Quarantine {
 
 /// What a replica knows about the current incarnation of a peer.
 #[derive(Debug, Default)]
-pub(super) struct PeerState {
-    pub(super) incarnation: u64,
-    pub(super) is_eligible: bool,
-    pub(super) last_message_tick: u64,
+pub(crate) struct PeerState {
+    pub(crate) incarnation: u64,
+    pub(crate) is_eligible: bool,
+    pub(crate) last_message_tick: u64,
     /// It has asked for a witness.
-    pub(super) is_stopping: bool,
-    pub(super) witness_record: Option<WitnessRecord>,
+    pub(crate) is_stopping: bool,
+    pub(crate) witness_record: Option<WitnessRecord>,
     /// It has fallen so far behind this leader that its progress limits the writer.
-    pub(super) is_catching_up: bool,
+    pub(crate) is_catching_up: bool,
     /// The preceding index and the tick of the last append that was sent to find its match index.
-    pub(super) last_probing_append: Option<(u64, u64)>,
+    pub(crate) last_probing_append: Option<(u64, u64)>,
     /// Its last answer to a probe of this incarnation, and the tick of its arrival.
     summary: Option<(ReplicaSummary, u64)>,
     /// According to that answer, it ignores this process's predecessors even after a crash.
-    pub(super) has_saved_start_time: bool,
+    pub(crate) has_saved_start_time: bool,
 }
 
-impl Replica {
-    pub(super) fn is_released(&self) -> bool {
+impl<E: Environment> Replica<E> {
+    pub fn is_released(&self) -> bool {
         self.quarantine == Quarantine::Released
     }
 
-    pub(super) fn summarize_log(&self) -> LogSummary {
+    pub(crate) fn summarize_log(&self) -> LogSummary {
         LogSummary {
             term: self.node.raft.term,
             last_position: self.get_last_position(),
@@ -114,9 +114,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn summarize_replica(&self) -> ReplicaSummary {
+    pub(crate) fn summarize_replica(&self) -> ReplicaSummary {
         let log = &self.node.raft.raft_log;
-        let applied_position = self.get_machine_position();
+        let applied_position = self.environment.get_machine_position();
         let is_in_log = self.has_position(applied_position);
         // A checkpoint can be ahead of the stored commit index.
         let index = (log.committed).max(if is_in_log { applied_position.index } else { 0 });
@@ -124,7 +124,7 @@ impl Replica {
             log: self.summarize_log(),
             history: self.get_history().clone(),
             incarnation: self.incarnation,
-            has_log: !self.is_empty_node(self.context.node_id) && is_in_log,
+            has_log: !self.is_empty_node(self.config.node_id) && is_in_log,
             applied_position,
             commit_position: LogPosition {
                 term: log.term(index).unwrap_or_default(),
@@ -135,25 +135,19 @@ impl Replica {
         }
     }
 
-    fn get_machine_position(&self) -> LogPosition {
-        (self.group.upgrade()).map_or_else(LogPosition::default, |group| {
-            group.machine.get_applied_position()
-        })
-    }
-
     /// Returns whether the log has the entry at `position`, or has been compacted past it.
-    fn has_position(&self, position: LogPosition) -> bool {
+    pub(crate) fn has_position(&self, position: LogPosition) -> bool {
         let (log, index) = (&self.node.raft.raft_log, position.index);
         let term = log.term(index).unwrap_or_default();
         index <= log.last_index() && !position.conflicts_with(LogPosition { term, index })
     }
 
     /// Returns false while a snapshot or a lost log has left the state machine outside the log (R7).
-    pub(super) fn is_machine_in_log(&self) -> bool {
-        self.has_position(self.get_machine_position())
+    pub(crate) fn is_machine_in_log(&self) -> bool {
+        self.has_position(self.environment.get_machine_position())
     }
 
-    pub(super) fn get_last_position(&self) -> LogPosition {
+    pub fn get_last_position(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
         LogPosition {
             term: log.last_term(),
@@ -162,7 +156,7 @@ impl Replica {
     }
 
     /// Records the incarnation of the sender of `message`.
-    pub(super) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
+    pub(crate) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
         self.expire_witness_records(sender, message);
         let is_eligible = message.is_sender_eligible && self.is_own_history(message.history);
         let peer = self.peers.entry(sender).or_default();
@@ -183,7 +177,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_probes(&self) {
+    pub(crate) fn send_probes(&mut self) {
         let mut receivers = self.list_required_peers();
         receivers.extend(&self.target.voters);
         receivers.extend(self.list_missing_peers());
@@ -191,7 +185,7 @@ impl Replica {
         receivers.extend(self.peers.keys().filter(|peer| self.is_responsive(**peer)));
         receivers.sort();
         receivers.dedup();
-        receivers.retain(|receiver| *receiver != self.context.node_id);
+        receivers.retain(|receiver| *receiver != self.config.node_id);
         let needs_admission = self.quarantine == Quarantine::Isolated;
         for receiver in receivers {
             let tick = self.tick_count;
@@ -205,17 +199,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_summary(&self, receiver: StoreNodeId) {
+    pub(crate) fn send_summary(&mut self, receiver: StoreNodeId) {
         let body = Body::Summary {
             summary: Box::new(self.summarize_replica()),
             is_established: self.is_established(),
             removal_position: self.get_removal_position(),
-            has_saved_start_time: self.context.network.has_saved_start_time(receiver),
+            has_saved_start_time: self.environment.has_saved_start_time(receiver),
         };
         self.send_body(receiver, body);
     }
 
-    pub(super) fn record_removal_position(&mut self, position: LogPosition) {
+    pub fn record_removal_position(&mut self, position: LogPosition) {
         if position > self.get_removal_position() {
             self.node.mut_store().state.removal_position = position;
             self.submit_write(None, Vec::new());
@@ -226,13 +220,13 @@ impl Replica {
         self.node.store().state.removal_position
     }
 
-    pub(super) fn request_admission(
+    pub(crate) fn request_admission(
         &mut self,
         sender: StoreNodeId,
         incarnation: u64,
         probe_tick: u64,
     ) {
-        if self.is_leader() && self.context.network.has_saved_start_time(sender) {
+        if self.is_leader() && self.environment.has_saved_start_time(sender) {
             // The sender answers no heartbeat while it is isolated or in another history, so the
             // quorum that confirms this read excludes it.
             let sequence = self.allocate_sequence();
@@ -246,7 +240,7 @@ impl Replica {
     }
 
     /// Admits `peer`, after a quorum without it has confirmed this leader.
-    pub(super) fn send_admission(&self, peer: StoreNodeId, probe_tick: u64) {
+    pub(crate) fn send_admission(&mut self, peer: StoreNodeId, probe_tick: u64) {
         let voters = &self.get_configuration().voters;
         let can_elect_removed_voter = |voter: &StoreNodeId| {
             (self.node.raft.prs().get(to_raft_id(*voter))).is_some_and(|progress| {
@@ -268,7 +262,7 @@ impl Replica {
         self.send_body(peer, body);
     }
 
-    pub(super) fn handle_admission(&mut self, term: u64, position: LogPosition) {
+    pub(crate) fn handle_admission(&mut self, term: u64, position: LogPosition) {
         // A term above the leader's causes an election, which the answers of all voters avoid.
         let is_deferred = term > position.term && self.tick_count < ELECTION_TICKS as u64;
         // In any other state this replica may have been part of the confirming quorum.
@@ -280,7 +274,7 @@ impl Replica {
     /// Moves to the current term of the sender of the pre-vote `request`, and returns false if a
     /// leader prevents that. A campaign then starts only after a majority has reached the preceding
     /// term, so a confirmed leader is at most one term behind every forgotten vote.
-    pub(super) fn adopt_candidate_term(&mut self, request: &Message) -> bool {
+    pub(crate) fn adopt_candidate_term(&mut self, request: &Message) -> bool {
         let candidate_term = request.term.saturating_sub(1);
         if candidate_term > self.node.raft.term && self.get_leader().is_none() {
             self.node.raft.become_follower(candidate_term, INVALID_ID);
@@ -288,7 +282,7 @@ impl Replica {
         candidate_term <= self.node.raft.term
     }
 
-    pub(super) fn compare_configurations(&mut self, sender: StoreNodeId, summary: &LogSummary) {
+    pub(crate) fn compare_configurations(&mut self, sender: StoreNodeId, summary: &LogSummary) {
         let configuration = self.get_configuration();
         if !self.is_released()
             && self.get_leader().is_none()
@@ -302,7 +296,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn record_answer(&mut self, sender: StoreNodeId, summary: ReplicaSummary) {
+    pub(crate) fn record_answer(&mut self, sender: StoreNodeId, summary: ReplicaSummary) {
         self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
     }
@@ -313,7 +307,7 @@ impl Replica {
     ///
     /// Raft takes the commit position from a vote request that it rejects, if its own log has that
     /// entry. This request claims an empty log, and a pre-vote changes no term.
-    fn send_commit_position(&self, receiver: StoreNodeId, receiver_term: u64) {
+    fn send_commit_position(&mut self, receiver: StoreNodeId, receiver_term: u64) {
         let raft = &self.node.raft;
         let (commit, commit_term) = raft.raft_log.commit_info();
         let request = Message {
@@ -329,7 +323,7 @@ impl Replica {
     }
 
     /// Leaves isolation if every other voter has answered a probe.
-    pub(super) fn evaluate_summaries(&mut self) {
+    pub(crate) fn evaluate_summaries(&mut self) {
         let is_founding_delayed = self.is_founding_cluster()
             && self.tick_count < FOUNDING_DELAY_TICKS
             && !self.list_required_peers().is_empty();
@@ -348,12 +342,12 @@ impl Replica {
     /// operator vouches for this replica's log, so one that has none, as after damage, still needs an
     /// answer from every voter and a log from one of them or from a learner.
     /// A partly rebuilt log also needs those answers.
-    pub(super) fn override_quarantine(&mut self) -> bool {
+    pub fn override_quarantine(&mut self) -> bool {
         let missing_peers = self.list_missing_peers();
-        let has_log = !self.is_empty_node(self.context.node_id) && !self.is_founding_cluster();
+        let has_log = !self.is_empty_node(self.config.node_id) && !self.is_founding_cluster();
         let is_rebuilding = self.get_last_position() < self.node.store().state.rebuild_position;
         let has_all_answers = (self.find_newest_configuration().voters.iter())
-            .all(|voter| *voter == self.context.node_id || self.get_answer(*voter).is_some());
+            .all(|voter| *voter == self.config.node_id || self.get_answer(*voter).is_some());
         let has_any_log = self.iterate_answers().any(|(_, answer)| answer.has_log);
         let is_overridden = !missing_peers.is_empty()
             && self.get_witness_wait().is_none()
@@ -393,13 +387,13 @@ impl Replica {
             .unwrap_or_default()
     }
 
-    pub(super) fn is_released_learner(&self) -> bool {
-        self.is_released() && (self.get_configuration().learners).contains(&self.context.node_id)
+    pub(crate) fn is_released_learner(&self) -> bool {
+        self.is_released() && (self.get_configuration().learners).contains(&self.config.node_id)
     }
 
     /// Returns whether this learner has the log from which its history forks and no voter does, so
     /// that it must lead. Its own vote does not count.
-    pub(super) fn must_campaign_as_learner(&self) -> bool {
+    pub(crate) fn must_campaign_as_learner(&self) -> bool {
         self.is_released_learner()
             && self.has_applied_snapshot()
             && self.get_history().get_fork_position()
@@ -408,11 +402,11 @@ impl Replica {
                     .max(INITIAL_POSITION)
     }
 
-    pub(super) fn require_position(&mut self, term: u64, position: LogPosition) {
+    pub(crate) fn require_position(&mut self, term: u64, position: LogPosition) {
         // Returning replicas keep their state on the assumption that every leader has this log.
         let fork_position = self.get_history().get_fork_position();
         let (term, position) = (term.max(fork_position.term), position.max(fork_position));
-        if self.quarantine == Quarantine::Isolated && self.is_empty_node(self.context.node_id) {
+        if self.quarantine == Quarantine::Isolated && self.is_empty_node(self.config.node_id) {
             // It is written with the first entries.
             self.node.mut_store().state.rebuild_position = position;
         }
@@ -439,7 +433,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn release_if_caught_up(&mut self) {
+    pub(crate) fn release_if_caught_up(&mut self) {
         if matches!(self.quarantine, Quarantine::CatchingUp(required) if self.get_last_position() >= required)
             && self.is_machine_in_log()
         {
@@ -449,7 +443,7 @@ impl Replica {
     }
 
     /// Lists the peers that a replica without a leader waits for, and that an override can replace.
-    pub(super) fn list_missing_peers(&self) -> Vec<StoreNodeId> {
+    pub(crate) fn list_missing_peers(&self) -> Vec<StoreNodeId> {
         if self.get_leader().is_some() {
             return Vec::new();
         }
@@ -484,8 +478,8 @@ impl Replica {
         let mut peers = self.list_required_peers();
         // A former voter, which this node may be, loses its record of the group's move with its disk.
         let has_empty_peer = peers.iter().any(|peer| self.is_empty_node(*peer));
-        let is_empty_voter = self.is_empty_node(self.context.node_id)
-            && (self.find_newest_configuration().voters).contains(&self.context.node_id);
+        let is_empty_voter = self.is_empty_node(self.config.node_id)
+            && (self.find_newest_configuration().voters).contains(&self.config.node_id);
         if has_empty_peer || is_empty_voter {
             peers.extend(self.list_informed_nodes());
             peers.sort();
@@ -494,7 +488,7 @@ impl Replica {
         let accepts_empty_peers =
             !self.has_empty_majority() && (self.target.is_current || !has_empty_peer);
         peers.retain(|peer| {
-            *peer != self.context.node_id
+            *peer != self.config.node_id
                 && (self.get_summary(*peer).is_none()
                     || (!accepts_empty_peers && self.is_empty_node(*peer)))
         });
@@ -521,7 +515,7 @@ impl Replica {
         (peers.iter().filter_map(|peer| self.get_answer(*peer)))
             .filter(|answer| self.is_own_history(answer.history.get_id()))
             .map(|answer| answer.applied_position)
-            .chain([self.get_machine_position()])
+            .chain([self.environment.get_machine_position()])
             .any(|applied| applied.index > position.index || applied.term > position.term)
     }
 
@@ -535,8 +529,8 @@ impl Replica {
         2 * empty_voters.count() > voters.len()
     }
 
-    pub(super) fn is_empty_node(&self, node: StoreNodeId) -> bool {
-        match node == self.context.node_id {
+    pub(crate) fn is_empty_node(&self, node: StoreNodeId) -> bool {
+        match node == self.config.node_id {
             true => self.is_empty_log(self.get_last_position()),
             false => (self.get_summary(node))
                 .is_some_and(|summary| self.is_empty_log(summary.last_position)),
@@ -554,14 +548,14 @@ impl Replica {
 
     /// Lists the peers whose logs together hold whatever this replica may have forgotten.
     fn list_required_peers(&self) -> Vec<StoreNodeId> {
-        let node_id = self.context.node_id;
+        let node_id = self.config.node_id;
         let voters = &self.find_newest_configuration().voters;
         let nodes = match voters[..] {
             [] => &self.target.voters,
             // The disk of a sole voter may date from before the group had other members.
-            [voter] if voter == node_id => &self.context.configured_nodes,
+            [voter] if voter == node_id => &self.config.configured_nodes,
             // All founders may have lost their disks together, as in one zone (R11).
-            _ if self.is_founding_cluster() => &self.context.configured_nodes,
+            _ if self.is_founding_cluster() => &self.config.configured_nodes,
             _ => voters,
         };
         nodes
@@ -569,6 +563,27 @@ impl Replica {
             .copied()
             .filter(|node| *node != node_id)
             .collect()
+    }
+
+    /// Lists the nodes that know the group's current voters, even if this replica's are from an old disk.
+    fn list_informed_nodes(&self) -> Vec<StoreNodeId> {
+        let mut nodes = self.target.informed_nodes.clone();
+        // No other group has this one's placement.
+        if self.id == GroupId::Metadata {
+            let listed_nodes = self.environment.list_configured_nodes();
+            nodes.extend(listed_nodes.difference(&self.target.removed_nodes));
+        }
+        nodes
+    }
+
+    /// Records that the group has committed an entry, so that empty replicas never found it again.
+    pub fn mark_established(&mut self) {
+        self.evidence.is_established = true;
+    }
+
+    /// Lets this replica found the cluster, unless it learns of an existing one.
+    pub fn request_bootstrap(&mut self) {
+        self.evidence.is_bootstrap_requested = true;
     }
 
     /// Returns whether the group is known to have committed an entry.
@@ -584,7 +599,7 @@ impl Replica {
 
     /// Returns whether this is a founder with an empty log that may not found the cluster. A log with
     /// an entry shows that a majority of the founders was allowed to.
-    pub(super) fn needs_bootstrap(&self) -> bool {
+    pub fn needs_bootstrap(&self) -> bool {
         self.quarantine == Quarantine::Isolated
             && self.is_founding_cluster()
             && self.get_last_position() == INITIAL_POSITION
@@ -593,7 +608,7 @@ impl Replica {
 
     /// Returns the newest configuration among this replica's and its peers'. An old disk's own
     /// configuration may name nodes that left the group long ago.
-    pub(super) fn find_newest_configuration(&self) -> &Configuration {
+    pub(crate) fn find_newest_configuration(&self) -> &Configuration {
         std::cmp::max_by_key(
             &self.evidence.newest_configuration,
             self.get_configuration(),
@@ -612,12 +627,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn iterate_answers(&self) -> impl Iterator<Item = (StoreNodeId, &ReplicaSummary)> {
+    pub(crate) fn iterate_answers(&self) -> impl Iterator<Item = (StoreNodeId, &ReplicaSummary)> {
         (self.peers.keys()).filter_map(|peer| Some((*peer, self.get_answer(*peer)?)))
     }
 
     /// Returns the recent answer of `peer` to a probe, in any history.
-    pub(super) fn get_answer(&self, peer: StoreNodeId) -> Option<&ReplicaSummary> {
+    pub(crate) fn get_answer(&self, peer: StoreNodeId) -> Option<&ReplicaSummary> {
         let (summary, arrival_tick) = self.peers.get(&peer)?.summary.as_ref()?;
         (self.tick_count - arrival_tick <= SUMMARY_LIFETIME_TICKS).then_some(summary)
     }

@@ -7,13 +7,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use pagestage_fault::is_triggered;
 use pagestage_proto::{StoreNodeId, ZoneMap};
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
-use super::replica::Replica;
-use super::storage::Configuration;
-use super::{ELECTION_TICKS, to_raft_id};
+use crate::storage::Configuration;
+use crate::{ELECTION_TICKS, to_raft_id};
+use crate::{Environment, Replica};
 
 /// Committed entries that a follower may lack and still count as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 64;
@@ -40,7 +39,7 @@ const MAX_TAKEOVER_TICKS: u64 = 32 * MIN_TAKEOVER_TICKS;
 
 /// The period in which a replica does not return the leadership to the preferred leader.
 #[derive(Debug, Default, Clone, Copy)]
-pub(super) struct Takeover {
+pub(crate) struct Takeover {
     end_tick: u64,
     tick_count: u64,
 }
@@ -85,7 +84,7 @@ impl SlowEpisodes {
 
 /// A leader's observation of the preferred leader.
 #[derive(Debug, Default)]
-pub(super) struct PreferredProgress {
+pub(crate) struct PreferredProgress {
     /// The group's commit index at the previous tick.
     previous_commit_index: u64,
     /// Consecutive ticks at which the node had acknowledged the previous tick's commit index.
@@ -95,19 +94,19 @@ pub(super) struct PreferredProgress {
 
 /// The state that a group should reach.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
-pub(crate) struct Target {
+pub struct Target {
     /// The preferred leader is first.
-    pub(crate) voters: Vec<StoreNodeId>,
-    pub(crate) learners: Vec<StoreNodeId>,
+    pub voters: Vec<StoreNodeId>,
+    pub learners: Vec<StoreNodeId>,
     /// A voter whose writes are far slower than the others'. It should not lead.
-    pub(crate) slow_node: Option<StoreNodeId>,
-    pub(crate) zones: ZoneMap,
+    pub slow_node: Option<StoreNodeId>,
+    pub zones: ZoneMap,
     /// The nodes that know the current voters, even if this replica's are from an old disk.
-    pub(crate) informed_nodes: Vec<StoreNodeId>,
+    pub informed_nodes: Vec<StoreNodeId>,
     /// The nodes that a `members` list may still have, but that have left the cluster.
-    pub(crate) removed_nodes: BTreeSet<StoreNodeId>,
+    pub removed_nodes: BTreeSet<StoreNodeId>,
     /// `informed_nodes` is no older than the start of this process.
-    pub(crate) is_current: bool,
+    pub is_current: bool,
 }
 
 /// Returns whether one failure domain has a majority of `voters`.
@@ -193,9 +192,9 @@ fn plan_change(
     .map(|node| (ConfChangeType::RemoveNode, node))
 }
 
-impl Replica {
+impl<E: Environment> Replica<E> {
     /// Records `target`; a leader also takes the next step towards it.
-    pub(super) fn set_target(&mut self, target: Target) {
+    pub fn set_target(&mut self, target: Target) {
         let is_first_target = self.target.voters.is_empty();
         self.target = target;
         if is_first_target && self.get_leader().is_none() {
@@ -205,11 +204,11 @@ impl Replica {
     }
 
     /// Takes the next step towards the target, if this replica leads.
-    pub(super) fn advance_membership(&mut self) {
+    pub(crate) fn advance_membership(&mut self) {
         if !self.is_leader() || self.target.voters.is_empty() {
             return;
         }
-        let node_id = self.context.node_id;
+        let node_id = self.config.node_id;
         // This comes first, because a change stays pending for as long as the disk is stalled.
         if self.target.slow_node == Some(node_id) || !self.has_replayed_log() {
             self.balance_leadership(true);
@@ -224,7 +223,9 @@ impl Replica {
                 self.balance_leadership(true)
             }
             Some((ConfChangeType::RemoveNode, _))
-                if is_triggered("store.membership.skip_removal") => {}
+                if self
+                    .environment
+                    .is_fault_triggered("store.membership.skip_removal") => {}
             Some((change_type, node)) => {
                 let change = ConfChange {
                     change_type,
@@ -239,7 +240,7 @@ impl Replica {
     }
 
     /// Must be called at every tick.
-    pub(super) fn observe_preferred_leader(&mut self) {
+    pub(crate) fn observe_preferred_leader(&mut self) {
         if (self.target.slow_node).is_some_and(|node| self.target.voters.first() == Some(&node)) {
             (self.preferred_progress.slow_episodes).record_slow_tick(self.tick_count);
         }
@@ -269,7 +270,9 @@ impl Replica {
             && self.tick_count >= self.takeover.end_tick;
         if self.tick_count >= self.next_transfer_tick
             && (must_resign || is_stable)
-            && !is_triggered("store.membership.skip_transfer")
+            && !self
+                .environment
+                .is_fault_triggered("store.membership.skip_transfer")
         {
             self.transfer_leadership(if must_resign { usize::MAX } else { 1 });
         }
@@ -277,7 +280,7 @@ impl Replica {
 
     /// Starts a transfer to one of the first `candidate_count` voters, if one is suitable. Those of the
     /// target come first, but during overlapping moves none of them may vote yet.
-    pub(super) fn transfer_leadership(&mut self, candidate_count: usize) {
+    pub(crate) fn transfer_leadership(&mut self, candidate_count: usize) {
         let successor = self
             .target
             .voters
@@ -293,23 +296,33 @@ impl Replica {
         }
     }
 
+    /// Starts a transfer of leadership to any suitable voter, because the node is shutting down.
+    pub fn resign_leadership(&mut self) {
+        self.is_resigning = true;
+        self.transfer_leadership(usize::MAX);
+    }
+
+    pub fn is_transferring_leadership(&self) -> bool {
+        self.node.raft.lead_transferee.is_some()
+    }
+
     fn is_suitable_successor(&self, node: StoreNodeId) -> bool {
-        node != self.context.node_id
+        node != self.config.node_id
             && self.get_configuration().voters.contains(&node)
             && self.target.slow_node != Some(node)
             && self.is_caught_up(node)
     }
 
     /// Sends `leader` a request for its leadership, if this replica follows it.
-    pub(super) fn request_leadership(&mut self, leader: StoreNodeId) {
+    pub fn request_leadership(&mut self, leader: StoreNodeId) {
         if self.get_leader() == Some(leader) && !self.is_leader() && self.can_campaign() {
             self.takeover.record_request(self.tick_count);
-            self.node.transfer_leader(to_raft_id(self.context.node_id));
+            self.node.transfer_leader(to_raft_id(self.config.node_id));
         }
     }
 
     /// Returns whether Raft should execute the request of `sender` for this replica's leadership.
-    pub(super) fn accept_takeover(&mut self, sender: StoreNodeId) -> bool {
+    pub(crate) fn accept_takeover(&mut self, sender: StoreNodeId) -> bool {
         let is_accepted = self.is_leader()
             && self.tick_count >= self.next_transfer_tick
             && self.target.voters.contains(&sender)
@@ -322,20 +335,20 @@ impl Replica {
     }
 
     /// Returns whether `node` sent a message within the election timeout.
-    pub(super) fn is_responsive(&self, node: StoreNodeId) -> bool {
+    pub fn is_responsive(&self, node: StoreNodeId) -> bool {
         self.peers
             .get(&node)
             .is_some_and(|peer| self.tick_count - peer.last_message_tick <= ELECTION_TICKS as u64)
     }
 
     /// Returns, on a leader, whether `node` is out of quarantine and follows the log closely.
-    pub(super) fn is_caught_up(&self, node: StoreNodeId) -> bool {
+    pub(crate) fn is_caught_up(&self, node: StoreNodeId) -> bool {
         let raft = &self.node.raft;
         let is_replicating = raft.prs().get(to_raft_id(node)).is_some_and(|progress| {
             progress.matched > 0 && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
         });
         let is_eligible = self.peers.get(&node).is_some_and(|peer| peer.is_eligible);
-        node == self.context.node_id || (is_replicating && is_eligible && self.is_responsive(node))
+        node == self.config.node_id || (is_replicating && is_eligible && self.is_responsive(node))
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreNodeId, ZoneMap};
 
-use crate::liveness::Health;
+use crate::LeaderReport;
 use crate::metadata::{ClusterState, MetadataCommand, REPLICA_COUNT};
 
 /// Groups that may be moving at once. Each move sends a snapshot.
@@ -31,11 +31,24 @@ const METADATA_SHAPE: Shape = Shape {
     max_per_domain: 2,
 };
 
+/// In order of decreasing fitness to keep a replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Reachable,
+    /// Reachable, but slow, full or recently degraded. It receives a replica only as a last resort.
+    Suspect,
+    Unreachable,
+    /// Reachable, but persistently slow or full. Its replicas move if a node can take them.
+    Degraded,
+    /// Unreachable for `node_timeout`.
+    Lost,
+}
+
 /// Reported sizes. A missing one prevents no move.
 #[derive(Debug, Default)]
-pub(crate) struct DiskUsage {
-    pub(crate) spare_bytes: BTreeMap<StoreNodeId, u64>,
-    pub(crate) replica_bytes: BTreeMap<GroupId, u64>,
+pub struct DiskUsage {
+    pub spare_bytes: BTreeMap<StoreNodeId, u64>,
+    pub replica_bytes: BTreeMap<GroupId, u64>,
 }
 
 impl DiskUsage {
@@ -99,7 +112,7 @@ pub(crate) fn choose_replicas(
 }
 
 /// Plans changes of placements from one observation of the cluster.
-pub(crate) struct Planner<'a> {
+pub struct Planner<'a> {
     state: &'a ClusterState,
     zones: ZoneMap,
     /// The health of each member that is not draining.
@@ -110,7 +123,7 @@ pub(crate) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub(crate) fn new(
+    pub fn new(
         state: &'a ClusterState,
         get_health: impl Fn(StoreNodeId) -> Health,
         disk_usage: DiskUsage,
@@ -132,10 +145,37 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Returns the next command of the metadata group's leader. `leaders` has the report of each group's
+    /// newest reachable leader.
+    pub fn plan_command(
+        &self,
+        mut leaders: BTreeMap<GroupId, LeaderReport>,
+    ) -> Option<MetadataCommand> {
+        // The leader of a lost creation would end the founding of its successor (R13).
+        leaders.retain(|group, leader| match group {
+            GroupId::Metadata => true,
+            GroupId::Database(database) => {
+                !self.state.has_lost_creation(*database, &leader.history)
+            }
+        });
+        (self.plan_move(|group| Some(leaders.get(&group)?.voters.clone()))).or_else(|| {
+            // This clears `founders`, so that replicas with empty disks do not found the group again.
+            let (group, placement) = self.state.placements.iter().find(|(group, placement)| {
+                placement.founders.is_some()
+                    && leaders.get(group).is_some_and(LeaderReport::is_replicated)
+            })?;
+            Some(MetadataCommand::SetReplicas {
+                group: *group,
+                expected: placement.replicas.clone(),
+                replicas: placement.replicas.clone(),
+            })
+        })
+    }
+
     /// Returns the next change of a placement: first to vacate lost, draining and degraded nodes and
     /// to separate zones, then to even out the load. `get_voters` returns a group's sorted voters, if
     /// it has a leader.
-    pub(crate) fn plan_move(
+    fn plan_move(
         &self,
         get_voters: impl Fn(GroupId) -> Option<Vec<StoreNodeId>>,
     ) -> Option<MetadataCommand> {
@@ -160,7 +200,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns the change that gives `group` its shape on nodes that can keep their replicas.
-    pub(crate) fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
+    pub fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
         if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE, Health::Lost) {
             // Four voters tolerate no more failures than three, so the group grows in one change.
             let replicas = self.select_replicas(group, METADATA_SHAPE);

@@ -2,7 +2,7 @@
 //!
 //! A replica ignores the Raft messages of every other history. It leaves its own in three ways:
 //!
-//! 1. It takes part in the fork of an override, as the [source](super::fork_plan) or on the source's
+//! 1. It takes part in the fork of an override, as the [source](crate::fork_plan) or on the source's
 //!    invitation. It has forgotten nothing of a history that is new, so it needs no isolation.
 //! 2. A quorum has confirmed a leader of another history since the replica last took part in its
 //!    own. That quorum intersects each quorum of the replica's history, which therefore has ended.
@@ -11,22 +11,20 @@
 //! The replica stops at once. Its node then closes it, and opens it again in the new history: as an old
 //! disk if the new history includes its log, and otherwise as an empty one.
 
-use std::time::SystemTime;
-
-use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{HistoryId, StoreNodeId};
 use raft::INVALID_ID;
+use rand::RngExt;
 
-use super::fork_plan::{Summaries, plan_fork};
-use super::history::{Fork, History};
-use super::message::{Body, ReplicaSummary};
-use super::quarantine::Quarantine;
-use super::replica::Replica;
-use super::storage::{DurableState, LogPosition};
+use crate::fork_plan::{Summaries, plan_fork};
+use crate::history::{Fork, History};
+use crate::message::{Body, ReplicaSummary};
+use crate::quarantine::Quarantine;
+use crate::storage::{DurableState, LogPosition};
+use crate::{Bug, Environment, LogWrite, Removal, Replica, StoredReplica};
 
 /// A participant of a fork, as the source saw it. It joins only if it has not changed since.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Invitation {
+pub struct Invitation {
     node: StoreNodeId,
     incarnation: u64,
     last_position: LogPosition,
@@ -34,7 +32,7 @@ pub(crate) struct Invitation {
 
 /// How a replica starts in its history.
 #[derive(Debug, Default, Clone)]
-pub(crate) enum Entrance {
+pub enum Entrance {
     /// With a disk that may be old (R7).
     #[default]
     Isolated,
@@ -44,28 +42,28 @@ pub(crate) enum Entrance {
 
 /// A replica's part in changes of history. It is not on disk.
 #[derive(Debug, Default)]
-pub(super) struct HistoryProgress {
+pub(crate) struct HistoryProgress {
     /// An operator has vouched for this replica's disk, and the group has had no leader since.
-    pub(super) is_overridden: bool,
+    pub(crate) is_overridden: bool,
     /// The last tick at which the replica led, or received a Raft message of its history.
-    pub(super) last_participation_tick: Option<u64>,
+    pub(crate) last_participation_tick: Option<u64>,
     /// Repeated until the group has a leader.
-    pub(super) invitations: Vec<Invitation>,
+    pub(crate) invitations: Vec<Invitation>,
     /// What the node has yet to carry out.
-    pub(super) change: Option<(History, Entrance)>,
+    pub(crate) change: Option<(History, Entrance)>,
 }
 
-impl Replica {
-    pub(super) fn get_history(&self) -> &History {
+impl<E: Environment> Replica<E> {
+    pub fn get_history(&self) -> &History {
         &self.node.store().state.history
     }
 
     /// Returns whether a message of `history` is one of this replica's Raft group.
-    pub(super) fn is_own_history(&self, history: HistoryId) -> bool {
-        history == self.get_history().get_id() || is_mutated(Mutation::IgnoreHistory)
+    pub(crate) fn is_own_history(&self, history: HistoryId) -> bool {
+        history == self.get_history().get_id() || self.environment.has_bug(Bug::IgnoreHistory)
     }
 
-    pub(super) fn enter_history(&mut self, entrance: Entrance) {
+    pub(crate) fn enter_history(&mut self, entrance: Entrance) {
         if let Entrance::Participant(invitations) = entrance {
             self.history_progress.invitations = invitations;
             self.require_position(self.node.raft.term, LogPosition::default());
@@ -73,7 +71,7 @@ impl Replica {
     }
 
     /// Has the node open this replica again, which compares its files with its log (R7).
-    pub(super) fn request_reopening(&mut self) {
+    pub fn request_reopening(&mut self) {
         self.request_history_change(self.get_history().clone(), Entrance::Isolated);
     }
 
@@ -87,9 +85,9 @@ impl Replica {
     }
 
     /// Takes the next step of an override, while the group has no leader.
-    pub(super) fn advance_override(&mut self) {
+    pub(crate) fn advance_override(&mut self) {
         let mut has_pending_invitation = false;
-        for invitation in &self.history_progress.invitations {
+        for invitation in self.history_progress.invitations.clone() {
             let is_unchanged = self.get_answer(invitation.node).is_some_and(|answer| {
                 (answer.incarnation, answer.log.last_position)
                     == (invitation.incarnation, invitation.last_position)
@@ -104,15 +102,18 @@ impl Replica {
                 self.send_body(invitation.node, body);
             }
         }
-        if !has_pending_invitation && let Some((history, invitations)) = self.plan_own_fork() {
+        let random_bits = self.rng.random();
+        if !has_pending_invitation
+            && let Some((history, invitations)) = self.plan_own_fork(random_bits)
+        {
             tracing::warn!(group = %self.id, ?history, ?invitations, "an override forks this replica's log");
             self.request_history_change(history, Entrance::Participant(invitations));
         }
     }
 
     /// Returns the new history and its other participants, if this replica is the source of a fork.
-    fn plan_own_fork(&self) -> Option<(History, Vec<Invitation>)> {
-        let (node_id, own_summary) = (self.context.node_id, self.summarize_replica());
+    fn plan_own_fork(&self, random_bits: u64) -> Option<(History, Vec<Invitation>)> {
+        let (node_id, own_summary) = (self.config.node_id, self.summarize_replica());
         let mut summaries = Summaries::from_iter(self.iterate_answers());
         summaries.insert(node_id, &own_summary);
         let plan = plan_fork(&summaries).filter(|plan| plan.source == node_id)?;
@@ -123,7 +124,7 @@ impl Replica {
         };
         let greatest_id = (summaries.values().map(|summary| summary.history.get_id())).max()?;
         let fork = Fork {
-            id: greatest_id.derive_successor(SystemTime::now(), rand::random()),
+            id: greatest_id.derive_successor(self.environment.get_system_time(), random_bits),
             last_position: self.get_last_position(),
             commit_index: (summaries.values().filter(is_in_own_log))
                 .map(|summary| summary.commit_position.index)
@@ -139,7 +140,7 @@ impl Replica {
         Some((own_summary.history.append_fork(fork), invitations.collect()))
     }
 
-    pub(super) fn handle_invitation(
+    pub(crate) fn handle_invitation(
         &mut self,
         history: History,
         incarnation: u64,
@@ -152,27 +153,47 @@ impl Replica {
     }
 
     /// Handles the admission by a leader of `history`, which answers the probe of `probe_tick`.
-    pub(super) fn handle_foreign_admission(&mut self, history: History, probe_tick: u64) {
+    pub(crate) fn handle_foreign_admission(&mut self, history: History, probe_tick: u64) {
         if self.history_progress.last_participation_tick < Some(probe_tick) {
             self.request_history_change(history, Entrance::Isolated);
         }
     }
 
-    pub(super) fn handle_foreign_summary(&mut self, history: &History) {
+    pub(crate) fn handle_foreign_summary(&mut self, history: &History) {
         // An overridden replica waits for its invitation, which the next incarnation could not accept.
         if self.quarantine == Quarantine::Isolated
             && !self.history_progress.is_overridden
-            && self.is_empty_node(self.context.node_id)
+            && self.is_empty_node(self.config.node_id)
             && history.get_id() > self.get_history().get_id()
         {
             self.request_history_change(history.clone(), Entrance::Isolated);
         }
     }
 
+    /// Returns whether the replica has stopped for [`Self::close_for_history_change`].
+    pub fn has_history_change(&self) -> bool {
+        self.history_progress.change.is_some()
+    }
+
+    /// If the replica has stopped for a change of history, closes it and returns its last write. Once
+    /// that is durable, the driver must open the replica again with the entrance.
+    pub fn close_for_history_change(&mut self) -> Option<(LogWrite, Entrance)> {
+        let (history, entrance) = self.history_progress.change.take()?;
+        tracing::warn!(group = %self.id, from = %self.get_history().get_id(), to = %history.get_id(), "the replica changes its history");
+        self.close();
+        let (state, is_kept) = self.convert_state(history);
+        let write = LogWrite {
+            removal: (!is_kept).then_some(Removal::All),
+            entries: Vec::new(),
+            state: StoredReplica::Live(state),
+        };
+        Some((write, entrance))
+    }
+
     /// Returns the replica's stored state in `history`, and whether it keeps its entries.
-    pub(super) fn convert_state(&mut self, history: History) -> (DurableState, bool) {
+    fn convert_state(&mut self, history: History) -> (DurableState, bool) {
         let mut state = self.update_durable_state().clone();
-        let is_kept = is_mutated(Mutation::IgnoreHistory)
+        let is_kept = self.environment.has_bug(Bug::IgnoreHistory)
             || history.includes_log(&state.history, self.get_last_position(), state.commit_index);
         let fork_position = history.get_fork_position();
         if !is_kept {

@@ -1,0 +1,97 @@
+//! What a replica reads from its driver, and what it asks its driver to do.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use pagestage_proto::{StoreError, StoreNodeId};
+use raft::eraftpb::Entry;
+
+use crate::{EntryFetch, GroupMessage, LogPosition, Removal, StoredReplica};
+
+/// The settings of a node that its replicas use.
+#[derive(Debug, Clone)]
+pub struct ReplicaConfig {
+    pub node_id: StoreNodeId,
+    /// The `members` of the node's configuration.
+    pub configured_nodes: Vec<StoreNodeId>,
+    pub node_timeout: Duration,
+    /// An append has one entry more than fits in this size.
+    pub max_message_bytes: u64,
+    pub max_unapplied_bytes: u64,
+    pub max_retained_bytes: u64,
+}
+
+/// The state outside a replica. Outside tests, no method blocks or changes anything.
+pub trait Environment {
+    /// Identifies the local proposer of an entry in the [`Effect`] with its outcome.
+    type Proposer;
+
+    /// Returns a monotonic time that includes suspensions of the machine.
+    fn get_boot_time(&self) -> Duration;
+
+    fn get_system_time(&self) -> SystemTime;
+
+    /// Returns the position of the last entry that the state machine has applied.
+    fn get_machine_position(&self) -> LogPosition;
+
+    /// Returns whether the latest known start time of `node` is on this node's disk.
+    fn has_saved_start_time(&self, node: StoreNodeId) -> bool;
+
+    /// Returns the nodes in the `members` of this node or of any peer.
+    fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId>;
+
+    /// Returns whether a follower with `unapplied_bytes` must drop appends to keep free space.
+    fn is_saving_space(&self, unapplied_bytes: u64) -> bool;
+
+    /// Lets a test crash or pause the process at the fault point `name`.
+    fn hit_fault_point(&self, _name: &'static str) {}
+
+    /// Returns whether a test has armed the fault point `name`.
+    fn is_fault_triggered(&self, _name: &'static str) -> bool {
+        false
+    }
+
+    /// Returns true only in a test that must detect `bug`.
+    fn has_bug(&self, bug: Bug) -> bool;
+}
+
+/// A deliberate departure from the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    /// A restarted replica trusts its disk.
+    SkipQuarantine,
+    /// Replicas of different histories form one Raft group.
+    IgnoreHistory,
+}
+
+/// One atomic change to a group's log.
+#[derive(Debug)]
+pub struct LogWrite {
+    pub removal: Option<Removal>,
+    pub entries: Vec<Entry>,
+    pub state: StoredReplica,
+}
+
+/// A request to the driver. Each call that it names must be a later event, unless the process ends.
+#[derive(Debug)]
+pub enum Effect<Proposer> {
+    /// The message may be lost, delayed or reordered.
+    Send(StoreNodeId, GroupMessage),
+    /// Make this durable after all earlier writes, and call [`crate::Replica::complete_write`].
+    Write(LogWrite),
+    /// Apply these committed entries, and call [`crate::Replica::record_applied_index`].
+    Apply(Vec<(Entry, Option<Proposer>)>),
+    /// The outcome of a proposal is unknown.
+    FailProposal(Proposer, StoreError),
+    /// Read old entries, and call [`crate::Replica::complete_fetch`].
+    FetchEntries(EntryFetch),
+    /// Transfer the state machine, and call [`crate::Replica::report_snapshot`].
+    SendSnapshot(StoreNodeId),
+    /// A follower that is catching up has received this many more bytes.
+    RecordCatchUp(u64),
+    EndCatchUp,
+    /// The replica has seen the leader of a new term.
+    RecordNewLeader,
+    /// The replica's state can no longer be trusted, for this reason.
+    StopNode(String),
+}

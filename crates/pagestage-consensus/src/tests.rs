@@ -1,0 +1,364 @@
+//! Single replicas that receive scripted messages.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use pagestage_proto::DatabaseId;
+use pagestage_proto::admin::GroupId;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
+
+use crate::message::{Body, LogSummary, ReplicaSummary};
+use crate::quarantine::PeerState;
+use crate::storage::ReplicaStorage;
+use crate::*;
+
+struct FixedEnvironment;
+
+impl Environment for FixedEnvironment {
+    type Proposer = ();
+
+    fn get_boot_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn get_system_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
+    }
+
+    fn get_machine_position(&self) -> LogPosition {
+        LogPosition::default()
+    }
+
+    fn has_saved_start_time(&self, _: StoreNodeId) -> bool {
+        false
+    }
+
+    fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId> {
+        BTreeSet::new()
+    }
+
+    fn is_saving_space(&self, _: u64) -> bool {
+        false
+    }
+
+    fn has_bug(&self, _: Bug) -> bool {
+        false
+    }
+}
+
+type TestReplica = Replica<FixedEnvironment>;
+
+/// Returns a released replica on node 0, whose first write is complete.
+fn create_replica(peers: &[StoreNodeId]) -> TestReplica {
+    open_replica(peers, true)
+}
+
+fn create_isolated_replica(peers: &[StoreNodeId]) -> TestReplica {
+    open_replica(peers, false)
+}
+
+fn open_replica(peers: &[StoreNodeId], is_complete: bool) -> TestReplica {
+    let config = ReplicaConfig {
+        node_id: StoreNodeId(0),
+        configured_nodes: vec![StoreNodeId(0)],
+        node_timeout: Duration::from_mins(2),
+        max_message_bytes: 1 << 20,
+        max_unapplied_bytes: 32 << 20,
+        max_retained_bytes: 256 << 20,
+    };
+    let mut state = DurableState::default();
+    state.configuration.voters = [&[config.node_id], peers].concat();
+    let log = RecoveredLog {
+        storage: ReplicaStorage::new(state),
+        applied_index: 0,
+        is_complete,
+        removal: None,
+        configuration_changes: Vec::new(),
+    };
+    let group = GroupId::Database(DatabaseId(0));
+    let mut replica =
+        Replica::open(group, config, FixedEnvironment, log, Entrance::Isolated, 0).unwrap();
+    complete_writes(&mut replica);
+    replica
+}
+
+fn complete_writes(replica: &mut TestReplica) {
+    replica.finish_event();
+    while replica.has_pending_writes() {
+        replica.complete_write();
+        replica.finish_event();
+    }
+}
+
+#[test]
+fn a_leader_steps_down_after_it_commits_its_own_removal() {
+    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+    let mut replica = create_replica(&PEERS);
+
+    // The previous leader replicated the removal, and failed before it committed it.
+    let removal = ConfChange {
+        change_type: ConfChangeType::RemoveNode,
+        node_id: replica.node.raft.id,
+        ..ConfChange::default()
+    };
+    let entry = Entry {
+        entry_type: EntryType::EntryConfChange,
+        term: 1,
+        index: 1,
+        data: removal.write_to_bytes().unwrap().into(),
+        ..Entry::default()
+    };
+    let append = Message {
+        msg_type: MessageType::MsgAppend,
+        from: to_raft_id(PEERS[0]),
+        term: 1,
+        entries: vec![entry].into(),
+        ..Message::default()
+    };
+    replica.node.step(append).unwrap();
+    complete_writes(&mut replica);
+    replica.node.raft.become_candidate();
+    replica.node.raft.become_leader();
+    replica.propose_entry(vec![0], ()).unwrap();
+    complete_writes(&mut replica);
+
+    // Index 2 is the first entry of the new term, and index 3 is the proposal.
+    for index in [2, 3] {
+        for peer in PEERS {
+            let response = Message {
+                msg_type: MessageType::MsgAppendResponse,
+                from: to_raft_id(peer),
+                term: replica.node.raft.term,
+                index,
+                ..Message::default()
+            };
+            replica.node.step(response).unwrap();
+            complete_writes(&mut replica);
+        }
+    }
+    assert_eq!(replica.get_configuration().voters, PEERS);
+    assert!(!replica.is_leader());
+    assert!((replica.effects.iter()).any(|effect| matches!(effect, Effect::FailProposal(..))));
+}
+
+fn step_response(
+    replica: &mut TestReplica,
+    sender: StoreNodeId,
+    msg_type: MessageType,
+    index: u64,
+) {
+    let response = Message {
+        msg_type,
+        from: to_raft_id(sender),
+        term: replica.node.raft.term,
+        index,
+        ..Message::default()
+    };
+    deliver_body(replica, sender, response.into());
+}
+
+fn deliver_body(replica: &mut TestReplica, sender: StoreNodeId, body: Body) {
+    let message = GroupMessage {
+        group: replica.id,
+        history: replica.get_history().get_id(),
+        sender_incarnation: 1,
+        receiver_incarnation: replica.incarnation,
+        is_sender_eligible: true,
+        body,
+    };
+    replica.handle_message(sender, message);
+    complete_writes(replica);
+}
+
+#[test]
+fn each_change_of_a_move_follows_the_apply_of_the_previous_one() {
+    let nodes = [0, 1, 2, 3].map(StoreNodeId);
+    let mut replica = create_replica(&nodes[1..3]);
+    replica.node.raft.become_candidate();
+    replica.node.raft.become_leader();
+    let target = Target {
+        voters: vec![nodes[0], nodes[1], nodes[3]],
+        ..Target::default()
+    };
+    for round in 0..10 {
+        complete_writes(&mut replica);
+        let last_index = replica.get_last_position().index;
+        for node in [nodes[1], nodes[3], nodes[3]] {
+            step_response(
+                &mut replica,
+                node,
+                MessageType::MsgAppendResponse,
+                last_index,
+            );
+        }
+        replica.record_applied_index(replica.node.raft.raft_log.committed);
+        if round == 0 {
+            replica.set_target(target.clone());
+        }
+    }
+    let configuration = replica.get_configuration();
+    assert_eq!(configuration.voters, target.voters);
+    // The removed voter lacks the last entry.
+    assert_eq!(replica.get_last_position().index, configuration.index + 1);
+}
+
+#[test]
+fn a_leader_that_must_leave_hands_over_to_a_voter_that_leaves_later() {
+    let nodes = [0, 1, 2, 3, 4, 5, 6].map(StoreNodeId);
+    let mut replica = create_replica(&nodes[1..4]);
+    replica.node.raft.become_candidate();
+    replica.node.raft.become_leader();
+    let target = Target {
+        voters: nodes[4..].into(),
+        ..Target::default()
+    };
+    for _ in 0..10 {
+        complete_writes(&mut replica);
+        let last_index = replica.get_last_position().index;
+        for node in &nodes[1..4] {
+            step_response(
+                &mut replica,
+                *node,
+                MessageType::MsgAppendResponse,
+                last_index,
+            );
+        }
+        replica.record_applied_index(replica.node.raft.raft_log.committed);
+        replica.set_target(target.clone());
+    }
+    assert_eq!(
+        replica.node.raft.lead_transferee,
+        Some(to_raft_id(nodes[1]))
+    );
+}
+
+#[test]
+fn a_restarted_replica_skips_a_term_while_a_peer_can_elect_a_removed_voter() {
+    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+    let to_position = |index| LogPosition { term: 2, index };
+    for (lagging_index, expected_term) in [(10, 3), (11, 2)] {
+        let mut replica = create_isolated_replica(&PEERS);
+        replica.target.is_current = true;
+        for (peer, index) in PEERS.into_iter().zip([12, lagging_index]) {
+            let body = Body::Summary {
+                summary: Box::new(ReplicaSummary {
+                    log: LogSummary {
+                        term: 2,
+                        last_position: to_position(index),
+                        ..LogSummary::default()
+                    },
+                    ..ReplicaSummary::default()
+                }),
+                is_established: true,
+                removal_position: to_position(10),
+                has_saved_start_time: true,
+            };
+            deliver_body(&mut replica, peer, body);
+        }
+        assert_eq!(replica.node.raft.term, expected_term);
+    }
+}
+
+#[test]
+fn an_override_refuses_a_partly_rebuilt_log() {
+    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+    const TERM: u64 = 2;
+    const REQUIRED_INDEX: u64 = 5;
+    for last_index in [REQUIRED_INDEX - 1, REQUIRED_INDEX] {
+        let mut replica = create_isolated_replica(&PEERS);
+        let position = LogPosition {
+            term: TERM,
+            index: REQUIRED_INDEX,
+        };
+        replica.handle_admission(TERM, position);
+        let entries = (1..=last_index).map(|index| Entry {
+            term: TERM,
+            index,
+            ..Entry::default()
+        });
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            from: to_raft_id(PEERS[0]),
+            term: TERM,
+            entries: entries.collect(),
+            ..Message::default()
+        };
+        deliver_body(&mut replica, PEERS[0], append.into());
+        assert_eq!(replica.get_last_position().index, last_index);
+        let last_write = replica
+            .effects
+            .drain(..)
+            .rev()
+            .find_map(|effect| match effect {
+                Effect::Write(write) => Some(write),
+                _ => None,
+            });
+        let Some(LogWrite {
+            state: StoredReplica::Live(state),
+            entries,
+            ..
+        }) = last_write
+        else {
+            panic!("the replica has written no state");
+        };
+
+        // A restart has only the last write, and both peers are silent.
+        let mut restarted = create_isolated_replica(&PEERS);
+        restarted.node.mut_store().state = state;
+        restarted.node.raft.raft_log.append(&entries);
+        assert_eq!(restarted.get_last_position().index, last_index);
+        let is_overridden = restarted.override_quarantine();
+        assert_eq!(is_overridden, last_index == REQUIRED_INDEX, "{last_index}");
+    }
+}
+
+#[test]
+fn a_campaign_starts_only_after_a_majority_has_the_preceding_term() {
+    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
+    let mut replica = create_replica(&PEERS);
+    let request = Message {
+        msg_type: MessageType::MsgRequestPreVote,
+        from: to_raft_id(PEERS[0]),
+        term: 6,
+        ..Message::default()
+    };
+    deliver_body(&mut replica, PEERS[0], request.into());
+    let voter_term = replica.node.raft.term;
+
+    // This grant is for the current term, so its sender may still be in the one before.
+    replica.node.campaign().unwrap();
+    step_response(
+        &mut replica,
+        PEERS[1],
+        MessageType::MsgRequestPreVoteResponse,
+        0,
+    );
+    assert_eq!((voter_term, replica.node.raft.term), (5, 5));
+}
+
+#[test]
+fn a_burst_of_heartbeat_responses_causes_one_probing_append_per_tick() {
+    const FOLLOWER: StoreNodeId = StoreNodeId(1);
+    let mut replica = create_replica(&[FOLLOWER]);
+    replica.peers.insert(FOLLOWER, PeerState::default());
+    replica.node.raft.become_candidate();
+    replica.node.raft.become_leader();
+
+    let append_counts = [1, 2].map(|tick_count| {
+        replica.tick_count = tick_count;
+        for _ in 0..50 {
+            let response = Message {
+                msg_type: MessageType::MsgHeartbeatResponse,
+                from: to_raft_id(FOLLOWER),
+                term: replica.node.raft.term,
+                ..Message::default()
+            };
+            replica.node.step(response).unwrap();
+            replica.finish_event();
+        }
+        // The write of the term is not complete, so it holds every message.
+        replica.pending_writes[0].messages.len()
+    });
+    assert_eq!(append_counts, [1, 2]);
+}
