@@ -3,6 +3,7 @@
 // `eprintln!` panics if the write fails.
 #![warn(clippy::print_stderr)]
 
+mod backup;
 mod build;
 mod cluster;
 mod cluster_directory;
@@ -59,6 +60,9 @@ enum Command {
     /// Restore a PostgreSQL server from the store
     #[command(subcommand)]
     Postgres(postgres::PostgresCommand),
+    /// Back a database up continuously, and maintain the backups
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Run one store node in the foreground
     Store(node::NodeArguments),
     /// Run one compute node in the foreground
@@ -120,6 +124,10 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
         Command::Build(command) => build::run_command(command, json_output)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,
         Command::Postgres(command) => postgres::run_command(command)?,
+        Command::Backup(command @ backup::BackupCommand::Run(_)) => {
+            exit_node(backup::run_command(command), json_output)
+        }
+        Command::Backup(command) => backup::run_command(command)?,
         Command::Store(arguments) => exit_node(
             node::run_store_node(arguments.wait_for_start()?),
             json_output,

@@ -8,6 +8,7 @@ use pagestage_cluster::load_client_config;
 use pagestage_pgdata::{RestoreOptions, TablespaceMapping, restore_data_directory};
 use pagestage_proto::DatabaseId;
 
+use crate::backup::{BackupPoint, describe_restore};
 use crate::cluster_directory::ClusterDirectory;
 use crate::output::Report;
 
@@ -31,8 +32,10 @@ pub struct RestoreArguments {
     #[arg(long, value_name = "OLD=NEW")]
     tablespace_mapping: Vec<String>,
     /// Create a hot standby, and leave the database's server running
-    #[arg(long)]
+    #[arg(long, conflicts_with = "repository")]
     standby: bool,
+    #[command(flatten)]
+    backup: BackupPoint,
     /// The certificate for the restore and the restored server [default: from client.toml]
     #[arg(long, value_name = "FILE", requires = "tls_private_key")]
     tls_certificate: Option<PathBuf>,
@@ -54,7 +57,7 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
         (tls.certificate, tls.private_key) = (certificate, private_key);
     }
     let [certificate, private_key] = tls_values;
-    let report = restore_data_directory(&RestoreOptions {
+    let mut options = RestoreOptions {
         store,
         is_standby: arguments.standby,
         database: arguments.database,
@@ -66,7 +69,16 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
             ("pagestage.tls_certificate", certificate),
             ("pagestage.tls_private_key", private_key),
         ],
-    })?;
+    };
+    let (backup_report, report) = if arguments.backup.has_repository() {
+        // The restored `archive_command` names the archive of the source (K3).
+        options.settings.push(("archive_mode", "off".into()));
+        let (backup_report, report) = (arguments.backup)
+            .run_restore(|restore, progress| restore.restore_server(&options, progress))?;
+        (Some(backup_report), report)
+    } else {
+        (None, restore_data_directory(&options)?)
+    };
     let note = match report.lacks_offline_changes {
         true => {
             "The server was lost before it had stored its changes by pg_resetwal, pg_checksums or a \
@@ -84,7 +96,12 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
         ByteSize(report.wal_bytes),
         arguments.pgdata
     );
-    Ok(Report::new(text, report))
+    let mut output = Report::new(text, report);
+    if let Some(backup_report) = backup_report {
+        output.text = format!("{}\n{}", describe_restore(&backup_report), output.text);
+        output.json["backup"] = serde_json::to_value(backup_report)?;
+    }
+    Ok(output)
 }
 
 /// Returns `path` as the value of a setting, for a server with another working directory.

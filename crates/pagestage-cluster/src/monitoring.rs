@@ -123,6 +123,15 @@ impl Monitor {
         )
     }
 
+    /// Starts the endpoints of `pagestage backup run`.
+    pub fn start_for_backup_agent(
+        address: Option<SocketAddr>,
+        tls: Option<Arc<TlsCredentials>>,
+    ) -> io::Result<Arc<Self>> {
+        let registry = Registry::with_prefix(METRIC_PREFIX);
+        Self::start(address, tls, registry, Gauge::default(), "starting")
+    }
+
     /// Connects the endpoints to the started node, in place of any earlier one.
     pub fn set_node(
         &self,

@@ -27,6 +27,11 @@ pub enum Error {
          when it starts"
     )]
     NoBaseCopy(DatabaseId),
+    #[error(
+        "a restore from a backup is filling store database {0}, or was interrupted; repeat it with \
+         --repository once it has ended"
+    )]
+    IncompleteImport(DatabaseId),
     #[error("store database {database} has reclaimed the WAL at byte position {position}")]
     WalReclaimed { database: DatabaseId, position: u64 },
     #[error(

@@ -31,6 +31,10 @@ pub fn get_key_relation(configuration: RelationNumber) -> RelationNumber {
     RelationNumber(PRIVATE_RELATION_NUMBERS.start.0 + configuration.0 % 2)
 }
 
+/// Exists during a restore from a backup. It has no block until all other relations are complete.
+pub const IMPORT_MARKER_RELATION: RelationNumber =
+    RelationNumber(PRIVATE_RELATION_NUMBERS.end.0 - 1);
+
 /// Each WAL page is one block. WAL is reclaimed by dropping relations of this size.
 pub const WAL_RELATION_BYTES: u64 = 64 << 20;
 const FIRST_WAL_RELATION: u64 = 1 << 31;

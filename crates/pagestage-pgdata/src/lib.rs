@@ -12,6 +12,7 @@ mod followed_history;
 mod followed_run;
 mod key_files;
 pub mod layout;
+mod mark_scan;
 pub mod page_lsns;
 mod refresh;
 pub mod renewal;
@@ -34,11 +35,13 @@ pub use control::{
 pub use error::{Error, PathContext, Result};
 pub use followed_history::FollowedHistory;
 pub use followed_run::FollowedRun;
+pub use mark_scan::{MarkScan, TimedRecord};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
-    RestoreOptions, RestoreReport, check_store_space, format_setting, restore_data_directory,
+    RestoreOptions, RestoreReport, check_empty_directory, check_store_space, format_setting,
+    rehearse_restore, restore_data_directory,
 };
-pub use snapshot::{Attachment, Snapshot};
+pub use snapshot::{Attachment, Snapshot, hold_writer_lease};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };

@@ -60,10 +60,45 @@ pub struct RestoreReport {
 /// Except for a standby, it fences the database's server, which can then neither commit nor start
 /// again. After an error, the destination directories are empty.
 pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport> {
+    fill_directory(options, check_import, |client, snapshot| {
+        restore_files(options, client, snapshot)
+    })
+}
+
+/// Fails where [`restore_data_directory`] would before its fence, and leaves the directories empty. It
+/// needs only the hidden relations.
+pub fn rehearse_restore(options: &RestoreOptions) -> Result<()> {
+    fill_directory(
+        options,
+        |_| Ok(()),
+        |client, snapshot| {
+            let files = write_files(options, client, snapshot)?;
+            let mut history = TablespaceHistory::new(files.archives.0.redo_position);
+            snapshot.read_tablespace_changes(client, &mut history)?;
+            prepare_new_locations(options, files.locations, &history)?;
+            empty_directory(&options.data_directory)
+        },
+    )
+}
+
+fn check_import(snapshot: &Snapshot) -> Result<()> {
+    match snapshot.is_import_incomplete() {
+        true => Err(Error::IncompleteImport(snapshot.database)),
+        false => Ok(()),
+    }
+}
+
+/// Calls `write` with the store's latest state, while it holds the lock of the empty data directory.
+fn fill_directory<T>(
+    options: &RestoreOptions,
+    check_snapshot: fn(&Snapshot) -> Result<()>,
+    write: impl FnOnce(&mut StoreClient, &Snapshot) -> Result<T>,
+) -> Result<T> {
     let directory = &options.data_directory;
-    check_empty(directory)?;
+    check_empty_directory(directory)?;
     let mut client = StoreClient::new(&options.store)?;
     let mut snapshot = Snapshot::read_latest(&mut client, options.database)?;
+    check_snapshot(&snapshot)?;
     snapshot.hide_unrestorable_wal();
     get_archives(&snapshot, !options.is_standby)?;
     let _lease = LeaseKeeper::acquire(
@@ -76,11 +111,11 @@ pub fn restore_data_directory(options: &RestoreOptions) -> Result<RestoreReport>
     // The cleanup below must remove only the files of this restore.
     let lock_file = File::open(directory).with_path("open", directory)?;
     match lock_file.try_lock() {
-        Ok(()) => check_empty(directory)?,
+        Ok(()) => check_empty_directory(directory)?,
         Err(TryLockError::WouldBlock) => return Err(Error::DirectoryLocked(directory.clone())),
         Err(TryLockError::Error(error)) => return Err(error).with_path("lock", directory),
     }
-    restore_files(options, &mut client, &snapshot).inspect_err(|_| {
+    write(&mut client, &snapshot).inspect_err(|_| {
         // The first error is the one to report.
         let _ = empty_directory(directory);
     })
@@ -99,7 +134,8 @@ pub fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Resu
     }
 }
 
-fn check_empty(directory: &Path) -> Result<()> {
+/// Fails if `directory` has an entry.
+pub fn check_empty_directory(directory: &Path) -> Result<()> {
     // Another server may have taken over a location since, so only the operator can empty them.
     if get_pending_path(&directory.join(VERSION_FILE)).exists() {
         let links = list_tablespaces(directory)?;
@@ -238,6 +274,7 @@ fn restore_files(
     else {
         return Ok(restore.create_report(snapshot, &store));
     };
+    check_import(&attachment.snapshot)?;
     attachment.snapshot.hide_unrestorable_wal();
     let (snapshot, fence) = (&attachment.snapshot, Some(&attachment));
     let store = attachment.hold_lease(client, |client| -> Result<_> {

@@ -82,6 +82,13 @@ impl Snapshot {
         StoredControl::decode(&page)
     }
 
+    /// Returns whether a restore from a backup has not loaded all relations.
+    pub fn is_import_incomplete(&self) -> bool {
+        (self.relations.get(&layout::IMPORT_MARKER_RELATION)).is_some_and(|info| {
+            info.visibility == Visibility::Provisional && info.fork_sizes[0] == Some(0)
+        })
+    }
+
     /// Returns the size of the main fork; 0 if the relation does not exist.
     pub fn count_blocks(&self, number: RelationNumber) -> u32 {
         (self.relations.get(&number)).map_or(0, |info| info.fork_sizes[0].unwrap_or(0))
@@ -189,6 +196,29 @@ impl Read for RelationReader<'_> {
     }
 }
 
+/// Sends the heartbeats of `writer` while `operation` runs.
+pub fn hold_writer_lease<T>(
+    client: &mut StoreClient,
+    writer: WriterEpoch,
+    operation: impl FnOnce(&mut StoreClient) -> T,
+) -> T {
+    let mut lease_client = client.clone();
+    lease_client.set_timeout(Some(HEARTBEAT_TIMEOUT));
+    std::thread::scope(|scope| {
+        // The thread ends when the sender is dropped.
+        let (_sender, receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            // If the epoch has ended, the write of the control page fails.
+            while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let _ = lease_client.send_heartbeat(writer, Vec::new());
+            }
+            // A heartbeat also takes the read lease. After an error, the next writer waits for it.
+            let _ = lease_client.release_read_lease(writer);
+        });
+        operation(client)
+    })
+}
+
 /// A writer epoch in which a start or a restore begins its run.
 pub struct Attachment {
     writer: WriterEpoch,
@@ -215,22 +245,7 @@ impl Attachment {
         client: &mut StoreClient,
         operation: impl FnOnce(&mut StoreClient) -> T,
     ) -> T {
-        let writer = self.writer;
-        let mut lease_client = client.clone();
-        lease_client.set_timeout(Some(HEARTBEAT_TIMEOUT));
-        std::thread::scope(|scope| {
-            // The thread ends when the sender is dropped.
-            let (_sender, receiver) = mpsc::channel::<()>();
-            scope.spawn(move || {
-                // If the epoch has ended, the write of the control page fails.
-                while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    let _ = lease_client.send_heartbeat(writer, Vec::new());
-                }
-                // A heartbeat also takes the read lease. After an error, the next writer waits for it.
-                let _ = lease_client.release_read_lease(writer);
-            });
-            operation(client)
-        })
+        hold_writer_lease(client, self.writer, operation)
     }
 
     /// Deletes the WAL that does not continue the fallback, if there is one, and writes `control`.

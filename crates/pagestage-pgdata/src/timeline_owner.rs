@@ -27,6 +27,16 @@ impl TimelineOwner {
             && self.writer_id != successor.writer_id
     }
 
+    /// Returns an owner that every server of this timeline forks. The source of a restored backup may
+    /// have passed on later WAL (K3).
+    pub fn fork_timeline(self) -> Self {
+        Self {
+            history: HistoryId(u64::MAX),
+            writer_id: WriterId(0),
+            ..self
+        }
+    }
+
     pub fn encode(&self) -> Page {
         versioned_page::encode_page(FORMAT_VERSION, self)
     }

@@ -17,14 +17,14 @@ const SHORT_HEADER_BYTES: usize = 24;
 const LONG_HEADER_BYTES: usize = 40;
 const XLP_LONG_HEADER: u16 = 2;
 const REMAINING_LENGTH_OFFSET: usize = 16;
-const RECORD_ALIGNMENT: usize = 8;
+pub(crate) const RECORD_ALIGNMENT: usize = 8;
 const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 
 const MAX_BATCH_BYTES: u64 = ((MAX_WAL_BATCH_PAGES + 1) * PAGE_SIZE) as u64;
 
 /// From `access/xlogrecord.h`, `access/rmgrlist.h` and `commands/tablespace.h`.
-const RECORD_INFO_OFFSET: usize = 16;
-const RECORD_HEADER_BYTES: usize = 24;
+pub(crate) const RECORD_INFO_OFFSET: usize = 16;
+pub(crate) const RECORD_HEADER_BYTES: usize = 24;
 const XLR_RMGR_INFO_MASK: u8 = 0xF0;
 const XLR_BLOCK_ID_DATA_SHORT: u8 = 255;
 const XLR_BLOCK_ID_DATA_LONG: u8 = 254;
@@ -57,7 +57,7 @@ pub(crate) fn iterate_records(page: &Page) -> impl Iterator<Item = Range<usize>>
 
 /// Returns the length of the WAL in `page`. The server ends a write only after a record or a page,
 /// and the rest of the stored page is zeros.
-fn measure_page(page: &Page) -> usize {
+pub(crate) fn measure_page(page: &Page) -> usize {
     let end = iterate_records(page).last().map_or(0, |record| record.end);
     end.next_multiple_of(RECORD_ALIGNMENT).min(PAGE_SIZE)
 }

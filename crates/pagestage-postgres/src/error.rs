@@ -156,8 +156,8 @@ pub enum Error {
     TimelineSwitch(u32),
     #[error(
         "timeline {0} is neither archived nor streamed, because the server was restored or promoted \
-         after an override of the store's quarantine, and an archive may have lost WAL at the same \
-         positions; stop the server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start \
+         after an override of the store's quarantine, or restored from a backup, and an archive may \
+         have other WAL at the same positions; stop the server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start \
          it, and take a new base backup",
         next = .0 + 1
     )]

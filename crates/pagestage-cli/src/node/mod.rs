@@ -22,9 +22,9 @@ use signal_hook::iterator::Signals;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use self::certificates::load_credentials;
-use self::config::{LogFormat, MonitoringConfig, parse_store_config};
-pub use self::config::{parse_compute_config, validate_node_config};
+pub use self::certificates::load_credentials;
+use self::config::{LogFormat, parse_store_config};
+pub use self::config::{MonitoringConfig, parse_compute_config, validate_node_config};
 use crate::output::Report;
 
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -156,7 +156,7 @@ pub fn run_compute_node(config_path: &Path) -> Result<Report> {
     supervise_node(node, &monitor, config_path, config_signals)
 }
 
-fn initialize_process(config: &MonitoringConfig) -> Result<()> {
+pub fn initialize_process(config: &MonitoringConfig) -> Result<()> {
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())

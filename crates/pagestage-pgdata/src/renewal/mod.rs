@@ -6,7 +6,7 @@
 
 mod changes;
 pub(crate) mod files;
-mod record;
+pub(crate) mod record;
 mod scan;
 mod segment;
 mod transactions;

@@ -5,8 +5,8 @@
 use super::files::{Relation, StatusLog};
 
 /// From `access/rmgrlist.h`.
-const RM_XLOG_ID: u8 = 0;
-const RM_XACT_ID: u8 = 1;
+pub(crate) const RM_XLOG_ID: u8 = 0;
+pub(crate) const RM_XACT_ID: u8 = 1;
 const RM_SMGR_ID: u8 = 2;
 const RM_CLOG_ID: u8 = 3;
 const RM_DBASE_ID: u8 = 4;
@@ -18,12 +18,12 @@ const RM_BTREE_ID: u8 = 11;
 const RM_SEQ_ID: u8 = 15;
 const RM_GENERIC_ID: u8 = 20;
 
-const XLR_RMGR_INFO_MASK: u8 = 0xF0;
+pub(crate) const XLR_RMGR_INFO_MASK: u8 = 0xF0;
 const XLR_MAX_BLOCK_ID: u8 = 32;
-const XLR_BLOCK_ID_TOPLEVEL_XID: u8 = 252;
-const XLR_BLOCK_ID_ORIGIN: u8 = 253;
-const XLR_BLOCK_ID_DATA_LONG: u8 = 254;
-const XLR_BLOCK_ID_DATA_SHORT: u8 = 255;
+pub(crate) const XLR_BLOCK_ID_TOPLEVEL_XID: u8 = 252;
+pub(crate) const XLR_BLOCK_ID_ORIGIN: u8 = 253;
+pub(crate) const XLR_BLOCK_ID_DATA_LONG: u8 = 254;
+pub(crate) const XLR_BLOCK_ID_DATA_SHORT: u8 = 255;
 const BKPBLOCK_FORK_MASK: u8 = 0x0F;
 const BKPBLOCK_HAS_IMAGE: u8 = 0x10;
 const BKPBLOCK_WILL_INIT: u8 = 0x40;
@@ -46,12 +46,12 @@ const XLOG_MULTIXACT_ZERO_OFF_PAGE: u8 = 0x00;
 const XLOG_MULTIXACT_ZERO_MEM_PAGE: u8 = 0x10;
 const XLOG_MULTIXACT_TRUNCATE_ID: u8 = 0x30;
 
-const XLOG_XACT_OPMASK: u8 = 0x70;
-const XLOG_XACT_COMMIT: u8 = 0x00;
-const XLOG_XACT_PREPARE: u8 = 0x10;
-const XLOG_XACT_ABORT: u8 = 0x20;
-const XLOG_XACT_COMMIT_PREPARED: u8 = 0x30;
-const XLOG_XACT_ABORT_PREPARED: u8 = 0x40;
+pub(crate) const XLOG_XACT_OPMASK: u8 = 0x70;
+pub(crate) const XLOG_XACT_COMMIT: u8 = 0x00;
+pub(crate) const XLOG_XACT_PREPARE: u8 = 0x10;
+pub(crate) const XLOG_XACT_ABORT: u8 = 0x20;
+pub(crate) const XLOG_XACT_COMMIT_PREPARED: u8 = 0x30;
+pub(crate) const XLOG_XACT_ABORT_PREPARED: u8 = 0x40;
 const XLOG_XACT_HAS_INFO: u8 = 0x80;
 const XACT_XINFO_HAS_DBINFO: u32 = 1;
 const XACT_XINFO_HAS_SUBXACTS: u32 = 2;
