@@ -102,3 +102,19 @@ add_barman() {
     run_step "$cache_directory" install_barman "$(declare -f install_barman)" "Installing Barman"
     ln --symbolic --force "$cache_directory/barman" "${build_directory:?}"
 }
+
+install_seaweedfs() {
+    local installer
+    installer=$(command -v micromamba || command -v mamba || command -v conda)
+    umask 022
+    rm -rf "${cache_directory:?}/seaweedfs"
+    CONDA_PKGS_DIRS=$cache_directory/seaweedfs-packages "$installer" create --yes \
+        --prefix "$cache_directory/seaweedfs" --override-channels --channel conda-forge seaweedfs=4.18
+    rm -rf "$cache_directory/seaweedfs-packages"
+}
+
+# The tests of backups start it as their S3 server. It follows build_all.
+add_seaweedfs() {
+    run_step "$cache_directory" install_seaweedfs "$(declare -f install_seaweedfs)" "Installing SeaweedFS"
+    ln --symbolic --force "$cache_directory/seaweedfs" "${build_directory:?}"
+}

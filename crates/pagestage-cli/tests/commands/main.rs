@@ -1,5 +1,6 @@
 //! Tests of the command line, against real node processes.
 
+mod backups;
 mod builds;
 mod cluster;
 mod configuration;

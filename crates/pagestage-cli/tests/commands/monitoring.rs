@@ -43,9 +43,22 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
     let cluster = TestCluster::start();
     cluster.import_pages(7, &generate_pages(1, 500));
     let _running_import = cluster.start_import(8, &generate_pages(2, 500));
-    let metrics = [Node::Store(0), Node::Compute(0)]
-        .map(|node| fetch_metrics(cluster.get_monitoring_address(node)).unwrap())
-        .concat();
+    let agent_address = SocketAddr::from((pagestage_fault::choose_loopback_address(), 7403));
+    let _agent = cluster.spawn_command(&format!(
+        "backup run --database 0 --monitoring-address {agent_address} --repository file://{}",
+        cluster.get_path("repository").display()
+    ));
+    wait_until("the agent is ready", || {
+        fetch_health(agent_address).is_ok_and(|health| health.ready)
+    });
+    let addresses =
+        [Node::Store(0), Node::Compute(0)].map(|node| cluster.get_monitoring_address(node));
+    let metrics = String::from_iter(
+        addresses
+            .into_iter()
+            .chain([agent_address])
+            .map(|address| fetch_metrics(address).unwrap()),
+    );
     for path in [
         "../../deploy/prometheus/alerts.yml",
         "../../docs/guide/monitoring.md",

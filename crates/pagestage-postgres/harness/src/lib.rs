@@ -2,6 +2,7 @@
 //!
 //! The `postgres/run-*` scripts build the programs that this crate starts.
 
+pub mod backup;
 pub mod bench;
 pub mod dataset;
 pub mod demo;

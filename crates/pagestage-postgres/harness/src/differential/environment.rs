@@ -110,7 +110,7 @@ impl Store {
         Ok(DatabaseId(self.database_count))
     }
 
-    /// Ends all readers' leases, as their timeouts would.
+    /// Ends the leases of all standbys, as their timeouts would.
     pub fn release_leases(&self) -> Result<()> {
         let mut client = self.cluster.create_client()?;
         for index in 0..STORE_NODE_COUNT {
@@ -119,6 +119,7 @@ impl Store {
                 client.send_admin_request(route, AdminRequest::GetNodeStatus)?
             {
                 (status.reader_leases.iter())
+                    .filter(|status| !status.name.starts_with("backup"))
                     .try_for_each(|status| client.release_reader_lease(status.lease))?;
             }
         }

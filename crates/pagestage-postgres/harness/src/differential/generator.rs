@@ -18,6 +18,7 @@ use super::statements::{self, Scope, TEMPLATES};
 
 const OPERATION_COUNT: usize = 70;
 const SNAPSHOT_ROUND_COUNT: usize = 5;
+const RESTORED_TIME_COUNT: usize = 3;
 const MAX_DATABASE_COUNT: usize = 3;
 /// Database OIDs start here, far above those that a schedule consumes.
 const FIRST_DATABASE_OID: usize = 5_000_000;
@@ -59,10 +60,13 @@ pub struct Generator<'a, 'b> {
     validation: &'static str,
     /// The value of `pagestage.parallel_gist_build`.
     has_parallel_gist_build: bool,
+    /// Draws the steps of the backup, if there is one. The other steps are the same without it.
+    backup_rng: Option<StdRng>,
+    recorded_time_count: usize,
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
-    pub fn new(runner: &'a mut Runner<'b>, seed: u64) -> Self {
+    pub fn new(runner: &'a mut Runner<'b>, seed: u64, has_backup: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let template_weights = TEMPLATES
             .iter()
@@ -83,6 +87,8 @@ impl<'a, 'b> Generator<'a, 'b> {
             last_number: 0,
             last_id: 0,
             has_disk_copy: false,
+            backup_rng: has_backup.then(|| StdRng::seed_from_u64(!seed)),
+            recorded_time_count: 0,
             validation: ["scan", "log", "verify"][(seed % 3) as usize],
             has_parallel_gist_build: !seed.is_multiple_of(4),
         }
@@ -102,8 +108,12 @@ impl<'a, 'b> Generator<'a, 'b> {
             self.has_parallel_gist_build
         );
         self.runner.run_step(Step::Configure(gist_build))?;
+        if self.backup_rng.is_some() {
+            self.runner.run_step(Step::StartBackup)?;
+        }
         self.run_template(Scope::Idle, statements::CREATE_DATABASE)?;
         for _ in 0..OPERATION_COUNT {
+            self.run_backup_event()?;
             if self.standby_count > 0 && self.rng.random_ratio(1, 6) {
                 self.run_standby_event()?;
             }
@@ -146,7 +156,29 @@ impl<'a, 'b> Generator<'a, 'b> {
         if self.standby_count > 0 {
             self.run_snapshot_rounds()?;
         }
-        Ok(())
+        self.restore_times()
+    }
+
+    fn run_backup_event(&mut self) -> Result<()> {
+        let step = match self.backup_rng.as_mut().map(|rng| rng.random_range(0..20)) {
+            Some(0 | 1) => Step::KillBackup,
+            Some(2..8) => Step::StartBackup,
+            Some(8..12) => Step::RecordTime,
+            _ => return Ok(()),
+        };
+        self.recorded_time_count += usize::from(step == Step::RecordTime);
+        self.runner.run_step(step).map(drop)
+    }
+
+    fn restore_times(&mut self) -> Result<()> {
+        let Some(rng) = &mut self.backup_rng else {
+            return Ok(());
+        };
+        self.runner.run_step(Step::RecordTime)?;
+        ((0..=self.recorded_time_count)
+            .sample(rng, RESTORED_TIME_COUNT)
+            .into_iter())
+        .try_for_each(|index| self.runner.run_step(Step::RestoreTime(index)).map(drop))
     }
 
     /// Changes and maintains tables while a standby has snapshots, and then promotes that standby.

@@ -3,6 +3,7 @@
 //! A schedule's seed fixes its steps, but not when background processes write. A failure is printed
 //! as a script, which does not depend on the generator.
 
+mod backup;
 mod checks;
 mod environment;
 mod generator;
@@ -41,6 +42,9 @@ pub struct ScheduleOptions {
     /// Compare with an unpatched server. It shares no fault of a patch, but can fail in a recovery.
     #[arg(long)]
     pub unpatched_reference: bool,
+    /// Also back the server up, kill the agent, and restore random times.
+    #[arg(long)]
+    pub backups: bool,
 }
 
 #[derive(clap::Args)]
@@ -99,7 +103,7 @@ pub fn run_schedules(options: &ScheduleOptions) -> Result<()> {
                 if options.unpatched_reference {
                     runner.run_step(Step::UseUnpatchedReference)?;
                 }
-                Generator::new(runner, seed).run_schedule()
+                Generator::new(runner, seed, options.backups).run_schedule()
             })?;
             let (counters, failed_seeds) = &mut *totals.lock().expect("no job panics");
             match result {

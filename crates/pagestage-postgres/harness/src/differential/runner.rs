@@ -10,6 +10,7 @@ use pagestage_fault::{Action, Rule};
 use pagestage_proto::DatabaseId;
 use postgres::error::SqlState;
 
+use super::backup::Backup;
 use super::checks::{self, check_databases, compare_descriptions, describe_server};
 use super::environment::{DataTemplates, Store};
 use super::instance::{Instance, Outcome, SERVER_NAMES, STORE_TABLESPACE, StatementError};
@@ -53,6 +54,7 @@ pub struct Runner<'a> {
     store_database: DatabaseId,
     /// `None` until a step needs them.
     servers: Option<Servers>,
+    backup: Backup<'a>,
     has_orphaned_files: bool,
     has_promoted: bool,
     snapshots: Vec<Snapshot>,
@@ -65,9 +67,11 @@ pub struct Runner<'a> {
 
 impl<'a> Runner<'a> {
     pub fn new(templates: &'a DataTemplates, store: &'a mut Store) -> Result<Self> {
+        let store_database = store.allocate_database()?;
         Ok(Self {
             templates,
-            store_database: store.allocate_database()?,
+            store_database,
+            backup: Backup::new(store, store_database),
             store,
             servers: None,
             has_orphaned_files: false,
@@ -144,6 +148,23 @@ impl<'a> Runner<'a> {
             }
             Step::OpenSnapshots(index) => self.open_snapshots(*index)?,
             Step::VerifySnapshots => self.verify_snapshots()?,
+            Step::StartBackup => {
+                self.get_servers()?;
+                self.backup.start_agent()?;
+            }
+            Step::KillBackup => {
+                self.increment_counter(step.to_string());
+                self.backup.kill_agent()?;
+            }
+            Step::RecordTime => {
+                self.get_servers()?;
+                let servers = self.servers.as_mut().expect("the servers exist");
+                self.backup.record_time(&mut servers.reference)?;
+            }
+            Step::RestoreTime(index) => {
+                self.increment_counter("restores of a recorded time".into());
+                self.backup.verify_restore(*index)?;
+            }
             Step::CopyDisk => self.get_servers()?.subject.copy_disk()?,
             Step::RenewBaseCopy => {
                 self.increment_counter(step.to_string());

@@ -98,6 +98,14 @@ pub enum Step {
     /// Checks the rows of those snapshots, and closes them if replay waits for one.
     VerifySnapshots,
     Recover(Recovery),
+    /// Starts the backup agent, unless it runs.
+    StartBackup,
+    /// SIGKILL of the backup agent.
+    KillBackup,
+    /// Records the time and the reference's contents.
+    RecordTime,
+    /// Restores the recorded time with this index from the backup, and compares it with those contents.
+    RestoreTime(usize),
 }
 
 const COMMANDS: &[(&str, Step)] = &[
@@ -106,6 +114,9 @@ const COMMANDS: &[(&str, Step)] = &[
     ("\\disconnect", Step::Disconnect),
     ("\\verify", Step::Verify),
     ("\\verify-snapshots", Step::VerifySnapshots),
+    ("\\start-backup", Step::StartBackup),
+    ("\\kill-backup", Step::KillBackup),
+    ("\\record-time", Step::RecordTime),
     ("\\copy-disk", Step::CopyDisk),
     ("\\renew-base-copy", Step::RenewBaseCopy),
     ("\\restart", Step::Recover(Recovery::Restart)),
@@ -127,6 +138,7 @@ type CreateStep = fn(usize) -> Step;
 const INDEXED_COMMANDS: &[(&str, CreateStep)] = &[
     ("\\damage-cache", Step::DamageCache),
     ("\\kill-store-node", Step::KillStoreNode),
+    ("\\restore-time", Step::RestoreTime),
     ("\\open-snapshots", Step::OpenSnapshots),
     ("\\failover", |index| {
         Step::Recover(Recovery::Failover(index))
@@ -153,6 +165,7 @@ impl fmt::Display for Step {
             | Self::KillStoreNode(number)
             | Self::Standby(number, _)
             | Self::OpenSnapshots(number)
+            | Self::RestoreTime(number)
             | Self::Recover(Recovery::Failover(number) | Recovery::Takeover(number))) => {
                 let command = (INDEXED_COMMANDS.iter()).find(|(_, create)| create(number) == *self);
                 write!(formatter, "{} {number}", command.expect("it is listed").0)

@@ -11,6 +11,7 @@ fn seeded_schedules_agree_with_a_server_without_the_extension() -> Result<()> {
         seed: 1,
         jobs: 5,
         unpatched_reference: false,
+        backups: false,
     })
 }
 
@@ -21,6 +22,18 @@ fn seeded_schedules_agree_with_an_unpatched_server() -> Result<()> {
         seed: 21,
         jobs: 5,
         unpatched_reference: true,
+        backups: false,
+    })
+}
+
+#[test]
+fn seeded_schedules_restore_random_times_from_a_backup() -> Result<()> {
+    run_schedules(&ScheduleOptions {
+        schedules: 4,
+        seed: 31,
+        jobs: 4,
+        unpatched_reference: false,
+        backups: true,
     })
 }
 

@@ -31,6 +31,7 @@ mod promotions;
 mod recovery;
 mod refusals;
 mod regression;
+mod repositories;
 mod restores;
 mod rewrites;
 mod secrets;

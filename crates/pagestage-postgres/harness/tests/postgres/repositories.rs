@@ -1,0 +1,301 @@
+//! Continuous backups of a server's store database, and restores from their repository (P8).
+
+mod object_store;
+mod s3;
+
+use std::fs;
+use std::process::Command;
+
+use pagestage_cluster::LocalCluster;
+use pagestage_fault::{Action, Rule};
+use pagestage_postgres_harness::DATABASE;
+use pagestage_postgres_harness::backup::{BackupAgent, Repository, get_server_time};
+use pagestage_proto::{DatabaseId, ReadPoint};
+
+use super::*;
+use crate::standbys::CHECKSUM;
+
+fn create_repository(testbed: &Testbed) -> Repository {
+    Repository::from_directory(&testbed.directory.get_path().join("repository"))
+}
+
+fn start_agent(testbed: &Testbed, repository: &Repository) -> Result<BackupAgent> {
+    let command = repository.create_agent_command(
+        testbed.cluster.get_directory(),
+        DATABASE,
+        "--interval 200ms",
+    );
+    let agent = BackupAgent::spawn(command, testbed.directory.get_path().join("agent.log"))?;
+    repository
+        .wait_for_time("")
+        .with_context(|| agent.read_log())?;
+    Ok(agent)
+}
+
+fn back_up_once(
+    testbed: &Testbed,
+    repository: &Repository,
+    database: DatabaseId,
+) -> Result<String> {
+    run_command(&mut repository.create_agent_command(
+        testbed.cluster.get_directory(),
+        database,
+        "--once",
+    ))
+}
+
+/// Returns a server without files, and the command that restores the testbed's server as that one.
+fn prepare_restore(
+    testbed: &Testbed,
+    repository: &Repository,
+    cluster: &LocalCluster,
+    database: u32,
+) -> Result<(Server, Command)> {
+    let server = Server::new(
+        testbed
+            .directory
+            .get_path()
+            .join(format!("copy-{database}")),
+    )?;
+    let mut command = repository.create_restore_command(
+        DATABASE,
+        &server,
+        cluster.get_directory(),
+        DatabaseId(database),
+    );
+    let [old, new] =
+        [&testbed.server, &server].map(|server| server.get_directory().join("tablespace"));
+    command.arg(format!(
+        "--tablespace-mapping={}={}",
+        old.display(),
+        new.display()
+    ));
+    Ok((server, command))
+}
+
+/// Restores the testbed's server beside itself, and starts it.
+fn restore_copy(
+    testbed: &Testbed,
+    repository: &Repository,
+    database: u32,
+    target: &[&str],
+) -> Result<Server> {
+    let (mut server, mut command) =
+        prepare_restore(testbed, repository, &testbed.cluster, database)?;
+    run_command(command.args(target))?;
+    server.start()?;
+    Ok(server)
+}
+
+fn count_relations(cluster: &LocalCluster, database: u32) -> Result<usize> {
+    let (mut client, database) = (cluster.create_client()?, DatabaseId(database));
+    let lsn = client.get_latest_lsn(database)?;
+    Ok(client
+        .list_relations(database, ReadPoint::ProvisionalAt(lsn))?
+        .1
+        .len())
+}
+
+/// Checks the rows of `items`, and that its index is valid and complete without a build.
+fn check_items(server: &Server, expected: &[String]) -> Result<()> {
+    let mut session = server.connect()?;
+    assert_eq!(session.query_text(CHECKSUM)?, expected);
+    session.run_amcheck()?;
+    session.compare_scans("items_name", "items WHERE name > ''")?;
+    assert_eq!(session.get_statistic("committed_builds")?, 0);
+    Ok(())
+}
+
+#[test]
+fn each_kind_of_target_restores_its_commits_beside_the_running_source() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    let _agent = start_agent(&testbed, &repository)?;
+    let mut targets = Vec::new();
+
+    session.run_script(
+        "UPDATE items SET name = 'a' WHERE id % 100 = 0; REINDEX INDEX CONCURRENTLY items_name",
+    )?;
+    let position: String = session.query_value("SELECT pg_current_wal_lsn()::text")?;
+    targets.push((
+        format!("--target-lsn={position}"),
+        session.query_text(CHECKSUM)?,
+    ));
+
+    session.run_script(
+        "DELETE FROM items WHERE id > 30000; VACUUM items; SELECT pg_create_restore_point('b é')",
+    )?;
+    targets.push(("--target-name=b é".into(), session.query_text(CHECKSUM)?));
+
+    session.run_script(&format!(
+        "{}; CHECKPOINT; REINDEX INDEX items_name; SET timezone = 'Asia/Kolkata'",
+        format_insert("items", 70_000, 71_000)
+    ))?;
+    let time: String = session.query_value("SELECT clock_timestamp()::text")?;
+    targets.push((
+        format!("--target-time={time}"),
+        session.query_text(CHECKSUM)?,
+    ));
+
+    session.run_script("DROP TABLE items; CHECKPOINT; CREATE TABLE later AS SELECT 1")?;
+    repository.wait_for_time(&get_server_time(&mut session)?)?;
+    for (database, (target, expected)) in (1..).zip(&targets) {
+        let mut copy = restore_copy(&testbed, &repository, database, &[target])?;
+        check_items(&copy, expected).with_context(|| target.clone())?;
+        assert_fails_with(copy.connect()?.count_rows("later"), "does not exist");
+        copy.stop()?;
+    }
+    let latest = restore_copy(&testbed, &repository, 9, &[])?;
+    assert_eq!(latest.connect()?.count_rows("later")?, 1);
+    assert_fails_with(latest.connect()?.count_rows("items"), "does not exist");
+    // This is still the source's first session (K3).
+    session.run_statement("INSERT INTO later VALUES (2)")?;
+    assert_eq!(
+        repository.run_json("verify")?["problems"],
+        serde_json::json!([])
+    );
+    Ok(())
+}
+
+#[test]
+fn time_just_before_a_commit_restores_a_dropped_database_and_a_prepared_transaction() -> Result<()>
+{
+    let (testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    session.run_statement("CREATE DATABASE dropped TABLESPACE pagestage")?;
+    (testbed.server.connect_to("dropped")?)
+        .run_statement("CREATE TABLE numbers AS SELECT generate_series(1, 9000)")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    session.run_script(
+        "BEGIN; DELETE FROM items; PREPARE TRANSACTION 'pending'; DROP DATABASE IF EXISTS absent",
+    )?;
+
+    // The relations are gone from the store at this time, but the drop has not committed.
+    let pause = testbed.arm_point("postgres.checkpoint.store_synced", Action::Pause)?;
+    let drop_script = BackgroundScript::start(&testbed, "DROP DATABASE dropped WITH (FORCE)")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    let time = get_server_time(&mut session)?;
+    drop(pause);
+    drop_script.join()?;
+    session.run_statement("ROLLBACK PREPARED 'pending'")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+
+    let copy = restore_copy(&testbed, &repository, 1, &["--target-time", &time])?;
+    assert_eq!(copy.connect_to("dropped")?.count_rows("numbers")?, 9000);
+    let mut session = copy.connect()?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    session.run_statement("COMMIT PREPARED 'pending'")?;
+    assert_eq!(session.count_rows("items")?, 0);
+    Ok(())
+}
+
+#[test]
+fn restored_server_is_an_ordinary_one_that_leaves_the_archive_of_its_source_alone() -> Result<()> {
+    let (testbed, mut session) = start_with_items("archive_mode = on\narchive_command = 'false'")?;
+    let repository = create_repository(&testbed);
+    session.run_script("CREATE INDEX items_name ON items (name); SELECT pg_switch_wal(); CHECKPOINT; REINDEX INDEX items_name")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    let mut copy = restore_copy(&testbed, &repository, 1, &[])?;
+    assert_eq!(
+        copy.connect()?.query_value::<String>("SHOW archive_mode")?,
+        "off"
+    );
+    let mut stream = copy.create_client_command("pg_receivewal");
+    assert_fails_with(
+        run_command(stream.args(["--no-loop", "--directory=."])),
+        "neither archived nor streamed",
+    );
+
+    // Its WAL names LSNs of the source, also for a standby and a restore from the store.
+    let mut standby = Server::new(testbed.directory.get_path().join("standby"))?;
+    let mut command =
+        standby.create_restore_command(testbed.cluster.get_directory(), DatabaseId(1));
+    let [old, new] = [&copy, &standby].map(|server| server.get_directory().join("tablespace"));
+    run_command(command.arg("--standby").arg(format!(
+        "--tablespace-mapping={}={}",
+        old.display(),
+        new.display()
+    )))?;
+    standby.start()?;
+    let mut session = copy.connect()?;
+    session.run_script("UPDATE items SET name = 'b' WHERE id < 500; REINDEX INDEX items_name")?;
+    crate::standbys::assert_same_items(&standby, &mut session)?;
+    let expected = session.query_text(CHECKSUM)?;
+    copy.kill()?;
+    copy.delete_files()?;
+    run_command(&mut copy.create_restore_command(testbed.cluster.get_directory(), DatabaseId(1)))?;
+    copy.start()?;
+    check_items(&copy, &expected)?;
+    back_up_once(&testbed, &repository, DatabaseId(1))?;
+    assert_eq!(repository.list_windows()?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn failed_restore_leaves_nothing_and_an_interrupted_one_can_be_repeated() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let (repository, cluster) = (create_repository(&testbed), &testbed.cluster);
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    let (mut copy, mut command) = prepare_restore(&testbed, &repository, cluster, 1)?;
+    let has_no_files = |server: &Server| {
+        fs::read_dir(server.get_data_directory())
+            .into_iter()
+            .flatten()
+            .count()
+            == 0
+    };
+
+    let mut unmapped =
+        repository.create_restore_command(DATABASE, &copy, cluster.get_directory(), DatabaseId(1));
+    assert_fails_with(run_command(&mut unmapped), "is in use");
+    assert!(count_relations(cluster, 1)? == 0 && has_no_files(&copy));
+    let (other, mut into_source) = prepare_restore(&testbed, &repository, cluster, DATABASE.0)?;
+    assert_fails_with(run_command(&mut into_source), "database 0 is not empty");
+    assert!(has_no_files(&other));
+
+    let faults = copy.enable_faults()?;
+    command.env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory());
+    for skip_count in 0..2 {
+        let _kill = faults.arm_point(
+            "backup.restore.built",
+            Rule::once(Action::Kill).with_skip_count(skip_count),
+        )?;
+        assert_fails_with(run_command(&mut command), "SIGKILL");
+        let mut from_store = copy.create_restore_command(cluster.get_directory(), DatabaseId(1));
+        assert_fails_with(
+            run_command(&mut from_store),
+            "or was interrupted; repeat it with --repository",
+        );
+    }
+    run_command(&mut command)?;
+    let (_, mut repeated) = prepare_restore(&testbed, &repository, cluster, 1)?;
+    assert_fails_with(run_command(&mut repeated), "database 1 is not empty");
+    copy.start()?;
+    check_items(&copy, &session.query_text(CHECKSUM)?)?;
+    session.run_statement("DELETE FROM items")
+}
+
+#[test]
+fn agent_that_starts_before_the_server_reports_only_restorable_points() -> Result<()> {
+    let mut testbed = Testbed::create("")?;
+    let repository = create_repository(&testbed);
+    let command = repository.create_agent_command(testbed.cluster.get_directory(), DATABASE, "");
+    let agent = BackupAgent::spawn(command, testbed.directory.get_path().join("agent.log"))?;
+    let pause = testbed.arm_point("postgres.base_copy.written", Action::Pause)?;
+    testbed.server.spawn_postmaster()?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    assert_fails_with(
+        back_up_once(&testbed, &repository, DATABASE),
+        "has nothing to back up yet",
+    );
+    drop(pause);
+    repository
+        .wait_for_time("")
+        .with_context(|| agent.read_log())?;
+    let [start_time, _] = &repository.list_windows()?[0];
+    restore_copy(&testbed, &repository, 1, &["--target-time", start_time])?
+        .connect()
+        .map(drop)
+}
