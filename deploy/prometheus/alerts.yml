@@ -2,7 +2,7 @@ groups:
   - name: pagestage
     rules:
       - alert: PagestageNodeDown
-        expr: up{job=~"pagestage|pagestage-standbys"} == 0
+        expr: up{job=~"pagestage|pagestage-standbys|pagestage-backups"} == 0
         for: 1m
         labels:
           severity: critical
@@ -132,3 +132,28 @@ groups:
           severity: critical
         annotations:
           summary: 'Evictions on {{ $labels.instance }} failed.'
+
+      # The lag grows while the agent copies a large index. The store keeps the records meanwhile.
+      - alert: PagestageBackupLagging
+        expr: pagestage_backup_lag_seconds > 900
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: 'The latest restorable point of {{ $labels.instance }} is {{ $value | humanizeDuration }} old.'
+
+      # Twice the default --snapshot-interval.
+      - alert: PagestageBackupSnapshotOld
+        expr: pagestage_backup_snapshot_age_seconds > 172800
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The newest snapshot of {{ $labels.instance }} is {{ $value | humanizeDuration }} old, so restores take longer and pruning frees nothing.'
+
+      # A gap is usually noticed by a new process, whose first sample is already 1.
+      - alert: PagestageBackupGap
+        expr: pagestage_backup_gaps_total > 0 unless pagestage_backup_gaps_total == pagestage_backup_gaps_total offset 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The backup of {{ $labels.instance }} has a gap. `pagestage backup list` shows the restorable windows.'

@@ -24,3 +24,14 @@ scrape_configs:
       server_name: standby.pagestage.internal
     static_configs:
       - targets: []  # such as ['standby-0:7402']
+
+  # Each agent's --monitoring-address. It has the certificate of its database's writer.
+  - job_name: pagestage-backups
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: monitor/tls/ca.pem
+      cert_file: monitor/tls/monitor.pem
+      key_file: monitor/tls/monitor.key
+    static_configs:
+      - targets: []  # such as ['c0:7403']
