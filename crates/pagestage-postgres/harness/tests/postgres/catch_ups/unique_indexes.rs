@@ -87,6 +87,18 @@ fn duplicate_key_that_is_gone_before_the_validation_is_no_error() -> Result<()> 
     Ok(())
 }
 
+/// The row is visible to the validation's snapshot, and dead when its unique check is repeated.
+#[test]
+fn duplicate_key_that_is_deleted_during_the_validation_is_no_error() -> Result<()> {
+    let (testbed, _) = start_with_places("", &[])?;
+    let steps = [
+        (BUILD_POINTS[2], DUPLICATE),
+        (VALIDATION_POINT, "DELETE FROM places WHERE id = -1"),
+    ];
+    assert_eq!(run_build(&testbed, "log", &steps)?.0, None);
+    Ok(())
+}
+
 #[test]
 fn error_of_an_index_expression_keeps_its_context() -> Result<()> {
     let (testbed, mut session) = start_with_places("", &[])?;
