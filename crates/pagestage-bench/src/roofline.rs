@@ -105,9 +105,11 @@ pub fn probe_roofline(
         .with_context(|| format!("cannot probe the disk of {}", directory.display()))?;
     let sample = generate_sample(indexes, index_bytes)?;
     let configured_codec = probe.probe_cpu(upload.codec, &sample)?;
-    let fast_codec = match upload.adaptive_codec && upload.codec == Codec::Zstd {
-        true => probe.probe_cpu(Codec::Lz4, &sample)?,
-        false => configured_codec,
+    let fast_codec = match upload.codec.replace_zstd() {
+        codec if upload.adaptive_codec && codec != upload.codec => {
+            probe.probe_cpu(codec, &sample)?
+        }
+        _ => configured_codec,
     };
     let store_disk_rate = spec
         .store_disk_rate

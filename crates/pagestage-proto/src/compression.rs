@@ -30,14 +30,25 @@ pub enum Codec {
     /// Costs less CPU than zstd and stores more bytes. Use it when the compute node's CPU, rather
     /// than the network or the store's disks, limits the publish rate.
     Lz4,
-    /// zstd at level 1.
-    #[default]
+    /// zstd at level 1, for every page.
     Zstd,
-    /// Uses the layout of PostgreSQL's slotted pages, and zstd where that is smaller. GiST pages
-    /// take a third of zstd's bytes and publish 2.3 times as fast, and table pages take 9 to 47%
-    /// fewer bytes (journal/layout-codec.md). It is off because it has had no
-    /// independent test. Turn it on where the store's links, disks or space are the limit.
+    /// Uses the layout of PostgreSQL's slotted pages, and zstd for other pages and where that is
+    /// smaller (journal/layout-codec.md).
+    #[default]
     Layout,
+    /// [`Self::Layout`] with lz4 in place of zstd.
+    LayoutLz4,
+}
+
+impl Codec {
+    /// Returns the codec that differs from this one only in using lz4 in place of zstd.
+    pub fn replace_zstd(self) -> Self {
+        match self {
+            Self::Zstd => Self::Lz4,
+            Self::Layout => Self::LayoutLz4,
+            Self::None | Self::Lz4 | Self::LayoutLz4 => self,
+        }
+    }
 }
 
 /// The compression state that one thread reuses for each page.
@@ -86,15 +97,10 @@ impl PageCompressor {
             && !(self.raw_run_length).is_multiple_of(INCOMPRESSIBLE_PROBE_INTERVAL);
         let (encoding, length) = match if should_skip { Codec::None } else { self.codec } {
             Codec::None => (ENCODING_RAW, None),
-            Codec::Lz4 => (
-                ENCODING_LZ4,
-                lz4_flex::block::compress_into(page, output).ok(),
-            ),
-            Codec::Zstd => (
-                ENCODING_ZSTD,
-                self.compressor.compress_to_buffer(page, output).ok(),
-            ),
-            Codec::Layout => self.compress_with_layout(page, output),
+            Codec::Lz4 | Codec::Zstd => {
+                compress_bytes(self.codec, &mut self.compressor, page, output)
+            }
+            Codec::Layout | Codec::LayoutLz4 => self.compress_with_layout(page, output),
         };
         if let Some(length @ ..=MAX_COMPRESSED_BYTES) = length {
             self.raw_run_length = 0;
@@ -104,19 +110,22 @@ impl PageCompressor {
         None
     }
 
-    /// Writes the layout encoding of `page` to `output`, or zstd's if a comparison finds it smaller.
+    /// Writes the layout encoding of `page` to `output`, or that of [`compress_bytes`] if a
+    /// comparison finds it smaller.
     fn compress_with_layout(&mut self, page: &[u8], output: &mut [u8]) -> (u8, Option<usize>) {
         let payload = (page.try_into().ok())
             .and_then(|page| self.layout_encoder.encode_page(page))
             .filter(|payload| payload.len() <= MAX_COMPRESSED_BYTES);
-        let mut compress_with_zstd = || self.compressor.compress_to_buffer(page, output).ok();
+        let mut compress_page = || compress_bytes(self.codec, &mut self.compressor, page, output);
         let Some(payload) = payload else {
-            return (ENCODING_ZSTD, compress_with_zstd());
+            return compress_page();
         };
         if self.pages_until_comparison > 0 {
             self.pages_until_comparison -= 1;
-        } else if let Some(length) = compress_with_zstd().filter(|length| *length < payload.len()) {
-            return (ENCODING_ZSTD, Some(length));
+        } else if let (encoding, Some(length)) = compress_page()
+            && length < payload.len()
+        {
+            return (encoding, Some(length));
         } else {
             self.pages_until_comparison = UNCOMPARED_PAGE_COUNT;
         }
@@ -136,6 +145,25 @@ impl PageCompressor {
                 output[..PAGE_SIZE].copy_from_slice(page);
                 (ENCODING_RAW, PAGE_SIZE)
             })
+    }
+}
+
+/// Writes `page` to `output` with the general-purpose compressor of `codec`.
+fn compress_bytes(
+    codec: Codec,
+    zstd_compressor: &mut zstd::bulk::Compressor<'static>,
+    page: &[u8],
+    output: &mut [u8],
+) -> (u8, Option<usize>) {
+    match codec {
+        Codec::Lz4 | Codec::LayoutLz4 => (
+            ENCODING_LZ4,
+            lz4_flex::block::compress_into(page, output).ok(),
+        ),
+        _ => (
+            ENCODING_ZSTD,
+            zstd_compressor.compress_to_buffer(page, output).ok(),
+        ),
     }
 }
 
@@ -229,6 +257,15 @@ pub(crate) mod tests {
             get_encoding(&repeated_page);
         }
         assert_eq!(get_encoding(&repeated_page), ENCODING_ZSTD);
+    }
+
+    #[test]
+    fn faster_layout_codec_uses_lz4_only_for_other_pages() {
+        let mut compressor = PageCompressor::new(Codec::Layout.replace_zstd());
+        let encodings = [[7; PAGE_SIZE], create_sequence_page()].map(|page| {
+            (compressor.encode_payload(&page, hash_page(&page), &mut [0; 2 * PAGE_SIZE])).0
+        });
+        assert_eq!(encodings, [ENCODING_LZ4, ENCODING_LAYOUT]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ impl CodecSelector {
     pub fn new(config: &UploadConfig) -> Self {
         Self {
             configured_codec: config.codec,
-            is_adaptive: config.adaptive_codec && config.codec == Codec::Zstd,
+            is_adaptive: config.adaptive_codec,
             decay: 1.0 - 1.0 / config.worker_count as f64,
             recent_seconds: Mutex::default(),
         }
@@ -39,7 +39,7 @@ impl CodecSelector {
             && has_backlog
             && compression_seconds > MAX_COMPRESSION_SHARE * total_seconds
         {
-            true => Codec::Lz4,
+            true => self.configured_codec.replace_zstd(),
             false => self.configured_codec,
         }
     }
@@ -74,7 +74,8 @@ mod tests {
 
     #[test]
     fn lz4_replaces_zstd_only_while_compression_is_the_bottleneck() {
-        use Codec::{Lz4, Zstd};
+        use Codec::{Layout, LayoutLz4, Lz4, Zstd};
+        assert_eq!(list_choices(Layout, true), [Layout, LayoutLz4, Layout]);
         assert_eq!(list_choices(Zstd, true), [Zstd, Lz4, Zstd]);
         assert_eq!(list_choices(Zstd, false), [Zstd; 3]);
         assert_eq!(list_choices(Codec::None, true), [Codec::None; 3]);

@@ -9,7 +9,7 @@ use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
 use pagestage_client::bulk::get_descriptor_limit;
 use pagestage_pgdata::{layout, state_file};
-use pagestage_proto::{Codec, DatabaseId, PAGE_SIZE};
+use pagestage_proto::{DatabaseId, PAGE_SIZE};
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum, pg_sys};
 
@@ -29,14 +29,6 @@ enum PublishModeSetting {
     Fenced,
 }
 
-#[derive(Clone, Copy, PostgresGucEnum)]
-enum CodecSetting {
-    #[name = c"zstd"]
-    Zstd,
-    #[name = c"layout"]
-    Layout,
-}
-
 /// How a concurrent build finds the rows that its scan has missed.
 #[derive(Clone, Copy, PartialEq, Eq, PostgresGucEnum)]
 pub enum Validation {
@@ -50,22 +42,14 @@ pub enum Validation {
     Verify,
 }
 
-/// `Log` saves the second scan of the table and the scan of the index, which are up to half of a
-/// rebuild. It is off because a wrong index is silent, and no independent test has tried to break it
-/// yet. Make it the default after one has (journal/validation-from-a-log.md).
-pub static VALIDATION: GucSetting<Validation> = GucSetting::<Validation>::new(Validation::Scan);
+pub static VALIDATION: GucSetting<Validation> = GucSetting::<Validation>::new(Validation::Log);
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
-/// It makes the build of a PostGIS index many times faster (journal/parallel-gist-builds.md). A wrong
-/// index is silent, so it is off until independent tests have tried to break it. Turn it on where a
-/// rebuild's time matters, and the index can be checked against its table.
-pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(false);
+pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
-/// [`Codec::Layout`] says what it gains, and why it is off (journal/layout-codec.md).
-static CODEC: GucSetting<CodecSetting> = GucSetting::<CodecSetting>::new(CodecSetting::Zstd);
 /// Off, because every standby would fetch every index (journal/standbys.md).
 static WARM_NEW_INDEXES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static CLUSTER: TextSetting = TextSetting::new(None);
@@ -134,14 +118,6 @@ pub fn define_settings() {
         c"",
         &PUBLISH_MODE,
         GucContext::Userset,
-        GucFlags::empty(),
-    );
-    GucRegistry::define_enum_guc(
-        c"pagestage.codec",
-        c"How the pages that this server sends to the store are compressed.",
-        c"",
-        &CODEC,
-        GucContext::Postmaster,
         GucFlags::empty(),
     );
     GucRegistry::define_enum_guc(
@@ -322,11 +298,6 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
         + ByteSize((wal_progress::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
-    config.log.codec = match CODEC.get() {
-        CodecSetting::Zstd => Codec::Zstd,
-        CodecSetting::Layout => Codec::Layout,
-    };
-    config.upload.codec = config.log.codec;
     (config.pacing, config.publish.rate_cap) = get_rates();
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config

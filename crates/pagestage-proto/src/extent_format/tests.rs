@@ -36,7 +36,7 @@ fn encode_extent(id: ExtentId, codec: Codec, pages: &[Page]) -> Vec<u8> {
 proptest! {
     #[test]
     fn any_block_range_round_trips(
-        codec in prop::sample::select(&[Codec::None, Codec::Lz4, Codec::Zstd, Codec::Layout][..]),
+        codec in prop::sample::select(&[Codec::None, Codec::Lz4, Codec::Zstd, Codec::Layout, Codec::LayoutLz4][..]),
         word_counts in prop::collection::vec(prop_oneof![Just(0), 0..1024usize, Just(1024)], 1..40),
         range_start: prop::sample::Index,
         range_length: prop::sample::Index,

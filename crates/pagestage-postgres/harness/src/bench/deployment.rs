@@ -19,8 +19,6 @@ pub enum Configuration {
     Standbys,
     /// In the store, with default settings.
     Staged,
-    /// In the store, with `pagestage.validation = log`.
-    InsertionLog,
     /// In the store, without the local page cache.
     Uncached,
     /// In the store, with `pagestage.staging = off`.
@@ -33,7 +31,6 @@ impl Configuration {
         match self {
             Self::Stock | Self::Standbys => None,
             Self::Staged => Some(""),
-            Self::InsertionLog => Some("pagestage.validation = log"),
             Self::Uncached => Some("pagestage.page_cache_size = 0"),
             Self::StagingOff => Some("pagestage.staging = off"),
         }

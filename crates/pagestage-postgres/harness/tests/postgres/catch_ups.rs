@@ -25,7 +25,7 @@ const VALIDATION_POINT: &str = "postgres.catch_up.validation_started";
 /// Returns a testbed with the tables of [`schema`], of which `places` has the indexes `kinds`.
 fn start_with_places(settings: &str, kinds: &[IndexKind]) -> Result<(Testbed, Session)> {
     let testbed = Testbed::start(&format!(
-        "autovacuum = off\nmax_prepared_transactions = 2\npagestage.validation = log\n{settings}"
+        "autovacuum = off\nmax_prepared_transactions = 2\n{settings}"
     ))?;
     let mut session = testbed.connect()?;
     schema::create_tables(&mut session, 1..=ROW_COUNT)?;
@@ -185,7 +185,7 @@ fn parallel_builds_agree_with_stock_validation() -> Result<()> {
 #[test]
 fn parallel_gist_build_catches_up() -> Result<()> {
     let kind = IndexKind::find("gist");
-    let settings = "pagestage.parallel_gist_build = on\nmaintenance_work_mem = 256MB";
+    let settings = "maintenance_work_mem = 256MB";
     let (testbed, mut session) = start_with_places(settings, &[kind])?;
     for (worker_count, validation) in [(0, "log"), (2, "log"), (2, "verify")] {
         let script = format!(
@@ -202,7 +202,7 @@ fn parallel_gist_build_catches_up() -> Result<()> {
 /// The table and the index are far larger than the shared buffers, and there is no page cache.
 #[test]
 fn rows_of_the_publish_cost_no_round_trip_each() -> Result<()> {
-    let settings = "pagestage.validation = log\npagestage.page_cache_size = 0";
+    let settings = "pagestage.page_cache_size = 0";
     let (testbed, mut session) = start_with_items(settings)?;
     session.run_script(&format_insert("items", ITEM_COUNT + 1, 10 * ITEM_COUNT))?;
     session.run_script("DELETE FROM items WHERE id % 100 = 0; VACUUM items")?;

@@ -1,7 +1,8 @@
-//! The setting `pagestage.codec`.
+//! The server compresses its pages with the layout codec.
 
 use pagestage_client::Route;
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{Codec, PageCompressor, PageImage};
 
 use super::*;
 
@@ -18,30 +19,35 @@ fn get_extent_bytes(testbed: &Testbed) -> Result<u64> {
 }
 
 #[test]
-fn layout_pages_are_smaller_and_survive_a_change_of_the_setting_and_a_restore() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("pagestage.codec = layout")?;
+fn layout_pages_are_smaller_than_with_zstd_and_survive_a_restore() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
     session.run_script(&format!(
-        "CREATE TABLE numbers AS SELECT generate_series(1, {ROW_COUNT}) AS number;
+        "CREATE EXTENSION pageinspect;
+         CREATE TABLE numbers AS SELECT generate_series(1, {ROW_COUNT}) AS number;
          CREATE INDEX ON numbers (number)"
     ))?;
     let layout_bytes = get_extent_bytes(&testbed)?;
+    let pages: Vec<Vec<u8>> = session.query_column(
+        "SELECT get_raw_page('numbers_number_idx', block)
+         FROM generate_series(0, pg_relation_size('numbers_number_idx') / 8192 - 1) AS block",
+    )?;
+    let mut compressor = PageCompressor::new(Codec::Zstd);
+    let compress_page = |page: Vec<u8>| {
+        let mut image = PageImage::new(page.into());
+        image.compress(&mut compressor);
+        image.data.len() as u64
+    };
+    let zstd_bytes: u64 = pages.into_iter().map(compress_page).sum();
+    assert!(
+        (1..zstd_bytes / 3).contains(&layout_bytes),
+        "{layout_bytes} of {zstd_bytes}"
+    );
     session.run_script(
         "CREATE INDEX ON items (name); UPDATE items SET name = name || id WHERE id % 7 = 0;
          DELETE FROM items WHERE id % 11 = 0; VACUUM items",
     )?;
     let query = "SELECT md5(string_agg(id || name, '' ORDER BY id)) FROM items";
     let expected: String = session.query_value(query)?;
-
-    testbed.server.stop()?;
-    testbed.server.append_settings("pagestage.codec = zstd")?;
-    testbed.server.start()?;
-    let initial_bytes = get_extent_bytes(&testbed)?;
-    (testbed.connect()?).run_statement("CREATE INDEX ON numbers (number)")?;
-    let zstd_bytes = get_extent_bytes(&testbed)? - initial_bytes;
-    assert!(
-        (1..zstd_bytes / 3).contains(&layout_bytes),
-        "{layout_bytes} of {zstd_bytes}"
-    );
 
     testbed.destroy_and_restore()?;
     let mut session = testbed.connect()?;

@@ -12,7 +12,6 @@ const SETTINGS: &str = "
     autovacuum = off
     shared_buffers = 32MB
     pagestage.page_cache_size = 256MB
-    pagestage.parallel_gist_build = on
     max_parallel_maintenance_workers = 3";
 
 const DEFINITION: &str = "shapes USING gist (shape)";
