@@ -4,10 +4,14 @@
 //! on none of the system's hashes.
 //!
 //! ```text
-//! magic | seed | label, XOR the seed's random stream | more of that stream | one repeated word
+//! tag           magic | seed | label, XOR the seed's random stream
+//! plain page    tag | more of that stream | one repeated word
+//! slotted page  PostgreSQL's header and line pointers | zeros | rows of one length | tag
 //! ```
 //!
-//! The start of a page is incompressible, so compressed files contain it literally.
+//! Half of the pages are slotted, so that both encodings of the default codec are in use. Compressed
+//! files contain each tag literally: the start of a plain page is incompressible, and the tag is all
+//! that the layout encoding of a slotted page does not store in columns.
 
 use std::sync::LazyLock;
 
@@ -26,6 +30,10 @@ pub const INVALID_VERSION: Version = Version::MAX;
 const MAGIC: [u8; 8] = *b"\xf3PgAudt\x9c";
 const LABEL_WORD_COUNT: usize = 6;
 const RANDOM_WORD_COUNT: usize = 256;
+const TAG_BYTES: usize = 8 * (2 + LABEL_WORD_COUNT);
+const ROW_BYTES: usize = 32;
+/// The tag of a slotted page is its special space.
+const SPECIAL_OFFSET: usize = PAGE_SIZE - TAG_BYTES;
 
 /// The address and version of a page.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,6 +59,34 @@ fn compute_seed(words: [u64; LABEL_WORD_COUNT]) -> u64 {
 
 fn compute_mask(seed: u64, index: usize) -> u64 {
     mix_word(seed ^ index.min(RANDOM_WORD_COUNT) as u64)
+}
+
+/// Returns a slotted page with `tag`, whose encoding is about as long as that of a plain page.
+fn create_slotted_page(seed: u64, tag: &[u8]) -> Page {
+    const POINTERS_OFFSET: usize = 24;
+    let mut page = [0; PAGE_SIZE];
+    let row_count = 160 + (seed >> 1) as usize % 64;
+    let get_row_offset = |row: usize| SPECIAL_OFFSET - ROW_BYTES * (row + 1);
+    let bounds = [
+        POINTERS_OFFSET + 4 * row_count,
+        get_row_offset(row_count - 1),
+        SPECIAL_OFFSET,
+    ];
+    page[12..18].copy_from_slice(
+        bounds
+            .map(|bound| (bound as u16).to_le_bytes())
+            .as_flattened(),
+    );
+    for row in 0..row_count {
+        let (offset, random) = (get_row_offset(row), mix_word(!seed ^ row as u64));
+        let pointer = (offset | 1 << 15 | ROW_BYTES << 17) as u32;
+        page[POINTERS_OFFSET + 4 * row..][..4].copy_from_slice(&pointer.to_le_bytes());
+        let sequence = (seed >> 40) * row as u64;
+        let words = [sequence, !seed, random, mix_word(random) >> 48];
+        page[offset..][..ROW_BYTES].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    }
+    page[SPECIAL_OFFSET..].copy_from_slice(tag);
+    page
 }
 
 impl PageLabel {
@@ -81,7 +117,14 @@ impl PageLabel {
         for (index, word) in words[2..].iter_mut().enumerate() {
             *word = (label.get(index).unwrap_or(&0) ^ compute_mask(seed, index)).to_le_bytes();
         }
-        page
+        match seed % 2 {
+            0 => page,
+            _ => create_slotted_page(seed, &page[..TAG_BYTES]),
+        }
+    }
+
+    fn from_page(page: &Page) -> Option<Self> {
+        Self::from_bytes(page).or_else(|| Self::from_bytes(&page[SPECIAL_OFFSET..]))
     }
 
     /// Decodes the label at the start of `bytes`.
@@ -113,7 +156,7 @@ pub fn generate_pages(database: DatabaseId, blocks: &Blocks, version: Version) -
 
 /// Returns the version of each of `pages`, which were read from `blocks`.
 pub fn identify_pages(database: DatabaseId, blocks: &Blocks, pages: &[Page]) -> Vec<Version> {
-    let identify_page = |(block, page): (u32, &Page)| match PageLabel::from_bytes(page) {
+    let identify_page = |(block, page): (u32, &Page)| match PageLabel::from_page(page) {
         Some(PageLabel { version, .. })
             if PageLabel::new(database, blocks, block, version).to_page() == *page =>
         {
@@ -135,6 +178,8 @@ pub fn find_labels(contents: &[u8]) -> impl Iterator<Item = PageLabel> {
 
 #[cfg(test)]
 mod tests {
+    use pagestage_proto::{Codec, PageCompressor, PageImage};
+
     use super::*;
 
     const RELATION: RelationId = RelationId {
@@ -157,6 +202,28 @@ mod tests {
             identify_pages(DatabaseId(1), &blocks, &pages),
             [55, INVALID_VERSION, INVALID_VERSION, ZERO_VERSION]
         );
+    }
+
+    #[test]
+    fn half_of_the_pages_get_the_layout_encoding_and_every_label_stays_literal() {
+        const LAYOUT_ENCODING: u8 = 4;
+        let blocks = Blocks::new(RELATION, Fork::MAIN, 0..2000);
+        let pages = generate_pages(DatabaseId(1), &blocks, 55);
+        assert_eq!(identify_pages(DatabaseId(1), &blocks, &pages), [55; 2000]);
+        for codec in [Codec::default(), Codec::default().replace_zstd()] {
+            let mut layout_count = 0;
+            for (block, page) in (0..).zip(&pages) {
+                let mut image = PageImage::new(page.to_vec().into());
+                image.compress(&mut PageCompressor::new(codec));
+                layout_count += usize::from(image.data[0] == LAYOUT_ENCODING);
+                assert!((1500..2700).contains(&image.data.len()), "{image:?}");
+                assert_eq!(
+                    Vec::from_iter(find_labels(&image.data)),
+                    [PageLabel::new(DatabaseId(1), &blocks, block, 55)]
+                );
+            }
+            assert!((900..1100).contains(&layout_count), "{layout_count}");
+        }
     }
 
     #[test]
