@@ -1,6 +1,7 @@
 //! PostgreSQL's own test suites, each in a database that is entirely in the store.
 
 mod contrib;
+mod extensions;
 mod isolation;
 
 use std::fs;
@@ -29,10 +30,15 @@ fn get_source_directory() -> PathBuf {
 fn start_testbed(settings: &str) -> Result<Testbed> {
     let mut testbed = Testbed::create(&format!(
         "shared_buffers = 8MB\npagestage.cache_entries = 128\ncheckpoint_timeout = 30s
-         pagestage.min_staged_table_size = 0\npagestage.validation = log\n{settings}"
+         pagestage.min_staged_table_size = 0\n{settings}"
     ))?;
+    testbed.server.enable_faults()?;
     testbed.start_server()?;
     Ok(testbed)
+}
+
+fn count_log_validations(testbed: &Testbed) -> Result<i64> {
+    testbed.connect()?.get_statistic("catch_up_validations")
 }
 
 /// Runs `tests` of the suite in `directory`, in the new `database`. Returns the unified diff of
@@ -120,6 +126,7 @@ fn regression_suite_passes() -> Result<()> {
     let differences = run_suite(&testbed, driver, &directory, database, options, Vec::new())?;
     check_differences("regress", &differences)?;
     assert!(testbed.connect()?.get_statistic("committed_builds")? > 1000);
+    assert!(count_log_validations(&testbed)? > 20);
 
     testbed.server.kill_and_restart()?;
     run_command(testbed.server.create_client_command("pg_amcheck").args([
