@@ -131,4 +131,4 @@ A page built to be slow, with 680 shuffled items and exceptions in every block, 
 
 libFuzzer ran 9.2 million inputs on the second version and 2.4 million on the final one, without a finding. Four mutations of the codec each failed a property test. One showed that no stored page
 had a split column, so a change of that format would have passed; such a page is now among them. With `pagestage.codec = layout`, a run of 8 kills and 4 differential schedules passed.
-The pages of the store's seeded fault runs are not slotted, so those runs do not reach this codec.
+The codec became the default after [an independent test](rebuild-review.md), which also removed that setting, and made the seeded fault runs write slotted pages.

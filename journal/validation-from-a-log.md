@@ -42,7 +42,7 @@ Early rounds therefore use the check of a deferred constraint, which neither wai
 
 The first plan kept those rows in the log. That is wrong: if the log is then lost, the fallback's scans find both rows in the index, check nothing, and a unique index with a duplicate becomes valid. They are kept in the builder's memory instead.
 
-One difference from stock remains, by reading `_bt_check_unique`. If both duplicates are visible at the validation, and the newer one is deleted before its check runs, the error can be `failed to re-find tuple` where stock succeeds or reports the duplicate.
+The repeated check [failed for a row that was deleted meanwhile](bugs/unique-build-failed-to-re-find-tuple.md), until the patch allowed for that.
 
 ## Checking against stock validation
 
@@ -81,10 +81,10 @@ Table pages are prefetched in batches of `maintenance_io_concurrency`, which cos
 | Retained files | Reads that wait for the store, for 1,000 rows that commit during the publish, without a page cache (`rows_of_the_publish_cost_no_round_trip_each`) | 1,021 | 83 |
 
 The two times are from a machine with a load average above 300 on 32 cores, so only their order of magnitude counts. The whole rebuilds of that run were dominated by waits for starved writers.
-This command repeats it at full size:
+This command repeats it at full size, and `--setting pagestage.validation=scan` gives the other side:
 
 ```sh
-postgres/run-bench --indexes btree,gist-sorted --configurations stock,staged,insertion-log \
+postgres/run-bench --indexes btree,gist-sorted --configurations stock,staged \
     --places 20000000 --setting pagestage.page_cache_size=280MB
 ```
 
