@@ -40,9 +40,8 @@ Two more faults were found by reading. A holder took `Reclaimable` from any one 
 
 ## Limits
 
-- A surviving writer continues without a skip. If the lost records include the attach of its successor, and it never learned of that attach, it uses the successor's LSNs again. Standbys compare the identifier, and are not affected.
-  A client that reads at such an LSN gets the surviving writer's state. This is a [known issue](bugs/surviving-writer-reuses-lsns.md).
-- A group whose replicas all return to older disks needs no override, so it keeps its history.
-- A cluster that `bootstrap` founds a second time has the same original history as the first. [A founding ID](bugs/second-bootstrap-mixed-logs.md) separates their nodes, but not their LSNs.
+- A surviving writer first used the LSNs of a lost successor again. [Each attach now decides on its own gap](bugs/surviving-writer-reuses-lsns.md), which replaced the skip of LSNs that is described above.
+- A group whose replicas all return to older disks needs no override, so it keeps its history. It skips LSNs, but uses the lost epochs again.
+- A cluster that `bootstrap` founds a second time has the same original history as the first. [A founding ID](bugs/second-bootstrap-mixed-logs.md) separates their nodes, and the gap at a database's first attach their LSNs.
 - The source first trusted that its checkpoint is a prefix of its log. It now [compares their terms](bugs/checkpoint-outside-its-log.md).
 - A node that has missed an override counts as an empty disk until it returns. If a second disk is lost meanwhile, the group waits for another override, although the third node has all data.

@@ -229,6 +229,16 @@ fn checker_detects_a_replica_of_a_lost_history() {
 }
 
 #[test]
+fn checker_detects_a_lost_lsn_that_an_attach_uses_again() {
+    assert_detected(Mutation::ReuseLsnsAfterRestart, &[Property::History]);
+}
+
+#[test]
+fn checker_detects_a_lost_lsn_that_a_surviving_writer_uses_again() {
+    assert_detected(Mutation::ReuseLsnsAfterTakeover, &[Property::History]);
+}
+
+#[test]
 fn checker_detects_a_truncation_after_a_failed_read() {
     assert_detected(
         Mutation::TruncateAfterReadError,

@@ -27,8 +27,8 @@ fn convert_to_milliseconds(duration: Duration) -> u32 {
 }
 
 impl StoreClient {
-    /// Returns the overrides of the quarantine that the log of `database` has passed through (R14).
-    /// Linearizable.
+    /// Returns the overrides of the quarantine that the log of `database` has passed through, and the
+    /// LSNs that it has skipped (R14). Linearizable.
     pub fn get_history(&mut self, database: DatabaseId) -> Result<DatabaseHistory, ClientError> {
         let request = Request::GetHistory { database };
         call_expecting!(self, Route::Leader(database), request, Response::History { history, .. } => history)

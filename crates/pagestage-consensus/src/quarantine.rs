@@ -155,6 +155,15 @@ impl<E: Environment> Replica<E> {
         }
     }
 
+    /// Combines the random incarnations of the voters, as far as this replica has heard from them.
+    pub fn compute_incarnation_digest(&self) -> u64 {
+        let own_id = self.node.raft.id;
+        (self.get_configuration().voters.iter())
+            .filter(|voter| to_raft_id(**voter) != own_id)
+            .filter_map(|voter| self.peers.get(voter))
+            .fold(self.incarnation, |digest, peer| digest ^ peer.incarnation)
+    }
+
     /// Records the incarnation of the sender of `message`.
     pub(crate) fn observe_sender(&mut self, sender: StoreNodeId, message: &GroupMessage) {
         self.expire_witness_records(sender, message);

@@ -20,6 +20,8 @@ pub enum Mutation {
     AcceptReplacedProcess,
     TruncateAfterReadError,
     IgnoreHistory,
+    ReuseLsnsAfterRestart,
+    ReuseLsnsAfterTakeover,
 }
 
 impl std::fmt::Display for Mutation {

@@ -47,6 +47,7 @@ impl Replica {
                 writer: WriterId(1),
                 token: fixture.first_append.writer.token,
                 expected_epoch: Epoch(0),
+                conditions: Default::default(),
             },
             Command::Append(fixture.first_append.clone()),
             Command::Prepare {

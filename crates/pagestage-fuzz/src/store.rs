@@ -209,6 +209,10 @@ pub fn create_requests_target() -> Target {
                 );
             }
         }
+        // A takeover at each input would use up the LSNs (R14). The input may have fenced the writer.
+        let request = Request::ReleaseReadLease(fixture.first_append.writer);
+        let mut session = Session::open(&config, Channel::Foreground, HANG_TIMEOUT);
+        let _ = session.send_request::<ResponseResult>(&request, &[]);
         assert_eq!(cluster.get_node(0).get_failure(), None);
     })
 }

@@ -50,10 +50,11 @@ mod tests {
         let start = HistoryStart {
             id: HistoryId(7),
             fork_lsn: Lsn(100),
-            skipped_lsns: None,
+            has_attach: false,
         };
         let history = DatabaseHistory {
             starts: vec![start],
+            skipped_lsns: Vec::new(),
         };
         let directory = tempfile::tempdir().unwrap();
         std::fs::create_dir(directory.path().join(state_file::DIRECTORY)).unwrap();

@@ -96,7 +96,7 @@ pub enum StoreError {
     LogDiverged { database: DatabaseId, last_lsn: Lsn },
     /// The request names an LSN or a history that the log no longer continues (R14).
     #[error(
-        "an override of the quarantine has started history {history} of database {database}, and may have lost the writes after LSN {fork_lsn}"
+        "the log of database {database}, now in history {history}, has a gap after LSN {fork_lsn}; an override of the quarantine or a restore of the store's disks may have lost writes there"
     )]
     HistoryChanged {
         database: DatabaseId,

@@ -29,14 +29,16 @@ pub struct HistoryStart {
     pub id: HistoryId,
     /// The parent's records up to this LSN are in the history. Later ones may be lost.
     pub fork_lsn: Lsn,
-    /// The LSNs that the history's first attach has left to the lost records. `None` until then.
-    pub skipped_lsns: Option<Range<Lsn>>,
+    /// Whether a writer has attached in this history.
+    pub has_attach: bool,
 }
 
-/// The overrides that the log of a database has passed through, oldest first.
+/// The overrides that the log of a database has passed through, and its gaps, each oldest first.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseHistory {
     pub starts: Vec<HistoryStart>,
+    /// The LSNs that attaches have skipped. Only a lost record can have one of them (R14).
+    pub skipped_lsns: Vec<Range<Lsn>>,
 }
 
 impl DatabaseHistory {
@@ -46,7 +48,7 @@ impl DatabaseHistory {
 
     /// Returns whether no writer has attached since the last override.
     pub fn awaits_first_attach(&self) -> bool {
-        (self.starts.last()).is_some_and(|start| start.skipped_lsns.is_none())
+        (self.starts.last()).is_some_and(|start| !start.has_attach)
     }
 
     /// Returns the LSN up to which this log has the records of `other`, or `None` if that is this
@@ -58,16 +60,13 @@ impl DatabaseHistory {
         (other != self.get_id()).then(|| child.map_or(Lsn(0), |(_, start)| start.fork_lsn))
     }
 
-    /// Returns the start of the history that has skipped `lsn`.
-    fn find_skip(&self, lsn: Lsn) -> Option<(&HistoryStart, &Range<Lsn>)> {
-        (self.starts.iter())
-            .filter_map(|start| Some((start, start.skipped_lsns.as_ref()?)))
-            .find(|(_, lsns)| lsns.contains(&lsn))
-    }
-
     /// Returns the greatest LSN up to `lsn` that is not skipped.
     pub fn round_down(&self, lsn: Lsn) -> Lsn {
-        (self.find_skip(lsn)).map_or(lsn, |(_, lsns)| Lsn(lsns.start.0.saturating_sub(1)))
+        let index = self.skipped_lsns.partition_point(|lsns| lsns.end <= lsn);
+        match self.skipped_lsns.get(index) {
+            Some(lsns) if lsns.contains(&lsn) => Lsn(lsns.start.0.saturating_sub(1)),
+            _ => lsn,
+        }
     }
 
     /// Fails unless `lsn` is in the log of `database`, which ends at `last_lsn`. A skipped LSN can only
@@ -78,10 +77,10 @@ impl DatabaseHistory {
         lsn: Lsn,
         last_lsn: Lsn,
     ) -> Result<(), StoreError> {
-        match self.find_skip(lsn) {
-            Some((start, _)) => Err(self.build_change_error(database, start.fork_lsn)),
-            None if lsn > last_lsn => Err(StoreError::LsnInFuture { lsn, last_lsn }),
-            None => Ok(()),
+        match self.round_down(lsn) {
+            fork_lsn if fork_lsn < lsn => Err(self.build_change_error(database, fork_lsn)),
+            _ if lsn > last_lsn => Err(StoreError::LsnInFuture { lsn, last_lsn }),
+            _ => Ok(()),
         }
     }
 
@@ -120,20 +119,20 @@ mod tests {
 
     #[test]
     fn only_skipped_and_future_lsns_are_refused() {
-        let start = HistoryStart {
-            id: HistoryId(5),
-            fork_lsn: Lsn(2),
-            skipped_lsns: Some(Lsn(4)..Lsn(6)),
-        };
         let history = DatabaseHistory {
-            starts: vec![start],
+            starts: Vec::new(),
+            skipped_lsns: vec![Lsn(1)..Lsn(2), Lsn(4)..Lsn(6), Lsn(7)..Lsn(8)],
         };
-        let lsns = [3, 4, 5, 6, 7].map(Lsn);
+        let lsns = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9].map(Lsn);
+        let is_accepted = |lsn: &Lsn| history.check_lsn(DatabaseId(0), *lsn, Lsn(8)).is_ok();
         assert_eq!(
-            lsns.map(|lsn| history.check_lsn(DatabaseId(0), lsn, Lsn(6)).is_ok()),
-            [true, false, false, true, false]
+            Vec::from_iter(lsns.into_iter().filter(is_accepted)),
+            [0, 2, 3, 6, 8].map(Lsn)
         );
-        assert_eq!(lsns.map(|lsn| history.round_down(lsn).0), [3, 3, 3, 6, 7]);
+        assert_eq!(
+            lsns.map(|lsn| history.round_down(lsn).0),
+            [0, 0, 2, 3, 3, 3, 6, 6, 8, 9]
+        );
     }
 
     #[test]
@@ -141,10 +140,11 @@ mod tests {
         let starts = [(5, 100), (9, 200)].map(|(id, lsn)| HistoryStart {
             id: HistoryId(id),
             fork_lsn: Lsn(lsn),
-            skipped_lsns: None,
+            has_attach: false,
         });
         let history = DatabaseHistory {
             starts: starts.into(),
+            skipped_lsns: Vec::new(),
         };
         assert_eq!(
             [0, 5, 7, 9].map(|id| history.find_fork_lsn(HistoryId(id))),

@@ -47,8 +47,8 @@ define_identifiers! {
     HistoryId(u64);
     /// One attachment of a writer to a database, from 1. A higher epoch fences all lower ones.
     Epoch(u32);
-    /// Position in a database's log. Each record takes one, from 1; `Lsn(0)` is the empty log. The
-    /// first attach after an override skips many (R14).
+    /// Position in a database's log. Each record takes the next one, and an attach can skip many
+    /// (R14). `Lsn(0)` is the empty log.
     Lsn(u64);
     /// The host's number for a relation. Numbers are reused.
     RelationNumber(u64);

@@ -70,6 +70,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             writer: WriterId(1),
             token: WRITER.token,
             expected_epoch: Epoch(0),
+            conditions: Default::default(),
         },
     )??;
     let relation = RelationId {

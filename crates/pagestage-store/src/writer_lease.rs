@@ -16,7 +16,7 @@ use pagestage_proto::{
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
-use crate::database::{Command, Reply, WriterInfo};
+use crate::database::{AttachConditions, Command, Reply, WriterInfo};
 use crate::database_replica::DatabaseReplica;
 
 /// The log and the checkpoints record a forced attach by these bits of its token. They are several,
@@ -31,6 +31,8 @@ pub(crate) struct WriterLease {
     progress: HashMap<BuildId, BuildProgress>,
     /// The latest control of each kind for each running build.
     controls: Vec<(BuildId, BuildControl)>,
+    /// The writer of `epoch` has released its read lease, which it does only when it has stopped.
+    has_writer_stopped: bool,
     /// Outlasts `epoch`, but not `term`.
     read_lease: ReadLease,
     /// The end of every read lease that an earlier leader has granted.
@@ -71,6 +73,7 @@ impl DatabaseReplica {
                     renewal_time: Instant::now(),
                     progress: HashMap::new(),
                     controls: Vec::new(),
+                    has_writer_stopped: false,
                     read_lease,
                     inherited_lease_end_time,
                 }
@@ -115,7 +118,10 @@ impl DatabaseReplica {
         deadline: Instant,
     ) -> Result<(), StoreError> {
         let mut lease = self.lock_latest_lease(deadline)?;
-        let holder = (lease.read_lease.holder).or_else(|| self.database.get_writer());
+        let current = self.database.get_writer();
+        lease.has_writer_stopped |= lease.epoch == writer.epoch
+            && current.is_some_and(|current| current.is_same_attach(writer));
+        let holder = lease.read_lease.holder.or(current);
         if holder.is_some_and(|holder| holder.is_same_attach(writer)) {
             lease.read_lease.end_time = Instant::now();
         }
@@ -172,8 +178,11 @@ impl DatabaseReplica {
             }
             Ok(())
         };
+        let mut is_takeover = false;
         if let Some(current) = current {
             let mut lease = self.lock_lease(current.epoch)?;
+            let has_stopped = lease.has_writer_stopped || (current.writer == writer && !force);
+            is_takeover = !has_stopped || current.epoch != expected_epoch;
             if is_repeat {
                 // The writer sends no heartbeats while it waits.
                 lease.renewal_time = Instant::now();
@@ -186,6 +195,11 @@ impl DatabaseReplica {
             writer,
             token,
             expected_epoch,
+            conditions: AttachConditions {
+                // It follows the read barrier, in which a majority of the voters has answered.
+                incarnation_digest: self.group.compute_incarnation_digest(),
+                is_takeover,
+            },
         };
         let (epoch, last_lsn) = match self.group.execute_command(&command, deadline)? {
             Reply::Attached { epoch, last_lsn } => (epoch, last_lsn),

@@ -188,9 +188,10 @@ fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
         let (leader_node, initial_status) = initial_leader.clone();
         let mut follower_term = initial_status.term;
         for _ in 0..3 {
-            let last_lsn = writer.append_pages(100);
+            writer.append_pages(100);
             follower_term = wait_for_replica(&cluster, 1 - leader_node, GROUP, |replica| {
-                replica.first_index + 50 > last_lsn.0 || replica.term > initial_status.term
+                replica.first_index + 50 > writer.count_records()
+                    || replica.term > initial_status.term
             })
             .term;
         }
@@ -209,9 +210,9 @@ fn check_log_is_kept_during_a_long_snapshot(faults: &FaultController) {
     // The installation does not keep node 2 from compacting the logs of its other databases.
     let mut other_writer = Writer::attach(&cluster, DatabaseId(1));
     for _ in 0..8 {
-        let last_lsn = other_writer.append_pages(100);
+        other_writer.append_pages(100);
         wait_for_replica(&cluster, 2, GroupId::Database(DatabaseId(1)), |replica| {
-            replica.first_index + 50 > last_lsn.0
+            replica.first_index + 50 > other_writer.count_records()
         });
     }
     drop(pause);

@@ -92,7 +92,7 @@ fn replace_and_drop_keep_history_readable() {
     export_at(old_lsn - 1).assert_exit_code(3);
     assert!(export_at(new_lsn - 1).assert_success().stdout == old_pages);
     assert!(export_at(new_lsn).assert_success().stdout == new_pages);
-    export_at(1_000_000).assert_error(1, "past the end of the log");
+    export_at(u64::MAX >> 1).assert_error(1, "past the end of the log");
 
     let verification = cluster.run_json(&format!(
         "relation verify --database 0 --relation 7 --lsn {old_lsn} --all-replicas"

@@ -116,7 +116,7 @@ impl Store {
     }
 
     fn verify_nodes(&mut self, nodes: [u32; 3]) {
-        let at = ReadPoint::At(Lsn(self.record_count.into()));
+        let at = ReadPoint::At(self.appender.get_durable_lsn());
         for node in nodes.map(StoreNodeId) {
             let mut numbers = Vec::new();
             loop {

@@ -473,6 +473,10 @@ impl Group {
         voters.filter(|node| replica.is_responsive(*node)).collect()
     }
 
+    pub(crate) fn compute_incarnation_digest(&self) -> u64 {
+        self.replica.lock().compute_incarnation_digest()
+    }
+
     pub(crate) fn build_leader_report(&self) -> Option<LeaderReport> {
         self.replica.lock().build_leader_report()
     }

@@ -14,6 +14,7 @@ use pagestage_proto::{
 
 use super::build::{CompletenessError, OpenBuild};
 use super::command::{Command, CommandResult, ExtentRelocation, Reply};
+use super::history::{AttachConditions, EPOCH_LSN_COUNT};
 use super::images::ImageBatch;
 use super::page_index::PageVersion;
 use super::relation::{Relation, find_extent_index};
@@ -46,6 +47,8 @@ enum Rejection {
     BuildAborted(RelationId),
     #[error("the build of relation {0} is incomplete: {1}")]
     BuildIncomplete(RelationId, CompletenessError),
+    #[error("the epoch has used its {EPOCH_LSN_COUNT} LSNs; its writer must attach again")]
+    LsnsExhausted,
 }
 
 type RecordResult = Result<(), Rejection>;
@@ -62,7 +65,13 @@ impl State {
                 writer,
                 token,
                 expected_epoch,
-            } => return self.attach_writer(writer, token, expected_epoch),
+                conditions,
+            } => return self.attach_writer(writer, token, expected_epoch, Some(conditions)),
+            Command::AttachWithoutSkip {
+                writer,
+                token,
+                expected_epoch,
+            } => return self.attach_writer(writer, token, expected_epoch, None),
             Command::Append(request) => return self.append_records(&request, batch),
             Command::AppendWithoutDigest {
                 database,
@@ -108,6 +117,7 @@ impl State {
         writer: WriterId,
         token: u64,
         expected_epoch: Epoch,
+        conditions: Option<AttachConditions>,
     ) -> CommandResult {
         let mut epoch = self.writer.map_or(Epoch(0), |current| current.epoch);
         if self.writer
@@ -126,9 +136,9 @@ impl State {
                 });
             }
             epoch = self
-                .allocate_epoch(epoch)
+                .allocate_epoch(epoch, token, conditions)
                 .ok_or_else(|| StoreError::InvalidRequest {
-                    detail: format!("database {} has used its last epoch", self.database),
+                    detail: format!("database {} has used all its epochs or LSNs", self.database),
                 })?;
             self.end_epoch();
             self.rejection = None;
@@ -233,6 +243,10 @@ impl State {
     }
 
     fn apply_record(&mut self, lsn: Lsn, record: &Record, batch: &mut ImageBatch) -> RecordResult {
+        // A successor whose attach is lost may have reported this LSN (R14).
+        if !self.lsn_grant.includes_lsn(lsn) {
+            return Err(Rejection::LsnsExhausted);
+        }
         match *record {
             Record::CreateRelation {
                 relation,

@@ -31,8 +31,8 @@ impl State {
     /// Moves the end of the log to `last_lsn`, unless it is there or beyond.
     pub fn skip_lsns(&mut self, writer: WriterEpoch, last_lsn: Lsn) -> CommandResult {
         self.get_log_end(writer)?;
-        if last_lsn > self.last_lsn {
-            let has_records = self.log_digest != LogDigest::from_token(writer.token);
+        let has_records = self.log_digest != LogDigest::from_token(writer.token);
+        if last_lsn > self.last_lsn || !has_records {
             if has_records || last_lsn > MAX_SKIPPED_LSN {
                 let detail = format!(
                     "epoch {} has records, or last_lsn {last_lsn} exceeds {MAX_SKIPPED_LSN}",
@@ -40,7 +40,7 @@ impl State {
                 );
                 return Err(StoreError::InvalidRequest { detail });
             }
-            self.last_lsn = last_lsn;
+            self.inherit_lsns(last_lsn);
         }
         Ok(Reply::Done)
     }

@@ -8,6 +8,7 @@ use pagestage_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::cold::RangeVersion;
+use super::history::AttachConditions;
 use super::reader_leases::ReaderLeaseCommand;
 use super::rewrite::RewriteTarget;
 
@@ -18,10 +19,8 @@ use super::rewrite::RewriteTarget;
 pub enum Command {
     /// Only advances the applied index: an empty entry or a configuration change.
     Noop,
-    /// Starts a new epoch and aborts every open build (R1), unless `writer` and `token` are those
-    /// of the open epoch. `expected_epoch` is the last epoch that the writer has read, or
-    /// `Epoch(0)` before the first; if another has started since, the command fails.
-    Attach {
+    /// An attach in a Raft log of directory version 3 or earlier. Nothing proposes it.
+    AttachWithoutSkip {
         writer: WriterId,
         token: u64,
         expected_epoch: Epoch,
@@ -63,6 +62,16 @@ pub enum Command {
     IdentifyLog(LogId),
     /// Moves the end of the log forward to `last_lsn`, before the first record of the open epoch.
     SkipLsns { writer: WriterEpoch, last_lsn: Lsn },
+    /// Starts a new epoch and aborts every open build (R1), unless `writer` and `token` are those
+    /// of the open epoch. `expected_epoch` is the last epoch that the writer has read, or
+    /// `Epoch(0)` before the first; if another has started since, the command fails.
+    Attach {
+        writer: WriterId,
+        token: u64,
+        expected_epoch: Epoch,
+        /// They decide how many LSNs the epoch skips (R14).
+        conditions: AttachConditions,
+    },
 }
 
 /// A compare-and-set of one extent's holders.

@@ -5,16 +5,17 @@
 //! ```
 //!
 //! The body is the catalog, followed by the extents of its rewrites, the digest and the history of
-//! the log, the term of the last applied entry, and the log's identifier.
+//! the log, the term of the last applied entry, the log's identifier, and the last attach's LSN grant.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use pagestage_proto::{DatabaseHistory, DatabaseId, LogDigest, LogId, Lsn, decode, try_encode_to};
+use pagestage_proto::{DatabaseHistory, DatabaseId, LogDigest, LogId, decode, try_encode_to};
 use serde::Serialize;
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::header::{Magic, OLDEST_FORMAT_VERSION, encode_header, read_array, read_header};
+use super::history::{END_LSN, LsnGrant};
 use super::reader_leases::ReaderLeases;
 use super::rewrite::{RewriteList, Rewrites};
 use super::state::State;
@@ -81,6 +82,7 @@ pub(super) fn write_state(
         &state.history,
         state.applied_term,
         state.log_id,
+        state.lsn_grant,
     );
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
@@ -132,20 +134,23 @@ pub(super) fn read_state(
                 DatabaseHistory::default(),
                 0_u64,
                 None::<LogId>,
+                LsnGrant::default(),
             ),
             &mut body,
         );
     }
-    let (mut state, rewrites, log_digest, history, applied_term, log_id): (
+    let (mut state, rewrites, log_digest, history, applied_term, log_id, lsn_grant): (
         State,
         RewriteList,
         LogDigest,
         _,
         _,
         _,
+        _,
     ) = decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
     (state.log_digest, state.history, state.applied_term) = (log_digest, history, applied_term);
     state.log_id = log_id;
+    state.lsn_grant = lsn_grant;
     if version < 4 {
         state.reset_log_digest();
     }
@@ -154,7 +159,7 @@ pub(super) fn read_state(
         return Err(StorageError::new_corrupt(path, detail));
     }
     // The checksum does not reveal damage that happened in the memory of the catalog's writer.
-    let is_well_formed = (state.horizon_lsn..Lsn(1 << 63)).contains(&state.last_lsn)
+    let is_well_formed = (state.horizon_lsn..END_LSN).contains(&state.last_lsn)
         && state
             .iter_page_indexes()
             .all(|(_, pages)| pages.is_well_formed())

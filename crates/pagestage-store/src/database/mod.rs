@@ -60,6 +60,7 @@ pub use self::cold::RangeVersion;
 pub use self::command::{Command, CommandResult, ExtentRelocation, Reply};
 pub use self::config::DatabaseConfig;
 pub use self::error::StorageError;
+pub use self::history::{AttachConditions, EPOCH_LSN_COUNT};
 use self::horizon::HorizonTracker;
 use self::maintenance::MaintenanceThread;
 pub use self::reader_leases::ReaderLeaseCommand;
@@ -230,7 +231,7 @@ impl Database {
     }
 
     /// Returns the applied part of the log's history, and the LSN of the last record in it.
-    pub fn get_history(&self) -> (DatabaseHistory, Lsn) {
+    pub fn get_history(&self) -> (Arc<DatabaseHistory>, Lsn) {
         let state = &self.storage.get_version().state;
         (state.history.clone(), state.last_lsn)
     }
@@ -240,7 +241,7 @@ impl Database {
         let state = &self.storage.get_version().state;
         state.log_id.map(|id| LogIdentity {
             id,
-            history: state.history.clone(),
+            history: DatabaseHistory::clone(&state.history),
             last_lsn: state.last_lsn,
         })
     }

@@ -12,6 +12,7 @@ use pagestage_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::build::{self, OpenBuild};
+use super::history::LsnGrant;
 use super::images::{ImageBatch, StoredImage};
 use super::page_index::{PageEntry, PageIndex};
 use super::reader_leases::ReaderLeases;
@@ -87,7 +88,10 @@ pub(super) struct State {
     pub log_digest: LogDigest,
     /// [`super::format`] stores it after the catalog.
     #[serde(skip)]
-    pub history: DatabaseHistory,
+    pub history: Arc<DatabaseHistory>,
+    /// [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    pub lsn_grant: LsnGrant,
     /// The Raft term of the entry at `applied_index`. [`super::format`] stores it after the catalog.
     #[serde(skip)]
     pub applied_term: u64,

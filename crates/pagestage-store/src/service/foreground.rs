@@ -1,5 +1,6 @@
 //! The foreground channel: one response per request.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
@@ -248,6 +249,7 @@ impl Service {
                 let replica = find_replica(database)?;
                 replica.group.wait_for_read_barrier(deadline)?;
                 let (history, last_lsn) = replica.database.get_history();
+                let history = Arc::unwrap_or_clone(history);
                 Ok(Response::History { history, last_lsn })
             }
             Request::IdentifyLog { database } => {

@@ -59,18 +59,22 @@ fn a_latest_read_succeeds_with_a_corrupt_image_on_the_leader() {
     corrupt_image(&mut cluster, 0, &expected, 1);
     let mut output = vec![0; expected.len()];
     let lsn = (writer.client).read_pages(range, ReadPoint::Latest, &mut output);
-    assert_eq!(lsn.unwrap(), Lsn(2));
+    assert_eq!(lsn.unwrap(), writer.appender.get_durable_lsn());
     assert!(output == expected);
 }
 
 #[test]
 fn a_read_succeeds_if_each_replica_has_another_corrupt_image() {
-    for at in [ReadPoint::At(Lsn(2)), ReadPoint::Latest] {
+    for is_latest in [false, true] {
         let (mut cluster, mut writer, range, expected) = write_pages();
+        let at = match is_latest {
+            true => ReadPoint::Latest,
+            false => ReadPoint::At(writer.appender.get_durable_lsn()),
+        };
         (0..3).for_each(|node| corrupt_image(&mut cluster, node, &expected, node));
         let mut output = vec![0; expected.len()];
         let lsn = writer.client.read_pages(range, at, &mut output);
-        assert_eq!(lsn.unwrap(), Lsn(2));
+        assert_eq!(lsn.unwrap(), writer.appender.get_durable_lsn());
         assert!(output == expected);
     }
 }
@@ -83,7 +87,8 @@ fn a_snapshot_takes_the_leaders_corrupt_images_from_another_voter() {
     fs::remove_dir_all(&cluster.get_config_mut(1).data_directory).unwrap();
     cluster.start_node(1);
     // This is the first answer after the installation, and precedes a repair in the background.
-    let (mut output, at) = (vec![0; expected.len()], ReadPoint::At(Lsn(2)));
+    let at = ReadPoint::At(writer.appender.get_durable_lsn());
+    let mut output = vec![0; expected.len()];
     let result = (writer.client).read_from_replica(StoreNodeId(1), range, at, &mut output);
     result.unwrap();
     assert!(output == expected);

@@ -185,6 +185,8 @@ pub struct Writer {
     pub epoch: Epoch,
     pub writer_epoch: WriterEpoch,
     pub relation: RelationId,
+    /// The LSN before the first record.
+    pub attach_lsn: Lsn,
     block_count: u32,
     last_lsn: Lsn,
 }
@@ -192,8 +194,9 @@ pub struct Writer {
 impl Writer {
     pub fn attach(cluster: &TestCluster, database: DatabaseId) -> Self {
         let mut client = create_client(cluster);
-        let (writer_epoch, last_lsn) = client.attach_writer(database, WriterId(1), false).unwrap();
-        let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
+        let (writer_epoch, attach_lsn) =
+            client.attach_writer(database, WriterId(1), false).unwrap();
+        let mut appender = LogAppender::new(&client, writer_epoch, attach_lsn);
         let relation = RelationId {
             number: RelationNumber(1),
             generation: Generation::new(writer_epoch.epoch, 1),
@@ -210,9 +213,15 @@ impl Writer {
             epoch: writer_epoch.epoch,
             writer_epoch,
             relation,
+            attach_lsn,
             block_count: 0,
             last_lsn,
         }
+    }
+
+    /// Returns the number of submitted records. Most have a Raft entry of their own.
+    pub fn count_records(&self) -> u64 {
+        self.last_lsn.0 - self.attach_lsn.0
     }
 
     /// Returns the end of the store's log.

@@ -102,9 +102,9 @@ fn a_node_recovers_when_one_device_is_old_or_its_log_is_lost() {
     let [data_path, log_path] = get_directories(&mut cluster, 0);
     let backup_path = data_path.with_extension("backup");
     let mut restart_after = |change_files: &dyn Fn()| {
-        let last_lsn = writer.append_pages(50);
+        writer.append_pages(50);
         wait_for_replica(&cluster, 0, GROUP, |replica| {
-            replica.first_index + 20 > last_lsn.0
+            replica.first_index + 20 > writer.count_records()
         });
         cluster.stop_node(0);
         change_files();

@@ -174,6 +174,7 @@ fn invalid_lease_requests_are_refused() {
     let cluster = TestCluster::start_with_config(1, use_no_retention);
     let mut writer = Writer::attach(&cluster, DATABASE);
     let last_lsn = writer.append_pages(1);
+    let first_lsn = writer.attach_lsn.next();
     wait_for_horizon(&mut writer, 0, last_lsn);
     let mut acquire = |database, lsn, name: &str, timeout| {
         get_refusal(
@@ -186,9 +187,9 @@ fn invalid_lease_requests_are_refused() {
     let future_error = StoreError::LsnInFuture { lsn, last_lsn };
     assert_eq!(acquire(DATABASE, Some(lsn), "", TIMEOUT), future_error);
     assert_eq!(
-        acquire(DATABASE, Some(Lsn(1)), "", TIMEOUT),
+        acquire(DATABASE, Some(first_lsn), "", TIMEOUT),
         StoreError::HistoryReclaimed {
-            lsn: Lsn(1),
+            lsn: first_lsn,
             horizon_lsn
         }
     );

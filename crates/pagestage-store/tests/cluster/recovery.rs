@@ -173,9 +173,10 @@ fn a_node_rebuilds_missing_and_corrupt_parts_of_its_directory() {
     };
     for damage_part in [&remove_part as &dyn Fn(&str), &corrupt_part] {
         for name in ["log", "databases/0"] {
-            let last_lsn = writer.append_pages(50);
+            writer.append_pages(50);
+            let record_count = writer.count_records();
             wait_for_replica(&cluster, 0, GROUP, |replica| {
-                replica.first_index + 20 > last_lsn.0
+                replica.first_index + 20 > record_count
             });
             cluster.stop_node(0);
             damage_part(name);
@@ -183,7 +184,7 @@ fn a_node_rebuilds_missing_and_corrupt_parts_of_its_directory() {
             writer.append_pages(1);
             // A read fails on a corrupt image until a peer's copy has replaced it.
             let read_all_pages = |writer: &mut Writer| {
-                (0..last_lsn.0 as u32)
+                (0..record_count as u32)
                     .map(|block| writer.read_page(0, block).map(drop))
                     .collect::<Vec<_>>()
             };
@@ -270,7 +271,8 @@ fn a_ready_node_deletes_corrupt_copies_after_a_day() {
 fn log_with_a_damaged_alignment_field_is_rebuilt() {
     const ALIGNMENT_OFFSET: usize = 61;
     let mut cluster = TestCluster::start(3);
-    let last_lsn = Writer::attach(&cluster, DATABASE).append_pages(5);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(5);
     cluster.stop_node(0);
     let directory = &cluster.get_config_mut(0).data_directory;
     let path = directory.join("log/0000000000000001.raftlog");
@@ -281,7 +283,7 @@ fn log_with_a_damaged_alignment_field_is_rebuilt() {
     fs::write(path, contents).unwrap();
     cluster.start_node(0);
     wait_for_replica(&cluster, 0, GROUP, |replica| {
-        replica.applied_index >= last_lsn.0
+        replica.applied_index >= writer.count_records()
     });
 }
 
@@ -335,7 +337,7 @@ fn a_snapshot_from_a_former_leader_does_not_block_the_current_leader() {
     wait_for_full_replication(&cluster, &[0, 1, 2]);
     cluster.stop_node(2);
     // At the `max_rate` of node 1, a snapshot of these 80 MiB takes longer than the timeout below.
-    let last_lsn = writer.append_pages(10_240);
+    writer.append_pages(10_240);
     // Node 1 then leads until the preferred leader, node 0, has kept up for a few election timeouts.
     wait_until(|| {
         cluster.take_node(0).shutdown();
@@ -348,7 +350,7 @@ fn a_snapshot_from_a_former_leader_does_not_block_the_current_leader() {
     });
     cluster.start_node(2);
     wait_for_replica(&cluster, 2, GROUP, |replica| {
-        replica.applied_index >= last_lsn.0
+        replica.applied_index >= writer.count_records()
     });
 }
 

@@ -73,15 +73,12 @@ fn unknown_databases_future_lsns_and_malformed_requests_are_refused() {
         get_refusal(writer.client.get_latest_lsn(unknown)),
         StoreError::DatabaseNotFound(unknown)
     );
-    let result = writer
-        .client
-        .lookup_relation(DATABASE, RelationNumber(1), ReadPoint::At(Lsn(9)));
+    let last_lsn = writer.appender.get_durable_lsn();
+    let lsn = Lsn(last_lsn.0 + 8);
+    let result = (writer.client).lookup_relation(DATABASE, RelationNumber(1), ReadPoint::At(lsn));
     assert_eq!(
         get_refusal(result),
-        StoreError::LsnInFuture {
-            lsn: Lsn(9),
-            last_lsn: Lsn(1)
-        }
+        StoreError::LsnInFuture { lsn, last_lsn }
     );
     for channel in [Channel::Foreground, Channel::Log] {
         let response: Result<(), StoreError> = exchange_message(&cluster, channel, &u64::MAX);
@@ -115,7 +112,13 @@ fn a_second_writer_needs_force_and_fences_the_first() {
         }
     );
     let (successor, last_lsn) = client.attach_writer(database, WriterId(2), true).unwrap();
-    assert_eq!((successor.epoch, last_lsn), (Epoch(2), Lsn(1)));
+    assert_eq!(successor.epoch, Epoch(2));
+    let history = client.get_history(database).unwrap();
+    let kept_lsn = writer.appender.get_durable_lsn();
+    assert_eq!(
+        history.skipped_lsns.last(),
+        Some(&(kept_lsn.next()..last_lsn))
+    );
 
     let expected = StoreError::EpochEnded { database, epoch };
     assert_eq!(
@@ -131,8 +134,9 @@ fn a_second_writer_needs_force_and_fences_the_first() {
         get_refusal(writer.appender.append_records(Vec::new(), TIMEOUT)),
         expected
     );
-    let (successor, last_lsn) = client.attach_writer(database, WriterId(2), false).unwrap();
-    assert_eq!((successor.epoch, last_lsn), (Epoch(3), Lsn(1)));
+    assert_eq!(client.get_latest_lsn(database).unwrap(), last_lsn);
+    let (successor, _) = client.attach_writer(database, WriterId(2), false).unwrap();
+    assert_eq!(successor.epoch, Epoch(3));
 }
 
 #[test]

@@ -122,6 +122,6 @@ fn a_founder_with_a_long_round_trip_creates_its_replica() {
     }
     cluster.start_node(2);
     wait_for_replica(&cluster, 2, GROUP, |replica| {
-        replica.applied_index >= writer.appender.get_durable_lsn().0
+        replica.applied_index >= writer.count_records()
     });
 }

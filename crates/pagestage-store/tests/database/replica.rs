@@ -174,6 +174,7 @@ impl Replica {
             writer: WRITER,
             token: self.epoch.0.into(),
             expected_epoch: self.epoch,
+            conditions: Default::default(),
         };
         self.epoch.0 += 1;
         let expected = Reply::Attached {

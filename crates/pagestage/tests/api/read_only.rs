@@ -369,7 +369,8 @@ fn emptied_overlay_has_its_full_capacity_for_other_blocks() {
 fn node_starts_before_the_first_change_of_its_database() {
     let writer = TestNode::start(|_| {});
     let mut standby = Standby::start(&writer, 16);
-    assert_eq!(standby.node.get_statistics().base_lsn, Lsn(0));
+    let attach_lsn = writer.manager.flush_log().unwrap();
+    assert_eq!(standby.node.get_statistics().base_lsn, attach_lsn);
     standby.replayer.find_or_insert_by_number(NUMBER).unwrap();
     standby.replay_write(1, 0, 2).unwrap();
     assert_eq!(standby.read_versions(), Ok(vec![2]));

@@ -354,11 +354,11 @@ fn worker_that_outlives_its_service_leaves_no_segment() {
 }
 
 #[test]
-fn paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log() {
+fn paused_node_stops_if_its_successor_has_its_epoch_number() {
     let faults = Faults::acquire();
     let mut node = TestNode::start_with_cluster(TestCluster::start(1), |_| {});
     let relation = (node.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
-    let durable_lsn = node.manager.flush_log().unwrap();
+    node.manager.flush_log().unwrap();
     let pause = faults.arm_once("manager.heartbeat.before_send", Action::Pause);
     pause.wait_for_hit(TIMEOUT).unwrap();
 
@@ -371,7 +371,7 @@ fn paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log() {
     let (successor, last_lsn) =
         wait_until(|| client.attach_writer(node.config.database, WriterId(2), false));
     assert_eq!(successor.epoch, relation.generation.epoch());
-    let records = vec![Record::Skip { relation }; durable_lsn.0 as usize + 1];
+    let records = vec![Record::Skip { relation }; 2];
     let mut appender = LogAppender::new(&client, successor, last_lsn);
     appender.append_records(records, TIMEOUT).unwrap();
 

@@ -76,6 +76,8 @@ pub enum FaultKind {
     RemovedNodeReturns,
     Override,
     LossyOverride,
+    RestoreAllDisks,
+    LostSuccessor,
 }
 
 /// Where a build of the targeted database stood when a fault was injected.

@@ -101,7 +101,7 @@ impl Testbed {
             .collect()
     }
 
-    fn list_node_processes(&mut self, database: DatabaseId) -> Vec<Process> {
+    pub(super) fn list_node_processes(&mut self, database: DatabaseId) -> Vec<Process> {
         let node = self.get_writer(database).node;
         self.find_process(node)
             .into_iter()

@@ -43,8 +43,10 @@ impl Testbed {
             // These processes exist only in one part of a build, and are caught there.
             (KillWorker | PauseWorker, _) => (Phase::Write, None),
             (KillLateWriter | PauseLateWriter, _) => (Phase::Flush, None),
-            // It waits for commits.
-            (LossyOverride, _) | (_, None) => (Phase::Unknown, None),
+            // These wait for commits, or for every node.
+            (LossyOverride | RestoreAllDisks | LostSuccessor, _) | (_, None) => {
+                (Phase::Unknown, None)
+            }
             (_, Some(point)) => {
                 match self.wait_for_point(node, point, Rule::once(Action::Pause), TARGET_TIMEOUT)? {
                     Some(held_build) => (phase, Some(held_build)),

@@ -70,6 +70,14 @@ pub fn run_mutation_schedule(
             Mutation::AcceptReplacedProcess => outvote_with_replaced_process(testbed, is_active),
             Mutation::TruncateAfterReadError => read_after_failed_recovery(testbed),
             Mutation::IgnoreHistory => return_after_lossy_override(testbed),
+            Mutation::ReuseLsnsAfterRestart => {
+                drop(testbed.lose_commits(None)?);
+                testbed.wait_for_commits(16)
+            }
+            Mutation::ReuseLsnsAfterTakeover => {
+                while testbed.lose_successor(None)?.is_none() {}
+                testbed.wait_for_commits(2)
+            }
         },
     )
 }
@@ -285,7 +293,7 @@ fn outvote_with_replaced_process(testbed: &mut Testbed, can_elect: bool) -> Resu
 
 /// Lets a paused node continue with lost commits, once the new log is longer than its own.
 fn return_after_lossy_override(testbed: &mut Testbed) -> Result<()> {
-    let _absence = testbed.lose_commits(Absence::Paused)?;
+    let _absence = testbed.lose_commits(Some(Absence::Paused))?;
     testbed.wait_for_commits(8)
 }
 

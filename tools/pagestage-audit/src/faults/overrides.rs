@@ -1,4 +1,5 @@
-//! Overrides of the quarantine, which the node with the faulty disk misses (R13, R14).
+//! Overrides of the quarantine, which the node with the faulty disk misses, and restores of all disks
+//! (R13, R14).
 //!
 //! That node is the only one whose disk can be old, so an override of any other loses nothing. The
 //! checker therefore judges such a run like any other. A loss is made by restoring all other disks, and
@@ -9,11 +10,15 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pagestage_client::{ClientError, Route, StoreClient};
+use pagestage_client::{ClientError, LogAppender, Route, StoreClient};
 use pagestage_cluster::Node;
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{DatabaseId, Lsn, ReadPoint, RelationNumber, Request, StoreError};
+use pagestage_proto::{
+    DatabaseId, Generation, Lsn, ReadPoint, Record, RelationId, RelationNumber, Request,
+    StoreError, WriterId,
+};
 use rand::RngExt;
+use tempfile::TempDir;
 
 use super::catalog::Fault;
 use super::process::Process;
@@ -26,6 +31,8 @@ const REPLICA_COUNT: usize = 3;
 const OVERRIDE_INTERVAL: Duration = Duration::from_millis(100);
 /// A follower waits a second for an LSN beyond its log.
 const LOST_READ_TIMEOUT: Duration = Duration::from_millis(1500);
+const REQUEST_DRAIN_DURATION: Duration = Duration::from_secs(1);
+const SUCCESSOR: WriterId = WriterId(1);
 
 /// The database whose commits [`Testbed::wait_for_commits`] counts.
 const LOSING_DATABASE: DatabaseId = DatabaseId(0);
@@ -71,6 +78,29 @@ fn count_refusals(client: &mut StoreClient, lsn: Lsn) -> Result<usize> {
         );
     }
     Ok(replicas.len())
+}
+
+/// Takes the database over, and returns the LSN of a record without an effect. Returns `None` if the
+/// previous writer's log has passed `kept_lsn`.
+fn write_as_successor(
+    mut client: StoreClient,
+    kept_lsn: Lsn,
+    timeout: Duration,
+) -> Result<Option<Lsn>> {
+    let (writer, start_lsn) = client.attach_writer(LOSING_DATABASE, SUCCESSOR, true)?;
+    let history = client.get_history(LOSING_DATABASE)?;
+    let previous_lsn = match history.skipped_lsns.last() {
+        Some(lsns) if lsns.end == start_lsn => history.round_down(lsns.start),
+        _ => start_lsn,
+    };
+    let relation = RelationId {
+        number: RelationNumber(0),
+        generation: Generation::new(writer.epoch, 1),
+    };
+    let lsn = LogAppender::new(&client, writer, start_lsn)
+        .append_records(vec![Record::Skip { relation }], timeout)?;
+    client.release_read_lease(writer)?;
+    Ok((previous_lsn == kept_lsn).then_some(lsn))
 }
 
 impl Testbed {
@@ -134,89 +164,148 @@ impl Testbed {
         Ok(Some((fault, target)))
     }
 
-    /// Ends all other faults, and then loses some commits that the node with the faulty disk keeps.
-    /// That node returns at the end of the fault.
-    pub(super) fn lose_commits(&mut self, absence: Absence) -> Result<Injection> {
+    /// Ends all other faults, and returns the nodes that will return to a backup: all but the one with
+    /// the `absence`. Returns `None` if this cluster cannot lose commits in that way.
+    fn prepare_loss(&mut self, absence: Option<Absence>) -> Result<Option<Vec<Node>>> {
         // A group without the absent node would return to the backup as a whole, which takes no override.
-        if self.report.settings.store_node_count > REPLICA_COUNT {
+        if absence.is_some() && self.report.settings.store_node_count > REPLICA_COUNT {
             return Ok(None);
         }
         self.timed_faults.clear();
         self.replace_removed_node()?;
         self.wait_for_readiness()?;
-        let nodes = self.list_reliable_nodes();
-        let backups = tempfile::tempdir_in(self.cluster.get_directory())?;
-        let get_backup_path = |node: &Node| backups.path().join(node.to_string());
-        let (history_path, kept_path) =
-            (self.get_history_directory(), backups.path().join("history"));
+        Ok(Some(match absence {
+            Some(_) => self.list_reliable_nodes(),
+            None => self.cluster.list_store_nodes(),
+        }))
+    }
 
-        let stopped_writers = self.kill_writers()?;
-        let pauses = Vec::from_iter(
+    /// Copies the disks of `nodes` as they are at one time.
+    fn back_up_disks(&self, nodes: &[Node]) -> Result<TempDir> {
+        let backups = tempfile::tempdir_in(self.cluster.get_directory())?;
+        let _pauses = Vec::from_iter(
             nodes
                 .iter()
                 .filter_map(|node| self.find_process(*node).map(Process::pause)),
         );
-        for node in &nodes {
+        for node in nodes {
+            let backup_path = backups.path().join(node.to_string());
             // The pause is asynchronous, so a system call in flight can still remove a listed file.
-            let copy_disk =
-                || copy_directory(&self.get_data_directory(*node), &get_backup_path(node));
+            let copy_disk = || copy_directory(&self.get_data_directory(*node), &backup_path);
             retry_until_timeout(self.timeout, copy_disk)?;
         }
-        fs::rename(&history_path, &kept_path)?;
-        fs::create_dir(&history_path)?;
-        drop((pauses, stopped_writers));
+        Ok(backups)
+    }
 
-        let commit_count = self.rng.random_range(1..=4);
-        self.wait_for_commits(commit_count)?;
-        let mut client = self.create_client()?;
-        let mut lost_lsn = None;
-        self.run_until(self.timeout, |_| {
-            lost_lsn = client.get_latest_lsn(LOSING_DATABASE).ok();
-            lost_lsn.is_some()
-        })?;
-        self.lost_lsns
-            .push(lost_lsn.context("the store did not report its last LSN")?);
-
-        let stopped_writers = self.kill_writers()?;
-        let fault = self.begin_absence(absence)?;
-        let stopped_nodes = self.kill_nodes(&nodes)?;
-        for node in &nodes {
+    /// Restarts `nodes` from `backups`, and overrides them if a node is absent. That node returns at
+    /// the end of the fault.
+    fn restore_disks(
+        &mut self,
+        nodes: &[Node],
+        backups: &TempDir,
+        absence: Option<Absence>,
+    ) -> Result<Injection> {
+        let injection = match absence {
+            Some(absence) => (
+                self.begin_absence(absence)?,
+                format!("{} {absence:?}", self.faulty_disk_node),
+            ),
+            None => (Fault::default(), "all".to_owned()),
+        };
+        let stopped_nodes = self.kill_nodes(nodes)?;
+        for node in nodes {
             self.erase_disk(*node)?;
-            fs::rename(get_backup_path(node), self.get_data_directory(*node))?;
+            let backup_path = backups.path().join(node.to_string());
+            fs::rename(backup_path, self.get_data_directory(*node))?;
         }
-        let lost_path = history_path.with_extension(format!("lost-{}", self.lost_lsns.len()));
-        fs::rename(&history_path, lost_path)?;
-        fs::rename(&kept_path, &history_path)?;
         drop(stopped_nodes);
 
         // If the absent node returned before this, the group would rightly continue from its log.
-        self.start_operator()?;
+        if absence.is_some() {
+            self.start_operator()?;
+        }
         let has_recovered = self.run_until(self.timeout, |testbed| {
             (nodes.iter()).all(|node| testbed.cluster.check_readiness(*node).is_ok())
         })?;
         ensure!(
             has_recovered,
-            "the override did not restore the store in {:?}",
+            "the store did not recover from its backups in {:?}",
             self.timeout
         );
-        drop(stopped_writers);
-        Ok(Some((
-            fault,
-            format!("{} {absence:?}", self.faulty_disk_node),
-        )))
+        Ok(Some(injection))
     }
 
-    fn kill_writers(&mut self) -> Result<Fault> {
-        let nodes = Vec::from_iter(self.writers.iter().map(|writer| writer.node));
+    fn wait_for_latest_lsn(&mut self) -> Result<Lsn> {
+        let (mut client, mut lsn) = (self.create_client()?, None);
+        self.run_until(self.timeout, |_| {
+            lsn = client.get_latest_lsn(LOSING_DATABASE).ok();
+            lsn.is_some()
+        })?;
+        lsn.context("the store did not report its last LSN")
+    }
+
+    /// Loses some commits. Only the node with the `absence` keeps them; without one, no node does.
+    pub(super) fn lose_commits(&mut self, absence: Option<Absence>) -> Result<Injection> {
+        let Some(nodes) = self.prepare_loss(absence)? else {
+            return Ok(None);
+        };
+        let stopped_writers = self.kill_writers(0)?;
+        let backups = self.back_up_disks(&nodes)?;
+        let (history_path, kept_path) =
+            (self.get_history_directory(), backups.path().join("history"));
+        fs::rename(&history_path, &kept_path)?;
+        fs::create_dir(&history_path)?;
+        drop(stopped_writers);
+
+        let commit_count = self.rng.random_range(1..=4);
+        self.wait_for_commits(commit_count)?;
+        let lost_lsn = self.wait_for_latest_lsn()?;
+        self.lost_lsns.push(lost_lsn);
+
+        let _stopped_writers = self.kill_writers(0)?;
+        let lost_path = history_path.with_extension(format!("lost-{}", self.lost_lsns.len()));
+        fs::rename(&history_path, lost_path)?;
+        fs::rename(&kept_path, &history_path)?;
+        self.restore_disks(&nodes, &backups, absence)
+    }
+
+    /// Pauses the writer, and loses the attach and the records of its successor. The writer then continues.
+    pub(super) fn lose_successor(&mut self, absence: Option<Absence>) -> Result<Injection> {
+        let Some(nodes) = self.prepare_loss(absence)? else {
+            return Ok(None);
+        };
+        // A client that ran meanwhile would record reads of the successor's LSNs.
+        let _stopped_writers = (self.writer_restart_blocker.clone(), self.kill_writers(1)?);
+        let processes = self.list_node_processes(LOSING_DATABASE).into_iter();
+        let _pauses = Vec::from_iter(processes.map(Process::pause));
+        // The backups must have the effect of each request that the writer has sent.
+        self.run_for(REQUEST_DRAIN_DURATION)?;
+        let kept_lsn = self.wait_for_latest_lsn()?;
+        let backups = self.back_up_disks(&nodes)?;
+
+        let (mut client, timeout) = (self.create_client()?, self.timeout);
+        client.set_timeout(Some(timeout));
+        let successor = std::thread::spawn(move || write_as_successor(client, kept_lsn, timeout));
+        // A node may still exit because of an earlier I/O error, so the supervision continues.
+        self.run_until(Duration::MAX, |_| successor.is_finished())?;
+        let Some(lost_lsn) = successor.join().expect("the successor does not panic")? else {
+            return Ok(None);
+        };
+        self.lost_lsns.push(lost_lsn);
+        self.restore_disks(&nodes, &backups, absence)
+    }
+
+    /// Kills the writers of the databases from `first_index` on, and their clients.
+    fn kill_writers(&mut self, first_index: usize) -> Result<Fault> {
+        let nodes = Vec::from_iter(self.writers[first_index..].iter().map(|writer| writer.node));
         let fault = self.kill_nodes(&nodes)?;
-        (self.writers.iter_mut()).for_each(|writer| writer.load.kill_clients());
+        (self.writers[first_index..].iter_mut()).for_each(|writer| writer.load.kill_clients());
         Ok(fault)
     }
 
-    /// Requires that each replica comes to refuse each lost LSN. The writers must have attached since
-    /// the loss.
+    /// Requires that each replica comes to refuse each lost LSN.
     pub(super) fn check_lost_lsns(&mut self) -> Result<()> {
-        if self.operator.is_none() {
+        if self.operator.is_none() && self.lost_lsns.is_empty() {
             return Ok(());
         }
         let mut client = self.create_client()?;

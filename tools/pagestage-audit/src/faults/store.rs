@@ -71,8 +71,14 @@ impl Testbed {
                 let absence = self.choose_item(Absence::VARIANTS);
                 return match kind {
                     Override => self.override_beside_absent_node(database, absence),
-                    _ => self.lose_commits(absence),
+                    _ => self.lose_commits(Some(absence)),
                 };
+            }
+            RestoreAllDisks => return self.lose_commits(None),
+            LostSuccessor => {
+                let absence = self.choose_item(Absence::VARIANTS);
+                let is_overridden = self.rng.random();
+                return self.lose_successor(Some(absence).filter(|_| is_overridden));
             }
             KillLeader | PauseLeader | KillFollower | PauseFollower => {
                 match self.find_replicas(database)? {

@@ -58,6 +58,8 @@ pub struct Testbed {
     pub timed_faults: Vec<(Instant, Fault)>,
     /// A node is not restarted while a [`Fault`] shares its entry.
     restart_blockers: BTreeMap<Node, Rc<()>>,
+    /// No compute node or client is restarted while a [`Fault`] shares it.
+    pub(super) writer_restart_blocker: Rc<()>,
     next_supervision_time: Instant,
     pub executable: PathBuf,
     /// A store node that a fault may have removed from the members.
@@ -65,7 +67,7 @@ pub struct Testbed {
     pub(super) proxy: Option<Proxy>,
     /// Overrides the quarantine, from the first such fault on.
     pub(super) operator: Option<Fault>,
-    /// For each lossy override, the last LSN of the first database that it has lost.
+    /// For each restore from backups, the last LSN of the first database that it has lost.
     pub(super) lost_lsns: Vec<Lsn>,
 }
 
@@ -125,6 +127,7 @@ impl Testbed {
             pending_power_losses: BTreeMap::new(),
             timed_faults: Vec::new(),
             restart_blockers: BTreeMap::new(),
+            writer_restart_blocker: Rc::default(),
             next_supervision_time: Instant::now(),
             executable: options.executable.clone(),
             removed_node: None,
@@ -237,7 +240,13 @@ impl Testbed {
 
     /// Starts the nodes and clients that are not running. Fails if one has crashed by itself.
     fn restart_processes(&mut self) -> Result<()> {
-        let compute_nodes = self.writers.iter().map(|writer| writer.node);
+        let writer_count = match Rc::strong_count(&self.writer_restart_blocker) {
+            1 => self.writers.len(),
+            _ => 0,
+        };
+        let compute_nodes = self.writers[..writer_count]
+            .iter()
+            .map(|writer| writer.node);
         for node in self
             .cluster
             .list_store_nodes()
@@ -274,8 +283,7 @@ impl Testbed {
             }
             self.cluster.spawn_node(node, &[])?;
         }
-        let result = self
-            .writers
+        let result = self.writers[..writer_count]
             .iter_mut()
             .try_for_each(|writer| writer.load.restart_clients());
         result.with_context(|| fs::read_to_string(self.get_client_log_path()).unwrap_or_default())

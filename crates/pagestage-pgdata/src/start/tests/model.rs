@@ -270,11 +270,11 @@ impl World {
             self.primary = None;
         }
         store.lsn.0 += 10;
-        let skipped_lsns = Some(Lsn(fork_lsn.0 + 1)..store.lsn);
+        (store.history.skipped_lsns).push(fork_lsn.next()..store.lsn);
         store.history.starts.push(HistoryStart {
             id,
             fork_lsn,
-            skipped_lsns,
+            has_attach: true,
         });
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientConfig, ClientError, LogAppender, Route, StoreClient};
@@ -10,6 +11,7 @@ use pagestage_proto::{
     DatabaseId, Epoch, Generation, HistoryId, Lsn, READ_LEASE_WAIT, ReadPoint, Record, RelationId,
     RelationNumber, Request, Response, StoreError, StoreNodeId, Visibility, WriterId,
 };
+use pagestage_store::database::EPOCH_LSN_COUNT;
 use pagestage_store::testing::{TestCluster, wait_until};
 
 use crate::harness::*;
@@ -359,23 +361,113 @@ fn an_attach_waits_for_the_read_lease_of_a_writer_whose_attach_is_lost() {
     }
 }
 
-/// A known issue: see `journal/bugs/surviving-writer-reuses-lsns.md`.
-#[test]
-#[should_panic(expected = "a read at a lost LSN returned")]
-fn known_issue_a_surviving_writer_uses_the_lsns_of_its_lost_successor() {
+/// How the writes after a backup are lost.
+#[derive(Debug, Clone, Copy)]
+enum Loss {
+    Override,
+    /// All disks return to their backups, and elect a leader by themselves.
+    AllDisks,
+}
+
+/// Copies the disks of all nodes, while all of them are down.
+fn back_up_all_disks(cluster: &mut TestCluster) -> [PathBuf; 3] {
+    (0..3).for_each(|node| cluster.stop_node(node));
+    let paths = [0, 1, 2].map(|node| {
+        let directory = &cluster.get_config_mut(node).data_directory;
+        let path = directory.with_extension("backup");
+        copy_directory(directory, &path);
+        path
+    });
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_ready();
+    paths
+}
+
+fn restore_backups(cluster: &mut TestCluster, backups: &[PathBuf; 3], loss: Loss) {
+    match loss {
+        Loss::Override => {
+            cluster.stop_node(0);
+            restart_with_disks(cluster, &[1, 2], &backups[1..]);
+            recover_with_overrides(cluster, &[1, 2]);
+        }
+        Loss::AllDisks => {
+            restart_with_disks(cluster, &[0, 1, 2], backups);
+            cluster.wait_until_ready();
+        }
+    }
+}
+
+/// Checks that reads fail at the LSNs of the records for [`LOST_NUMBERS`], which end at `last_lsn`.
+#[track_caller]
+fn assert_lost_lsns_refused(cluster: &TestCluster, database: DatabaseId, last_lsn: Lsn) {
+    let mut client = create_client(cluster);
+    let first_lsn = Lsn(last_lsn.0 + 1 - LOST_NUMBERS.count() as u64);
+    for lsn in [first_lsn, last_lsn] {
+        let result = client.list_relations(database, ReadPoint::At(lsn));
+        assert!(
+            matches!(
+                result,
+                Err(ClientError::Store(
+                    StoreError::LsnInFuture { .. } | StoreError::HistoryChanged { .. }
+                ))
+            ),
+            "a read at the lost LSN {lsn} returned {result:?}"
+        );
+    }
+}
+
+fn check_surviving_writer(loss: Loss) {
     let mut cluster = start_with_relations();
     let mut client = create_client(&cluster);
     let (writer, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
     wait_for_full_replication(&cluster, &[0, 1, 2]);
-    let (_, lost_lsn) = lose_writes(&mut cluster, create_lost_relations);
-    // A store that refuses the writer is correct too.
-    let _ = LogAppender::new(&client, writer, last_lsn).append_records(
-        Vec::from_iter(NEW_NUMBERS.map(|number| build_creation(writer.epoch, number))),
-        TIMEOUT,
-    );
-    client.set_timeout(Some(STALL_DURATION));
-    let result = client.list_relations(DATABASE, ReadPoint::At(lost_lsn));
-    assert!(result.is_err(), "a read at a lost LSN returned {result:?}");
+    let backups = back_up_all_disks(&mut cluster);
+    let (_, lost_lsn) = create_lost_relations(&cluster);
+    restore_backups(&mut cluster, &backups, loss);
+    let records = Vec::from_iter(NEW_NUMBERS.map(|number| build_creation(writer.epoch, number)));
+    (LogAppender::new(&client, writer, last_lsn).append_records(records, TIMEOUT)).unwrap();
+    assert_relations(&cluster, DATABASE, &[1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
+    assert_lost_lsns_refused(&cluster, DATABASE, lost_lsn);
+}
+
+#[test]
+fn a_writer_that_survives_an_override_does_not_use_the_lsns_of_its_lost_successor() {
+    check_surviving_writer(Loss::Override);
+}
+
+#[test]
+fn a_writer_that_survives_a_restore_of_all_disks_does_not_use_the_lsns_of_its_lost_successor() {
+    check_surviving_writer(Loss::AllDisks);
+}
+
+#[test]
+fn an_attach_after_a_restore_of_all_disks_uses_no_lost_lsn() {
+    // The backups have the database, or precede its creation.
+    for database in [DATABASE, LOST_DATABASE] {
+        let mut cluster = start_with_relations();
+        let backups = back_up_all_disks(&mut cluster);
+        let (_, lost_lsn) = create_relations(&cluster, database, LOST_NUMBERS);
+        restore_backups(&mut cluster, &backups, Loss::AllDisks);
+        create_relations(&cluster, database, NEW_NUMBERS);
+        let history = create_client(&cluster).get_history(database).unwrap();
+        assert_eq!(history.get_id(), HistoryId::ORIGINAL);
+        assert_lost_lsns_refused(&cluster, database, lost_lsn);
+    }
+}
+
+#[test]
+fn an_attach_skips_the_lsns_of_a_writer_only_if_that_may_be_running() {
+    // With one node, no election can make the leader forget a release.
+    let cluster = TestCluster::start(1);
+    let mut client = create_client(&cluster);
+    let (_, first_lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+    let (writer, lsn) = client.attach_writer(DATABASE, WriterId(1), false).unwrap();
+    assert_eq!(lsn, first_lsn);
+    client.release_read_lease(writer).unwrap();
+    let (_, lsn) = client.attach_writer(DATABASE, WriterId(2), true).unwrap();
+    assert_eq!(lsn, first_lsn);
+    let (_, lsn) = client.attach_writer(DATABASE, WriterId(3), true).unwrap();
+    assert_eq!(lsn, Lsn(first_lsn.0 + EPOCH_LSN_COUNT));
 }
 
 #[test]
