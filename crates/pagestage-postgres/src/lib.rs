@@ -113,6 +113,7 @@ pub extern "C-unwind" fn _PG_init() {
     hooks::gist::install_hook();
     standby::install_hook();
     object_access::install_hook();
+    tablespace::placement::install_hook();
     transaction::register_callback();
     exposure::register_callback();
     record::register_resource_manager();

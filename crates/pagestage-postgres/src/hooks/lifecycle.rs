@@ -66,6 +66,7 @@ fn complete_startup() -> Result<()> {
     if node::get_node().read_only.is_none() {
         local_pages::evict_zeroed_buffers();
         recover_relations()?;
+        tablespace::placement::check_configured_name()?;
     }
     state_file::replace_file(Path::new(RUNNING_FILE), b"")?;
     // A running standby needs this before a checkpoint or publication gives it pages of this run.

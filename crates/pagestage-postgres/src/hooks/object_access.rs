@@ -7,7 +7,7 @@ use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
 
 use crate::error::OrRaise;
-use crate::storage::tablespace::{locations, register_tablespace};
+use crate::storage::tablespace::{locations, placement, register_tablespace};
 use crate::storage::{disks, drop_cascade};
 
 static mut PREVIOUS_HOOK: pg_sys::object_access_hook_type = None;
@@ -42,6 +42,12 @@ unsafe extern "C-unwind" fn handle_object_access(
             locations::save_link(object).or_raise()
         });
         disks::track_creation(object);
+    } else if access == ObjectAccessType::OAT_POST_CREATE && class == pg_sys::RelationRelationId {
+        // SAFETY: the argument of this access has that type.
+        let creation = unsafe { &*argument.cast::<pg_sys::ObjectAccessPostCreate>() };
+        if sub_id == 0 && !creation.is_internal {
+            placement::check_new_relation(object);
+        }
     } else if access == ObjectAccessType::OAT_DROP {
         if class == pg_sys::TableSpaceRelationId {
             disks::track_drop(object).or_raise();

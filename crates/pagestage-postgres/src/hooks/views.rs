@@ -213,3 +213,9 @@ fn list_relations() -> TableIterator<
         )
     }))
 }
+
+/// Returns the OID of the tablespace in the store, which a name does not identify, or null.
+#[pg_extern(sql = false)]
+fn get_tablespace() -> pg_sys::Oid {
+    node::get_node().get_tablespace()
+}

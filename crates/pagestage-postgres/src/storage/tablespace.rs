@@ -6,6 +6,7 @@
 pub mod catalog;
 pub mod databases;
 pub mod locations;
+pub mod placement;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr};
@@ -208,7 +209,7 @@ pub fn prepare_drops(wal: &WalSummary) {
 /// interrupted CREATE TABLESPACE or the redo of an earlier release has left. They would fail base
 /// copies. Follows redo, and precedes the first transaction that can write.
 pub fn remove_stale_links() -> Result<()> {
-    let existing = catalog::list_after_redo()?;
+    let existing = catalog::list_after_redo(None)?;
     for (tablespace, location) in list_links()? {
         if pagestage_pgdata::is_incomplete(&get_directory(tablespace)) {
             pagestage_pgdata::mark_complete(&get_directory(tablespace))?;

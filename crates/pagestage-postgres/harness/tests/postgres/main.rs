@@ -26,6 +26,7 @@ mod old_disks;
 mod operations;
 mod outages;
 mod page_cache;
+mod placement;
 mod prefetches;
 mod promotions;
 mod recovery;

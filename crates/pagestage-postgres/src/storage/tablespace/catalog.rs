@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
+use std::ffi::CStr;
 use std::fs::File;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
@@ -27,13 +28,14 @@ pub fn may_exist_before_redo(tablespace: Oid) -> Result<bool> {
         return Ok(true);
     }
     let next_xid = control_file::read_control_file()?.1.checkPointCopy.nextXid;
-    let tablespaces = list_tablespaces(get_file_number(), next_xid)?;
+    let tablespaces = list_tablespaces(get_file_number(), next_xid, None)?;
     // The redo of a rewrite switches the relation map before the new file has its pages.
     Ok(tablespaces.contains(&tablespace) || !tablespaces.contains(&pg_sys::DEFAULTTABLESPACE_OID))
 }
 
 /// Returns the tablespaces whose creation has committed, and whose drop has not.
-pub fn list_after_redo() -> Result<HashSet<Oid>> {
+/// With a `name`, it returns only the one of that name.
+pub fn list_after_redo(name: Option<&CStr>) -> Result<HashSet<Oid>> {
     let locator = pg_sys::RelFileLocator {
         spcOid: pg_sys::GLOBALTABLESPACE_OID,
         dbOid: Oid::INVALID,
@@ -45,7 +47,7 @@ pub fn list_after_redo() -> Result<HashSet<Oid>> {
         pg_sys::FlushRelationsAllBuffers(&mut handle, 1);
         pg_sys::ReadNextFullTransactionId()
     };
-    list_tablespaces(locator.relNumber, next_xid)
+    list_tablespaces(locator.relNumber, next_xid, name)
 }
 
 fn get_file_number() -> pg_sys::RelFileNumber {
@@ -59,12 +61,17 @@ fn get_file_number() -> pg_sys::RelFileNumber {
 fn list_tablespaces(
     file_number: pg_sys::RelFileNumber,
     next_xid: pg_sys::FullTransactionId,
+    name: Option<&CStr>,
 ) -> Result<HashSet<Oid>> {
     let path = Path::new("global").join(file_number.to_u32().to_string());
     let bytes = state_file::read_file(&path)?.unwrap_or_default();
     let next_xid = TransactionId::from(next_xid.value as u32);
     let rows = bytes.chunks_exact(PAGE_SIZE).flat_map(list_rows);
-    let live_rows = rows.filter(|(header, _)| is_live(header, next_xid));
+    let has_name = |columns: &[u8]| {
+        let column = columns.get(size_of::<Oid>()..).unwrap_or_default();
+        name.is_none_or(|name| column.starts_with(name.to_bytes_with_nul()))
+    };
+    let live_rows = rows.filter(|(header, columns)| has_name(columns) && is_live(header, next_xid));
     let read_oid =
         |(_, columns): (_, &[u8])| Some(u32::from_ne_bytes(*columns.first_chunk()?).into());
     Ok(live_rows.filter_map(read_oid).collect())
