@@ -30,7 +30,13 @@ use crate::relation::RelationNotFound;
 const EXIT_FAILURE: u8 = 1;
 const EXIT_USAGE: u8 = 2;
 const EXIT_RELATION_NOT_FOUND: u8 = 3;
+const EXIT_DEADLINE: u8 = 5;
 const EXIT_INTERRUPTED: u8 = 130;
+
+/// Invalid arguments that the parser has accepted.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct UsageError(String);
 
 /// Builds database indexes on local disk and publishes them atomically to a replicated page store
 #[derive(Parser)]
@@ -57,7 +63,7 @@ enum Command {
     /// List, export, verify and drop relations
     #[command(subcommand)]
     Relation(relation::RelationCommand),
-    /// Restore a PostgreSQL server from the store
+    /// Create and restore PostgreSQL servers, and rebuild their indexes
     #[command(subcommand)]
     Postgres(postgres::PostgresCommand),
     /// Back a database up continuously, and maintain the backups
@@ -142,7 +148,7 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
     Ok(if report.is_success {
         ExitCode::SUCCESS
     } else {
-        EXIT_FAILURE.into()
+        report.failure_code.into()
     })
 }
 
@@ -156,6 +162,8 @@ fn generate_completions(shell: clap_complete::Shell) -> Result<Report> {
 fn get_exit_code(error: &anyhow::Error) -> u8 {
     if error.is::<RelationNotFound>() {
         EXIT_RELATION_NOT_FOUND
+    } else if error.is::<UsageError>() {
+        EXIT_USAGE
     } else if error.is::<Interrupted>() {
         EXIT_INTERRUPTED
     } else if let Some(ComputeError::Storage(pagestage::Error::Store(StoreError::WriterActive {

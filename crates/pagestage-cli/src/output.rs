@@ -18,6 +18,8 @@ pub struct Report {
     pub json: serde_json::Value,
     /// False if the command ran to its end and found a problem, which the report describes.
     pub is_success: bool,
+    /// The exit code unless `is_success`.
+    pub failure_code: u8,
 }
 
 impl Report {
@@ -27,6 +29,7 @@ impl Report {
             text: text.into(),
             json,
             is_success: true,
+            failure_code: crate::EXIT_FAILURE,
         }
     }
 

@@ -1,19 +1,26 @@
 //! `pagestage postgres`.
 
-use std::path::{Path, PathBuf};
+mod init;
+mod programs;
+mod rebuild;
+mod store_access;
 
-use anyhow::{Context, Result};
+use std::path::PathBuf;
+
+use anyhow::Result;
 use bytesize::ByteSize;
-use pagestage_cluster::load_client_config;
 use pagestage_pgdata::{RestoreOptions, TablespaceMapping, restore_data_directory};
-use pagestage_proto::DatabaseId;
 
+use self::store_access::StoreAccess;
 use crate::backup::{BackupPoint, describe_restore};
-use crate::cluster_directory::ClusterDirectory;
 use crate::output::Report;
 
 #[derive(clap::Subcommand)]
 pub enum PostgresCommand {
+    /// Create a server whose databases are in the store
+    Init(init::InitArguments),
+    /// Rebuild indexes concurrently on many servers, largest first
+    Rebuild(rebuild::RebuildArguments),
     /// Create a data directory from the store; without --standby, the previous server stops permanently
     Restore(RestoreArguments),
 }
@@ -21,10 +28,7 @@ pub enum PostgresCommand {
 #[derive(clap::Args)]
 pub struct RestoreArguments {
     #[command(flatten)]
-    cluster: ClusterDirectory,
-    /// The server's pagestage.database
-    #[arg(long, value_name = "NUMBER")]
-    database: DatabaseId,
+    access: StoreAccess,
     /// The data directory to create; it must be empty or not exist
     #[arg(long, value_name = "DIRECTORY")]
     pgdata: PathBuf,
@@ -36,39 +40,25 @@ pub struct RestoreArguments {
     standby: bool,
     #[command(flatten)]
     backup: BackupPoint,
-    /// The certificate for the restore and the restored server [default: from client.toml]
-    #[arg(long, value_name = "FILE", requires = "tls_private_key")]
-    tls_certificate: Option<PathBuf>,
-    /// The private key of --tls-certificate
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
-    tls_private_key: Option<PathBuf>,
 }
 
-pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Result<Report> {
-    let mut store = load_client_config(&arguments.cluster.path)?;
-    // An empty value selects the files in client.toml, and not those of the previous server.
-    let mut tls_values = [String::new(), String::new()];
-    if let Some((certificate, private_key)) =
-        arguments.tls_certificate.zip(arguments.tls_private_key)
-    {
-        let tls =
-            (store.tls.as_mut()).context("--tls-certificate needs a cluster that uses TLS")?;
-        tls_values = [format_path(&certificate)?, format_path(&private_key)?];
-        (tls.certificate, tls.private_key) = (certificate, private_key);
+pub fn run_command(command: PostgresCommand) -> Result<Report> {
+    match command {
+        PostgresCommand::Init(arguments) => init::initialize_server(arguments),
+        PostgresCommand::Rebuild(arguments) => rebuild::rebuild_indexes(arguments),
+        PostgresCommand::Restore(arguments) => restore_server(arguments),
     }
-    let [certificate, private_key] = tls_values;
+}
+
+fn restore_server(arguments: RestoreArguments) -> Result<Report> {
+    let (store, settings) = arguments.access.load_settings()?;
     let mut options = RestoreOptions {
         store,
         is_standby: arguments.standby,
-        database: arguments.database,
+        database: arguments.access.database,
         data_directory: arguments.pgdata.clone(),
         tablespace_mapping: TablespaceMapping::parse(&arguments.tablespace_mapping)?,
-        settings: vec![
-            ("pagestage.cluster", format_path(&arguments.cluster.path)?),
-            ("pagestage.database", arguments.database.to_string()),
-            ("pagestage.tls_certificate", certificate),
-            ("pagestage.tls_private_key", private_key),
-        ],
+        settings,
     };
     let (backup_report, report) = if arguments.backup.has_repository() {
         // The restored `archive_command` names the archive of the source (K3).
@@ -102,11 +92,4 @@ pub fn run_command(PostgresCommand::Restore(arguments): PostgresCommand) -> Resu
         output.json["backup"] = serde_json::to_value(backup_report)?;
     }
     Ok(output)
-}
-
-/// Returns `path` as the value of a setting, for a server with another working directory.
-fn format_path(path: &Path) -> Result<String> {
-    let text = std::path::absolute(path)?.into_os_string().into_string();
-    text.ok()
-        .with_context(|| format!("the path {path:?} is not UTF-8"))
 }

@@ -32,8 +32,9 @@ struct RebuildTimes {
 
 pub fn run_demo(options: &DemoOptions) -> Result<()> {
     println!("Starting three store nodes, PostgreSQL on them, and stock PostgreSQL on local disk");
-    let mut testbed = Testbed::create_with_checksums(SETTINGS)?;
-    testbed.start_server()?;
+    let mut testbed = Testbed::create_with_init(SETTINGS)?;
+    testbed.server.start()?;
+    (testbed.connect()?).run_statement("CREATE EXTENSION amcheck")?;
     let mut stock = Server::initialize_with_checksums(testbed.directory.get_path().join("stock"))?;
     stock.append_settings(SETTINGS)?;
     stock.start()?;

@@ -10,7 +10,7 @@ use pagestage_fault::{Action, ArmedFault, Rule};
 use pagestage_proto::{DatabaseId, PAGE_SIZE, ReadPoint};
 
 use crate::run_directory::get_program;
-use crate::{RunDirectory, Server, Session, retry_until_ok, run_command};
+use crate::{RunDirectory, Server, Session, create_command, retry_until_ok, run_command};
 
 /// The store database that the server writes.
 pub const DATABASE: DatabaseId = DatabaseId(0);
@@ -62,8 +62,43 @@ impl Testbed {
         Self::create_from_parts(settings, tls, store_settings, Server::initialize)
     }
 
+    /// Like [`Self::create`], with `pagestage postgres init`. The server needs no [`Self::start_server`].
+    pub fn create_with_init(settings: &str) -> Result<Self> {
+        let testbed = Self::start_store(false, "", Server::new)?;
+        run_command(&mut testbed.create_init_command(&testbed.server))?;
+        testbed.server.append_settings(settings)?;
+        Ok(testbed)
+    }
+
+    /// Returns the command that initializes `server`. Further arguments are options of `initdb`.
+    pub fn create_init_command(&self, server: &Server) -> Command {
+        let mut command = create_command("pagestage");
+        command.args(["postgres", "init", "--username=postgres"]);
+        command.args(["--database", &DATABASE.to_string()]);
+        command.arg("--cluster").arg(self.cluster.get_directory());
+        command.arg("--pgdata").arg(server.get_data_directory());
+        command.args(["--", "--no-locale", "--encoding=UTF8", "--no-sync"]);
+        command.args([
+            "--set=listen_addresses=",
+            "--set=dynamic_shared_memory_type=mmap",
+        ]);
+        command
+    }
+
     fn create_from_parts(
         settings: &str,
+        tls: bool,
+        store_settings: &str,
+        initialize_server: fn(std::path::PathBuf) -> Result<Server>,
+    ) -> Result<Self> {
+        let testbed = Self::start_store(tls, store_settings, initialize_server)?;
+        testbed
+            .server
+            .append_settings(&format!("{}\n{settings}", testbed.format_store_settings()))?;
+        Ok(testbed)
+    }
+
+    fn start_store(
         tls: bool,
         store_settings: &str,
         initialize_server: fn(std::path::PathBuf) -> Result<Server>,
@@ -78,15 +113,11 @@ impl Testbed {
         let cluster = LocalCluster::create(directory.get_path().join("cluster"), options)?;
         cluster.up()?;
         let server = initialize_server(directory.get_path().join("server"))?;
-        let testbed = Self {
+        Ok(Self {
             server,
             cluster,
             directory,
-        };
-        testbed
-            .server
-            .append_settings(&format!("{}\n{settings}", testbed.format_store_settings()))?;
-        Ok(testbed)
+        })
     }
 
     /// Returns the settings that connect a server to this store.
@@ -168,10 +199,12 @@ impl Testbed {
     }
 
     /// Checks that the store holds the logged relations of the database `postgres` and nothing
-    /// else, hidden or not (P2). No transaction may be writing.
+    /// else, hidden or not (P2), but the catalogs of the databases of `initdb`. No transaction may be writing.
     pub fn check_store_matches_catalog(&self) -> Result<()> {
         let mut session = self.connect()?;
-        let relations = "pg_class WHERE reltablespace = (SELECT oid FROM pg_tablespace WHERE spcname = 'pagestage') AND relfilenode <> 0";
+        let relations = "pg_class WHERE oid >= 16384 AND relfilenode <> 0
+            AND coalesce(nullif(reltablespace, 0), (SELECT dattablespace FROM pg_database WHERE datname = 'postgres'))
+                = (SELECT oid FROM pg_tablespace WHERE spcname = 'pagestage')";
         // Drops and extensions reach the store asynchronously.
         retry_until_ok(|| {
             let mut visible = self.list_visible_relations()?;
@@ -196,7 +229,7 @@ impl Testbed {
                 "the store has relations that the catalog lacks: {visible:?}"
             );
             let orphans: Vec<i64> = session.query_column(&format!(
-                "SELECT relation_number::bigint FROM pagestage_relations
+                "SELECT relation_number::bigint FROM pagestage_relations WHERE relfilenode >= 16384 OR datid >= 16384
                  EXCEPT SELECT pagestage_relation_number(oid)::bigint FROM {relations}"
             ))?;
             ensure!(
