@@ -60,6 +60,8 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 
 ## PostgreSQL
 
+- [Putting everything into the store by default](init-command.md)
+- [The nightly job](nightly-job.md)
 - [Where PostgreSQL is patched](postgres-hooks.md)
 - [Layers, phases and start plans in the extension](extension-layers.md)
 - [From 95 numbered patches to a series](patch-series.md), with a table of the old numbers
