@@ -27,7 +27,7 @@ that of PostgreSQL and PostGIS, and tried to break them through SQL. It found no
 | PostGIS's core tests, with assertions and with workers for every build | 134 of 136 pass. The other two test concave hulls and use no index. PostGIS runs one only with an older GEOS, and the other only among its slow tests. |
 | Up to 34,414 pages of PostgreSQL's regression database, of all access methods, and of vectors with 1 to 1,999 dimensions. 8.3 million inputs were such pages or mutations of them, with spliced contents, shortened items or up to 1,100 overlapping ones. | The codec accepted 6.7 million, with overflow checks on, and each decoded exactly. For one in 16, a new encoder and decoder gave the same bytes as the reused ones. |
 | `postgres/run-tests --rebuilds 300 --seed 4101` | Passed, with 487 validations from a log, 58 fallbacks and 39 interrupted statements. |
-| Differential schedules from the seeds 41000 and 42000 | The first 129 agreed, all with the layout codec. The seeds of 64 of them select both build features. |
+| Differential schedules from the seeds 41000 and 42000 | All 180 agreed, with the layout codec. The seeds of 90 of them select both build features. |
 | `pagestage fault run --seeds 0..24`, and the 139 runs of `fault sweep`, with slotted pages | No violation. The checker still detects each seeded bug. |
 
 The rebuild run cannot use assertions: pgvector 0.8.0's concurrent IVFFlat build fails one in `heapam_index_build_range_scan` with its own arguments.
