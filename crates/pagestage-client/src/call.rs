@@ -154,6 +154,9 @@ impl<'a> Call<'a> {
             Request::WaitForLsn { timeout_ms, .. } => {
                 Duration::from_millis(timeout_ms.into()).min(FALLBACK_DELAY)
             }
+            Request::Job(_, ref request) if request.get_timeout_ms() > 0 => {
+                Duration::from_millis(request.get_timeout_ms().into()).min(FALLBACK_DELAY)
+            }
             _ if matches!(self.route, Route::Leader(_)) && block_count == 0 => {
                 self.pool.leader_latency.get_hedge_delay()
             }
@@ -274,7 +277,11 @@ impl<'a> Call<'a> {
             match result {
                 Err(error) => self.handle_transport_error(ticket.node, error),
                 Ok(response) => {
-                    if response.is_ok() && matches!(self.route, Route::Leader(_)) {
+                    // The leader delays its answer about a job on purpose.
+                    if response.is_ok()
+                        && matches!(self.route, Route::Leader(_))
+                        && !matches!(self.request, Request::Job(..))
+                    {
                         self.pool
                             .leader_latency
                             .record_latency(start_time.elapsed());

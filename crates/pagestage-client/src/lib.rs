@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod error;
 mod extent_cache;
+mod job;
 mod log_compression;
 mod pool;
 mod read;
@@ -25,6 +26,7 @@ pub use attach::AttachRequest;
 pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
+pub use job::{Exchange, JobChannel, generate_builder_key};
 pub use pagestage_transport::{
     NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker, get_boot_time,
 };

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::extent_format::ExtentHeader;
-use crate::{BuildId, ExtentDescriptor, ExtentId, HistoryId, Manifest, StoreError, StoreNodeId};
+use crate::{
+    BuildId, BuilderKey, ExtentDescriptor, ExtentId, HistoryId, Manifest, StoreError, StoreNodeId,
+};
 
 /// Number of copies that an extent has when enough nodes are reachable (R2).
 pub const EXTENT_COPY_COUNT: usize = 3;
@@ -102,6 +104,8 @@ pub enum BulkRequest {
     /// Deletes the extents of a running build with these sequence numbers. Its writer must never
     /// have listed them in a manifest, and never do so. Answers [`BulkResponse::Done`].
     DiscardExtents(BuildId, Vec<u32>),
+    /// Like [`Self::AcquireExtentCredit`], from the builder to which the build is assigned (B5).
+    AcquireBuilderCredit(CreditRequest, BuilderKey),
 }
 
 /// A successful response on the bulk channel.

@@ -14,9 +14,9 @@ use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
     BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, Change,
     ChangeCursor, DatabaseHistory, DatabaseId, Digest, Epoch, ExtentDescriptor, ExtentId, Fork,
-    ForkSizes, Generation, HistoryId, LogIdentity, LogPosition, Lsn, Manifest, PageImage,
-    ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError, StoreNodeId, Visibility,
-    WriterEpoch, WriterId, WrittenPage,
+    ForkSizes, Generation, HistoryId, JobRequest, JobResponse, LogIdentity, LogPosition, Lsn,
+    Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError,
+    StoreNodeId, Visibility, WriterEpoch, WriterId, WrittenPage,
 };
 
 /// Most blocks in one read request.
@@ -311,6 +311,8 @@ pub enum Request {
     /// Lets an epoch without records continue after `last_lsn`, so that a restored host can keep the
     /// LSNs of its source. Answers [`Response::Done`].
     SkipLsns { writer: WriterEpoch, last_lsn: Lsn },
+    /// Answers [`Response::Job`].
+    Job(DatabaseId, JobRequest),
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -360,6 +362,7 @@ pub enum Response {
         cursor: Option<ChangeCursor>,
     },
     Lsns(Vec<Lsn>),
+    Job(JobResponse),
 }
 
 /// What a server sends for each [`Request`].

@@ -6,12 +6,13 @@
 use pagestage_proto::admin::AdminRequest;
 use pagestage_proto::bulk::BulkRequest;
 use pagestage_proto::{
-    DatabaseId, PRIVATE_RELATION_NUMBERS, ReadPoint, RelationNumber, Request, StoreError,
+    DatabaseId, JobRequest, PRIVATE_RELATION_NUMBERS, ReadPoint, RelationNumber, Request,
+    StoreError,
 };
 use pagestage_transport::Identity;
 use pagestage_transport::Permission::{
     self, Administer, ControlBuilds, ReadPrivate, ReadProvisional, ReadPublic, ReadStatus,
-    Replicate, SendAs, Write,
+    Replicate, RunJobs, SendAs, Write,
 };
 
 use crate::consensus::PeerRequest;
@@ -102,6 +103,13 @@ fn get_foreground_permission(request: &Request) -> Permission {
         Request::RenewReaderLease(lease) | Request::ReleaseReaderLease(lease) => {
             ReadPublic(lease.database)
         }
+        Request::Job(database, request) => match request {
+            // The answer has the builders' keys.
+            JobRequest::ListBuilders => ControlBuilds(*database),
+            JobRequest::UpdateAsWriter { .. } => Write(*database),
+            JobRequest::Poll { .. } | JobRequest::UpdateAsBuilder { .. } => RunJobs(*database),
+            JobRequest::CheckAssignment { .. } => Replicate,
+        },
         Request::Admin(request) => match request {
             AdminRequest::GetNodeStatus | AdminRequest::GetCurrentClusterMap => ReadStatus,
             AdminRequest::AddNode(_)
@@ -124,6 +132,8 @@ fn get_bulk_permission(
         BulkRequest::AcquireLogCredit(credit) | BulkRequest::AcquireExtentCredit(credit) => {
             Write(credit.build.database)
         }
+        // The node also asks the database's leader whether the build names the key.
+        BulkRequest::AcquireBuilderCredit(credit, _) => RunJobs(credit.build.database),
         // They are accepted only after a granted credit, and only for its build.
         BulkRequest::PutExtent { .. } | BulkRequest::PutRelayedExtent(_) => ReadStatus,
         BulkRequest::ListExtents(_) if identity.has_permission(Replicate) => Replicate,

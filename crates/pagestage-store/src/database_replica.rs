@@ -9,6 +9,7 @@ use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, HistoryId, ReadPoint, StoreError, decode};
 use parking_lot::Mutex;
 
+use crate::builder_pool::BuilderPool;
 use crate::consensus::{Context, Group, SnapshotWriter, StateMachine, open_machine};
 use crate::database::{Command, CommandResult, Database, ImageKey, View};
 use crate::error::build_unavailable_error;
@@ -26,6 +27,7 @@ pub(crate) struct DatabaseReplica {
     pub(crate) lease: Mutex<Option<WriterLease>>,
     pub(crate) lease_duration: Duration,
     pub(crate) reader_renewals: Mutex<Renewals>,
+    pub(crate) builder_pool: BuilderPool,
     pub(crate) metrics: Metrics,
 }
 
@@ -57,6 +59,7 @@ impl DatabaseReplica {
             lease: Mutex::new(None),
             lease_duration: config.replication.writer_lease,
             reader_renewals: Mutex::default(),
+            builder_pool: BuilderPool::default(),
             metrics: context.metrics.clone(),
         }))
     }

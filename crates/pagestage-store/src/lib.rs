@@ -15,6 +15,7 @@
 //! | `node`, `groups`, `maintenance` | Startup, shutdown, the set of local replicas and periodic work |
 
 mod authorization;
+mod builder_pool;
 pub mod bulk;
 mod config;
 mod consensus;

@@ -25,6 +25,8 @@ pub enum Role {
     DatabaseReader(DatabaseId),
     /// Also reads that database's provisional relations, except the private ones.
     Standby(DatabaseId),
+    /// Reads what a standby reads, and runs the jobs that the database's writer assigns to it.
+    Builder(DatabaseId),
 }
 
 /// What a request needs.
@@ -47,6 +49,8 @@ pub enum Permission {
     Replicate,
     /// Send Raft messages in the name of this node.
     SendAs(StoreNodeId),
+    /// Join the pool of builders, and upload the extents of the builds that name the builder.
+    RunJobs(DatabaseId),
 }
 
 impl Role {
@@ -58,6 +62,10 @@ impl Role {
             (_, ReadStatus) | (Self::Reader, ReadPublic(_)) => true,
             (Self::DatabaseReader(own), ReadPublic(database))
             | (Self::Standby(own), ReadPublic(database) | ReadProvisional(database))
+            | (
+                Self::Builder(own),
+                ReadPublic(database) | ReadProvisional(database) | RunJobs(database),
+            )
             | (
                 Self::Writer(own),
                 ReadPublic(database)
@@ -93,12 +101,13 @@ impl FromStr for Role {
             None if label == "monitor" => Some(Self::Monitor),
             Some(("reader", database)) => database.parse().ok().map(Self::DatabaseReader),
             Some(("standby", database)) => database.parse().ok().map(Self::Standby),
+            Some(("builder", database)) => database.parse().ok().map(Self::Builder),
             Some(("writer", database)) => database.parse().ok().map(Self::Writer),
             Some(("store", node)) => node.parse().ok().map(Self::Store),
             _ => None,
         };
         role.ok_or_else(|| {
-            format!("{label:?} is none of the roles reader, reader-N, standby-N, writer-N, store-N, admin and monitor")
+            format!("{label:?} is none of the roles reader, reader-N, standby-N, builder-N, writer-N, store-N, admin and monitor")
         })
     }
 }
@@ -109,6 +118,7 @@ impl fmt::Display for Role {
             Self::Reader => write!(formatter, "reader"),
             Self::DatabaseReader(database) => write!(formatter, "reader-{database}"),
             Self::Standby(database) => write!(formatter, "standby-{database}"),
+            Self::Builder(database) => write!(formatter, "builder-{database}"),
             Self::Writer(database) => write!(formatter, "writer-{database}"),
             Self::Admin => write!(formatter, "admin"),
             Self::Store(node) => write!(formatter, "store-{node}"),
@@ -129,6 +139,7 @@ impl fmt::Display for Permission {
             Self::ReadProvisional(database) => ("read the provisional relations of", database),
             Self::ReadPrivate(database) => ("read the private relations of", database),
             Self::Write(database) => ("write", database),
+            Self::RunJobs(database) => ("build for", database),
             Self::ControlBuilds(database) => ("control the builds of", database),
         };
         write!(formatter, "{action} database {database}")

@@ -254,9 +254,11 @@ fn check_hello(config: &ServerConfig, hello: &Hello, identity: &Identity) -> Hel
     }
     let can_replicate = identity.has_permission(Permission::Replicate);
     let is_writer = (identity.get_roles().iter()).any(|role| matches!(role, Role::Writer(_)));
+    let is_builder = (identity.get_roles().iter()).any(|role| matches!(role, Role::Builder(_)));
     let is_allowed = match hello.channel {
         Channel::Foreground => identity.has_permission(Permission::ReadStatus),
-        Channel::Log | Channel::Bulk => is_writer || can_replicate,
+        Channel::Log => is_writer || can_replicate,
+        Channel::Bulk => is_writer || is_builder || can_replicate,
         Channel::Peer => can_replicate,
     };
     is_allowed.then_some(()).ok_or(Refusal::ChannelDenied {

@@ -1,6 +1,7 @@
 //! Tests of the command line, against real node processes.
 
 mod backups;
+mod builder_pool;
 mod builds;
 mod cluster;
 mod configuration;

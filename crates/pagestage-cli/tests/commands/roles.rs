@@ -23,29 +23,33 @@ const OTHER_DATABASE: DatabaseId = DatabaseId(1);
 const WRITER: Role = Role::Writer(DATABASE);
 const OTHER_WRITER: Role = Role::Writer(OTHER_DATABASE);
 const STANDBY: Role = Role::Standby(DATABASE);
+const BUILDER: Role = Role::Builder(DATABASE);
+const OTHER_BUILDER: Role = Role::Builder(OTHER_DATABASE);
 const DATABASE_READER: Role = Role::DatabaseReader(DATABASE);
 const STORE: Role = Role::Store(StoreNodeId(1));
 /// Each of the lists below is a prefix of this one.
-const ALL_ROLES: [Role; 10] = [
+const ALL_ROLES: [Role; 12] = [
     STORE,
     WRITER,
     Role::Admin,
     STANDBY,
+    BUILDER,
     DATABASE_READER,
     Role::Reader,
     OTHER_WRITER,
     Role::Standby(OTHER_DATABASE),
+    OTHER_BUILDER,
     Role::DatabaseReader(OTHER_DATABASE),
     Role::Monitor,
 ];
-const CLIENTS: &[Role] = ALL_ROLES.split_at(9).0;
-const READERS: &[Role] = ALL_ROLES.split_at(6).0;
-const PROVISIONAL_READERS: &[Role] = ALL_ROLES.split_at(4).0;
+const CLIENTS: &[Role] = ALL_ROLES.split_at(11).0;
+const READERS: &[Role] = ALL_ROLES.split_at(7).0;
+const PROVISIONAL_READERS: &[Role] = ALL_ROLES.split_at(5).0;
 const PRIVATE_READERS: &[Role] = ALL_ROLES.split_at(2).0;
 
 const OPERATORS: &[Role] = &[Role::Admin, STORE];
 
-fn start_cluster(store_node_count: usize) -> TestCluster {
+pub fn start_cluster(store_node_count: usize) -> TestCluster {
     TestCluster::start_with(|options| {
         (options.store_node_count, options.compute_node_count) = (store_node_count, 0);
         options.tls = true;
@@ -56,7 +60,7 @@ fn start_cluster(store_node_count: usize) -> TestCluster {
     })
 }
 
-fn create_client(cluster: &LocalCluster, role: Role) -> StoreClient {
+pub fn create_client(cluster: &LocalCluster, role: Role) -> StoreClient {
     let config = cluster.load_client_config().unwrap();
     let directory = cluster.get_authority_directory();
     let authority = CertificateAuthority::open_or_create(&directory, config.cluster_id).unwrap();
@@ -177,6 +181,18 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::ReleaseReaderLease(lease), READERS),
     ];
     cases.extend(admin_cases.map(|(request, roles)| (Request::Admin(request), roles)));
+    let (key, generation) = (BuilderKey(1), build.generation);
+    let job = JobId { build: generation, assignment: 0 };
+    let poll = BuilderPoll { key, name: "test".into(), slot_count: 0, foreign_job_count: 0, known_jobs: Vec::new() };
+    let job_cases: [(_, &[Role]); _] = [
+        (JobRequest::ListBuilders, &[WRITER, Role::Admin, STORE]),
+        (JobRequest::Poll { poll, timeout_ms: 0 }, &[BUILDER]),
+        (JobRequest::UpdateAsWriter { job, key, update: JobUpdate::default() }, &[WRITER]),
+        (JobRequest::UpdateAsBuilder { job, key, update: JobUpdate::default() }, &[BUILDER]),
+        (JobRequest::CheckAssignment { build: generation, key }, &[STORE]),
+    ];
+    assert_all_variants(job_cases.iter().map(|(request, _)| request));
+    cases.extend(job_cases.map(|(request, roles)| (Request::Job(database, request), roles)));
     let private_relation = RelationId { number: PRIVATE_RELATION_NUMBERS.start, ..relation };
     for (at, roles, private_roles) in [
         (ReadPoint::Latest, READERS, READERS),
@@ -205,9 +221,10 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (BulkRequest::AcquireLogCredit(credit), &[WRITER]),
         (BulkRequest::AcquireExtentCredit(credit), &[WRITER]),
         (BulkRequest::AcquireExtentCredit(CreditRequest { build: rewrite, ..credit }), &[STORE]),
+        (BulkRequest::AcquireBuilderCredit(credit, key), &[BUILDER]),
         // Without a granted credit, these are invalid for every role.
-        (BulkRequest::PutExtent { verify_pages: false }, &[OTHER_WRITER, WRITER, STORE]),
-        (BulkRequest::PutRelayedExtent(put), &[OTHER_WRITER, WRITER, STORE]),
+        (BulkRequest::PutExtent { verify_pages: false }, &[OTHER_WRITER, WRITER, STORE, BUILDER, OTHER_BUILDER]),
+        (BulkRequest::PutRelayedExtent(put), &[OTHER_WRITER, WRITER, STORE, BUILDER, OTHER_BUILDER]),
         (BulkRequest::ListExtents(build), &[WRITER, STORE]),
         (BulkRequest::GetNodeState, &[STORE]),
         (BulkRequest::GetExtent(extent), &[STORE]),

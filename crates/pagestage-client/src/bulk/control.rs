@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{BuildControl, WaitReason};
+use pagestage_proto::{BuildControl, BuilderKey, WaitReason};
 use pagestage_scheduler::{Credit, Scheduler, Work};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -53,6 +53,7 @@ pub struct PublishControl {
     state: Mutex<State>,
     changed: Condvar,
     pub(super) scheduler: Arc<Scheduler>,
+    pub(super) builder_key: Option<BuilderKey>,
 }
 
 impl PublishControl {
@@ -60,6 +61,14 @@ impl PublishControl {
     pub fn new(scheduler: Arc<Scheduler>) -> Self {
         Self {
             scheduler,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the control of an upload by the builder with `key`.
+    pub fn for_builder(key: BuilderKey) -> Self {
+        Self {
+            builder_key: Some(key),
             ..Self::default()
         }
     }

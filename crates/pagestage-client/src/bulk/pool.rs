@@ -46,6 +46,11 @@ impl BulkPool {
         }
     }
 
+    /// Returns the connector, for connections on other channels.
+    pub fn connector(&self) -> &Connector {
+        &self.connector
+    }
+
     /// Makes current and later calls time out promptly.
     pub fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);

@@ -164,11 +164,15 @@ impl<'a> Transfer<'a> {
             && let Some(lease) = self.selector.select_node(&self.exclusions)
         {
             self.exclusions.assigned_nodes.push(lease.member.id);
-            let request = BulkRequest::AcquireExtentCredit(CreditRequest {
+            let credit = CreditRequest {
                 build: self.id.build,
                 byte_count: self.extent.len() as u32,
                 priority: self.control.get_priority(),
-            });
+            };
+            let request = match self.control.builder_key {
+                Some(key) => BulkRequest::AcquireBuilderCredit(credit, key),
+                None => BulkRequest::AcquireExtentCredit(credit),
+            };
             match self.pool.start_request(&lease.member, &request) {
                 Ok(connection) => self.pending_copies.push(PendingCopy {
                     lease,

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::{RESPONSE_TIMEOUT, check_timeout, receive_chunks, send_chunks};
+use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::bulk::{
     BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
 use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES};
-use pagestage_proto::{BuildId, ExtentDescriptor, ExtentId, StoreError};
+use pagestage_proto::{BuildId, BuilderKey, ExtentDescriptor, ExtentId, StoreError};
 use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due};
 use pagestage_transport::{Connection, Identity, TransportError};
 
@@ -83,6 +84,7 @@ pub(super) fn serve_connection(node: &BulkNode, connection: Connection, identity
         node,
         connection,
         identity,
+        confirmed_job: None,
     };
     let error = loop {
         if let Err(error) = session.serve_request() {
@@ -96,6 +98,8 @@ struct Session<'a> {
     node: &'a BulkNode,
     connection: Connection,
     identity: &'a Identity,
+    /// The last assignment that a leader has confirmed for this connection.
+    confirmed_job: Option<(BuildId, BuilderKey)>,
 }
 
 impl Session<'_> {
@@ -127,6 +131,11 @@ impl Session<'_> {
             BulkRequest::AcquireExtentCredit(request) => {
                 self.receive_extent(request)?;
                 pagestage_fault::hit("bulk.extent.reply");
+                BulkResponse::Done
+            }
+            BulkRequest::AcquireBuilderCredit(request, key) => {
+                self.check_assignment(request.build, key)?;
+                self.receive_extent(request)?;
                 BulkResponse::Done
             }
             // Unframed bytes of unknown length follow, so the connection cannot continue.
@@ -168,6 +177,22 @@ impl Session<'_> {
                 get_local_manifest(node, build, history).ok_or(StoreError::BuildNotFound(build))?,
             ),
         }))
+    }
+
+    /// Fails unless the leader of the build's database confirms that `build` names `key` (B5).
+    fn check_assignment(&mut self, build: BuildId, key: BuilderKey) -> Result<(), StoreError> {
+        if self.confirmed_job != Some((build, key)) {
+            let map = self.node.cluster.get_cluster_map();
+            let mut client =
+                StoreClient::from_cluster_map(self.node.peers.connector().clone(), &map);
+            client.set_timeout(Some(RESPONSE_TIMEOUT / 2));
+            (client.check_assignment(build, key)).map_err(|error| match error {
+                ClientError::Store(error) => error,
+                error => build_unavailable_error(error),
+            })?;
+            self.confirmed_job = Some((build, key));
+        }
+        Ok(())
     }
 
     fn send_grant(&mut self) -> Result<(), RequestError> {

@@ -335,6 +335,9 @@ impl Service {
                 (find_replica(database)?.group).request_leadership(unreachable_leader);
                 Ok(Response::Done)
             }
+            Request::Job(database, request) => find_replica(database)?
+                .handle_job_request(request, deadline)
+                .map(Response::Job),
             Request::Admin(request) => self
                 .handle_admin_request(request, identity, deadline)
                 .map(Response::Admin),
