@@ -181,6 +181,10 @@ pub struct BuildProgress {
     pub is_paused: bool,
     pub priority: u8,
     pub rate_cap: Option<u64>,
+    /// What the host calls the relation.
+    pub name: Option<String>,
+    /// The name of the builder, if another machine builds the relation.
+    pub builder: Option<String>,
 }
 
 /// An operator's instruction to a running build. Each is idempotent.

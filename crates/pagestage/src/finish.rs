@@ -36,6 +36,10 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
     let (node, start_time) = (&core.node, Instant::now());
     seal_build(core, build)?;
     hit("manager.finish.sealed");
+    let upload = build.remote.lock().upload;
+    if let Some(upload) = upload {
+        return core.commit_upload(build, upload);
+    }
     core.request_flush(build)?;
     hit("manager.finish.flushed");
 
@@ -52,15 +56,7 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
     let commit_lsn = publisher.commit_remainder()?;
     hit("manager.finish.fence_released");
 
-    build.set_phase(BuildPhase::Committing);
-    node.wait_for_log(
-        || node.check_not_stopped(),
-        |timeout| node.log.wait_until_durable(commit_lsn, timeout),
-    )
-    .map_err(|error| Error::CommitOutcomeUnknown {
-        build: build.id,
-        detail: error.to_string(),
-    })?;
+    wait_for_commit(node, build, commit_lsn)?;
     hit("manager.finish.durable");
     core.adopt_build(build, commit_lsn);
     Ok(BuildReport {
@@ -73,6 +69,18 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
         logged_bytes: publisher.sender.logged_bytes,
         fence_hold_time: publisher.max_hold_time,
         publish_time: start_time.elapsed(),
+    })
+}
+
+pub(crate) fn wait_for_commit(node: &Node, build: &BuildContext, commit_lsn: Lsn) -> Result<()> {
+    build.set_phase(BuildPhase::Committing);
+    node.wait_for_log(
+        || node.check_not_stopped(),
+        |timeout| node.log.wait_until_durable(commit_lsn, timeout),
+    )
+    .map_err(|error| Error::CommitOutcomeUnknown {
+        build: build.id,
+        detail: error.to_string(),
     })
 }
 

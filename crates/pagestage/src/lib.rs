@@ -86,5 +86,8 @@ pub use read_window::ReadWindow;
 pub use service::Service;
 pub use staging::segment::SEGMENT_EXTENSION;
 pub use statistics::Statistics;
-pub use types::{BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind};
+pub use types::{
+    BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind, RemoteControls,
+    RemoteProgress,
+};
 pub use writer_id::{generate_writer_id, load_writer_id, save_writer_id};

@@ -7,12 +7,17 @@
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use pagestage_proto::{BuildId, BuildProgress, Fork, RelationId, RelationNumber};
+use pagestage_proto::{
+    BuildId, BuildProgress, Digest, Fork, ForkSizes, MAX_BUILD_NAME_BYTES, MAX_BUILDER_NAME_BYTES,
+    RelationId, RelationNumber,
+};
 use pagestage_shmem::{CacheAligned, Event, ProcessId, Shared, SharedBytes, shared_struct};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildOptions, BuildReport, Error, RelationKind, Result};
+use crate::{
+    BuildOptions, BuildReport, Error, RelationKind, RemoteControls, RemoteProgress, Result,
+};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -55,6 +60,15 @@ pub(crate) enum Request {
     ListBuilds,
     /// Answered with [`Response::IsStaged`] once the files are deleted, or after a short wait.
     AwaitCleanup(RelationId),
+    /// Answered with [`Response::Controls`].
+    ReportRemoteProgress(BuildId, RemoteProgress),
+    /// This and the next one surround the prepare of a builder's upload (B4).
+    DeclareUpload {
+        build: BuildId,
+        fork_sizes: ForkSizes,
+        digest: Digest,
+    },
+    ConfirmUpload(BuildId),
 }
 
 impl Request {
@@ -73,6 +87,7 @@ pub(crate) enum Response {
     Committed(BuildReport),
     Builds(Vec<BuildProgress>),
     IsStaged(bool),
+    Controls(RemoteControls),
 }
 
 impl Response {
@@ -123,7 +138,7 @@ pub(crate) struct Mailboxes {
 impl Mailboxes {
     /// Returns the size of one message buffer: enough for a path in an error, or for all builds.
     pub fn compute_message_capacity(max_builds: usize) -> usize {
-        8192 + max_builds * 96
+        8192 + max_builds * (104 + MAX_BUILD_NAME_BYTES + MAX_BUILDER_NAME_BYTES)
     }
 
     /// Makes the service's threads check whether the node has stopped.

@@ -27,7 +27,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 12,
+    version: 13,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.

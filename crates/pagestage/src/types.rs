@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestage_proto::{BuildId, ForkSizes, Lsn, RelationId, Visibility};
+use pagestage_proto::{BuildId, BuildPhase, ForkSizes, Lsn, RelationId, Visibility, WaitReason};
 use serde::{Deserialize, Serialize};
 
 use crate::PublishMode;
@@ -75,4 +75,25 @@ pub struct BuildReport {
     pub fence_hold_time: Duration,
     /// Duration of [`crate::Build::finish`].
     pub publish_time: Duration,
+}
+
+/// The progress of a build on another machine, for [`crate::Build::report_remote_progress`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteProgress {
+    /// `None` while the build waits for a builder. A name is cut to 64 bytes.
+    pub builder: Option<String>,
+    pub phase: BuildPhase,
+    pub wait_reason: Option<WaitReason>,
+    pub total_bytes: u64,
+    pub published_bytes: u64,
+    /// Whether the builder has applied a pause.
+    pub is_paused: bool,
+}
+
+/// The current values of a build's [`pagestage_proto::BuildControl`]s.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteControls {
+    pub is_paused: bool,
+    pub priority: u8,
+    pub rate_cap: Option<u64>,
 }

@@ -89,6 +89,8 @@ impl HistoryRow {
 
 #[derive(Serialize)]
 struct ProgressRow {
+    name: Option<String>,
+    builder: Option<String>,
     phase: BuildPhase,
     wait_reason: Option<WaitReason>,
     total_bytes: u64,
@@ -144,6 +146,8 @@ impl From<&BuildProgress> for ProgressRow {
             .total_bytes
             .saturating_sub(progress.published_bytes);
         Self {
+            name: progress.name.clone(),
+            builder: progress.builder.clone(),
             phase: progress.phase,
             wait_reason: progress.wait_reason,
             total_bytes: progress.total_bytes,
@@ -173,7 +177,7 @@ impl BuildRow {
         let detail = match (self.commit_lsn, self.abort_reason, progress) {
             (Some(commit_lsn), ..) => format!("at LSN {commit_lsn}"),
             (_, Some(reason), _) => reason.to_string(),
-            (.., Some(progress)) => progress.format_detail(),
+            (.., Some(progress)) => progress.format_summary(),
             (None, None, None) => "its compute node has sent no recent report".to_owned(),
         };
         [
@@ -208,6 +212,16 @@ impl ProgressRow {
             "[{:PROGRESS_BAR_WIDTH$}] {percentage:3}%",
             "=".repeat(percentage * PROGRESS_BAR_WIDTH / 100)
         )
+    }
+
+    /// The names come from other machines, so their control characters are escaped.
+    fn format_summary(&self) -> String {
+        let parts = [
+            (self.name.as_ref()).map(|name| name.escape_debug().to_string()),
+            (self.builder.as_ref()).map(|name| format!("on builder {}", name.escape_debug())),
+            Some(self.format_detail()).filter(|detail| !detail.is_empty()),
+        ];
+        Vec::from_iter(parts.into_iter().flatten()).join(", ")
     }
 
     fn format_detail(&self) -> String {

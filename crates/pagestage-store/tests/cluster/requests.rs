@@ -228,6 +228,8 @@ fn heartbeats_carry_progress_and_the_latest_controls() {
         is_paused: false,
         priority: 1,
         rate_cap: None,
+        name: Some("places_location".into()),
+        builder: Some("builder-1".into()),
     };
     let (_, received) = writer
         .client

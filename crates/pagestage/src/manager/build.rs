@@ -66,6 +66,10 @@ impl Build {
         self.0.relation
     }
 
+    pub(super) fn get_manager(&self) -> &StorageManager {
+        &self.0.manager
+    }
+
     /// Names the relation in the build's [`crate::BuildHistory`]. A name is cut to 255 bytes.
     pub fn set_name(&self, name: &str) -> Result<()> {
         let name = name[..name.floor_char_boundary(MAX_BUILD_NAME_BYTES)].to_owned();

@@ -8,6 +8,7 @@ mod prefetch;
 mod read_only;
 mod relations;
 mod remote;
+mod remote_build;
 mod retained;
 
 use std::sync::{Arc, OnceLock};

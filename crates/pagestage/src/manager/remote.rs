@@ -204,6 +204,16 @@ impl Attachment {
         remote
     }
 
+    pub(super) fn run_request<T>(
+        &self,
+        request: impl FnOnce(&mut StoreClient) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        let mut remote = self.lock_remote();
+        // A paced connection delays its hedges.
+        remote.client.set_read_pacing(false);
+        Ok(request(&mut remote.client)?)
+    }
+
     /// Reads pages of this node's database from a replica that has applied `min_lsn`.
     pub(super) fn read_permanent(
         &self,

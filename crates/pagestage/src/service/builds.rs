@@ -238,6 +238,11 @@ impl Core {
         self.update_build(build, |record| record.context.history.lock().set_name(name))
     }
 
+    pub(super) fn get_running_build(&self, build: BuildId) -> Result<Arc<BuildContext>> {
+        let context = Arc::clone(&get_record(&mut self.registry.lock(), build)?.context);
+        context.check_running(&self.node).map(|()| context)
+    }
+
     pub(super) fn retain_files(&self, build: BuildId) -> Result<()> {
         self.update_build(build, |record| record.should_retain_files = true)
     }

@@ -5,18 +5,20 @@ use std::time::{Duration, Instant};
 
 use pagestage_client::bulk::PublishControl;
 use pagestage_proto::{
-    BuildControl, BuildHistory, BuildId, BuildPhase, BuildProgress, Lsn, RelationId, WaitReason,
+    BuildControl, BuildHistory, BuildId, BuildPhase, BuildProgress, Lsn, MAX_BUILDER_NAME_BYTES,
+    RelationId, WaitReason,
 };
 use pagestage_shmem::ProcessId;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::Core;
 use super::history::HistoryRecorder;
+use super::remote_build::RemoteState;
 use crate::catalog::CatalogIndex;
 use crate::node::Node;
 use crate::staging::segment::convert_to_bytes;
 use crate::state::State;
-use crate::{BuildOptions, PublishMode, Result};
+use crate::{BuildOptions, PublishMode, RemoteControls, RemoteProgress, Result};
 
 /// The reported rate is the mean over at least this long.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -36,6 +38,7 @@ pub(crate) struct BuildContext {
     activity: Mutex<Activity>,
     pub(super) history: Mutex<HistoryRecorder>,
     settings: Mutex<OperatorSettings>,
+    pub remote: Mutex<RemoteState>,
 }
 
 /// Echoed in the progress, so that an operator can see that a control has arrived.
@@ -102,6 +105,7 @@ impl BuildContext {
                 rate_cap,
             }),
             activity: Mutex::new(Activity::new(BuildPhase::Writing)),
+            remote: Mutex::default(),
             history: Mutex::new(HistoryRecorder::new(Instant::now())),
         }
     }
@@ -179,10 +183,36 @@ impl BuildContext {
         self.update_history().0.wait_reason = wait_reason;
     }
 
+    pub(super) fn set_remote_progress(&self, mut progress: RemoteProgress) -> RemoteControls {
+        if let Some(name) = &mut progress.builder {
+            name.truncate(name.floor_char_boundary(MAX_BUILDER_NAME_BYTES));
+        }
+        if self.activity.lock().phase != progress.phase {
+            self.set_phase(progress.phase);
+        }
+        self.set_wait_reason(progress.wait_reason);
+        self.remote.lock().progress = Some(progress);
+        let OperatorSettings { priority, rate_cap } = *self.settings.lock();
+        RemoteControls {
+            // This node sends nothing, so a pause takes effect here at once.
+            is_paused: self.control.is_paused(),
+            priority,
+            rate_cap,
+        }
+    }
+
     pub(super) fn measure_progress(&self, node: &Node) -> BuildProgress {
         let fork_sizes = node.catalog.get_entry(self.index).get_fork_sizes();
-        let total_bytes = fork_sizes.into_iter().flatten().map(convert_to_bytes).sum();
-        let sent_bytes = self.control.get_published_bytes();
+        let remote = self.remote.lock().progress.clone();
+        let (total_bytes, sent_bytes, is_paused) = match &remote {
+            Some(remote) => (remote.total_bytes, remote.published_bytes, remote.is_paused),
+            None => (
+                fork_sizes.into_iter().flatten().map(convert_to_bytes).sum(),
+                self.control.get_published_bytes(),
+                self.control.is_paused(),
+            ),
+        };
+        let name = self.history.lock().get_name();
         let (mut activity, wait_reason) = self.update_history();
         let phase = activity.phase;
         let OperatorSettings { priority, rate_cap } = *self.settings.lock();
@@ -199,9 +229,11 @@ impl BuildContext {
                 sent_bytes
             }),
             elapsed_ms: self.begin_time.elapsed().as_millis() as u64,
-            is_paused: self.control.is_paused(),
+            is_paused,
             priority,
             rate_cap,
+            name,
+            builder: remote.and_then(|remote| remote.builder),
         }
     }
 }

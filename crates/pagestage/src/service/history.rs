@@ -29,6 +29,10 @@ impl HistoryRecorder {
         self.name = Some(name);
     }
 
+    pub fn get_name(&self) -> Option<String> {
+        self.name.clone()
+    }
+
     /// Attributes the time since the previous call to `phase` and `wait_reason`.
     pub fn add_time(&mut self, now: Instant, phase: BuildPhase, wait_reason: Option<WaitReason>) {
         let elapsed = now - std::mem::replace(&mut self.last_update, now);

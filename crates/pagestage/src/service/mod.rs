@@ -18,6 +18,7 @@ mod page_cache;
 mod recovery;
 mod registry;
 mod relations;
+mod remote_build;
 mod requests;
 mod sender;
 mod shrink;

@@ -132,6 +132,19 @@ fn execute_request<'scope>(
         Request::ReleaseBuild(build) => core
             .release_build(build)
             .map(|has_committed| Response::Released { has_committed }),
+        Request::ReportRemoteProgress(build, progress) => Ok(Response::Controls(
+            core.get_running_build(build)?.set_remote_progress(progress),
+        )),
+        Request::DeclareUpload {
+            build,
+            fork_sizes,
+            digest,
+        } => (core.declare_upload(&*core.get_running_build(build)?, fork_sizes, digest))
+            .map(acknowledge),
+        Request::ConfirmUpload(build) => {
+            core.confirm_upload(&*core.get_running_build(build)?);
+            Ok(Response::Done)
+        }
         Request::ListBuilds => Ok(Response::Builds(core.list_builds())),
         Request::AwaitCleanup(relation) => Ok(Response::IsStaged(!core.await_cleanup(relation))),
     }

@@ -162,7 +162,7 @@ fn set_paused(node: &TestNode, build: BuildId, is_paused: bool) -> bool {
         client.control_build(build, SetPriority(priority)).unwrap();
         is_shown_paused = wait_until(|| match node.attach().list_builds().unwrap().remove(0) {
             progress if progress.priority == priority => Ok(progress.is_paused),
-            progress => Err(progress),
+            progress => Err(Box::new(progress)),
         });
     }
     is_shown_paused
@@ -171,7 +171,7 @@ fn set_paused(node: &TestNode, build: BuildId, is_paused: bool) -> bool {
 fn wait_until_paused(node: &TestNode) {
     wait_until(|| match node.attach().list_builds().unwrap().remove(0) {
         progress if progress.is_paused => Ok(()),
-        progress => Err(progress),
+        progress => Err(Box::new(progress)),
     })
 }
 

@@ -42,6 +42,8 @@ shared_struct! {
         /// Like `base_position`, for the store's state at the promotion.
         pub promotion_position: AtomicU64,
         pub adoption_count: AtomicU64,
+        /// The local generation of the relation that the node builds, or zero.
+        pub built_generation: AtomicU64,
         pub has_lease: AtomicU32,
         pub is_promoted: AtomicU32,
         /// Set when a promoted node has moved the whole overlay to the store.

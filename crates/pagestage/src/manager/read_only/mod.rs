@@ -6,6 +6,7 @@
 //! host advances the base, and the overlay forgets the older pages.
 
 mod drain;
+mod local_build;
 mod memory;
 mod overlay;
 mod promotion;
@@ -223,7 +224,11 @@ impl ReadOnlyNode {
         };
         // The lock below checks the service again, so this is not the file of a later node.
         self.stop_on_error(self.memory.overlay.open_file())?;
-        let position = self.memory.header.replay_position.load(SeqCst);
+        let position = match self.is_built_locally(relation) {
+            // No base has these pages, so they never expire.
+            true => u64::MAX,
+            false => self.memory.header.replay_position.load(SeqCst),
+        };
         let inner = &self.manager.inner;
         // The cache handle has one write at a time.
         let _handles = inner.handles.lock();
