@@ -24,6 +24,8 @@ pub struct Round {
 impl Round {
     pub fn new(index_oid: u32, previous: Coverage, snapshot: Snapshot) -> Self {
         let log_position = previous.log_position;
+        // A builder can have seen a commit that the primary's snapshots do not show yet (B2).
+        let snapshot = snapshot.merge(&previous.snapshot);
         Self {
             index_oid,
             previous,
