@@ -1,5 +1,6 @@
 //! `pagestage postgres`.
 
+mod builder;
 mod init;
 mod programs;
 mod rebuild;
@@ -23,6 +24,8 @@ pub enum PostgresCommand {
     Rebuild(rebuild::RebuildArguments),
     /// Create a data directory from the store; without --standby, the previous server stops permanently
     Restore(RestoreArguments),
+    /// Build indexes for the primaries of some databases, until it is stopped
+    Builder(builder::BuilderArguments),
 }
 
 #[derive(clap::Args)]
@@ -47,6 +50,7 @@ pub fn run_command(command: PostgresCommand) -> Result<Report> {
         PostgresCommand::Init(arguments) => init::initialize_server(arguments),
         PostgresCommand::Rebuild(arguments) => rebuild::rebuild_indexes(arguments),
         PostgresCommand::Restore(arguments) => restore_server(arguments),
+        PostgresCommand::Builder(arguments) => builder::run_command(arguments),
     }
 }
 
@@ -55,6 +59,7 @@ fn restore_server(arguments: RestoreArguments) -> Result<Report> {
     let mut options = RestoreOptions {
         store,
         is_standby: arguments.standby,
+        is_disposable: false,
         database: arguments.access.database,
         data_directory: arguments.pgdata.clone(),
         tablespace_mapping: TablespaceMapping::parse(&arguments.tablespace_mapping)?,

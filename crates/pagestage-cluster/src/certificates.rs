@@ -115,7 +115,7 @@ pub(crate) fn get_tls_paths(role: Role, directory: &Path) -> TlsConfig {
 }
 
 /// Returns the roles of the certificate at `path`, or none if it is missing or damaged.
-pub(crate) fn read_roles(path: &Path) -> Vec<Role> {
+pub fn read_roles(path: &Path) -> Vec<Role> {
     let read_identity = || {
         let text = read_pem_file(path).ok()?;
         let pem = Pem::iter_from_buffer(text.as_bytes()).next()?.ok()?;

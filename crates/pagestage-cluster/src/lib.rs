@@ -29,7 +29,7 @@ mod setup;
 mod signals;
 mod templates;
 
-pub use certificates::CertificateAuthority;
+pub use certificates::{CertificateAuthority, read_roles};
 pub use config_file::{ConfigFile, load_client_config, merge_tables};
 pub use deployment::{DeployedNode, Deployment, Host};
 pub use error::ClusterError;

@@ -37,6 +37,8 @@ pub struct RestoreOptions {
     pub store: ClientConfig,
     /// Creates a standby, which leaves the database's server running.
     pub is_standby: bool,
+    /// Omits the sync of each file, for a directory that no server uses after a power loss.
+    pub is_disposable: bool,
     pub database: DatabaseId,
     pub data_directory: PathBuf,
     pub tablespace_mapping: TablespaceMapping,
@@ -234,6 +236,11 @@ impl Restore<'_> {
                 .submit_restore(client, &control)?
                 .wait_until_durable(options.store.timeout)
                 .map(drop),
+            Step::CompleteDirectory if options.is_disposable => {
+                (list_tablespaces(directory)?.iter()).try_for_each(|link| mark_complete(link))?;
+                let path = directory.join(VERSION_FILE);
+                fs::rename(get_pending_path(&path), &path).with_path("create", &path)
+            }
             Step::CompleteDirectory => complete_directory(directory, &[VERSION_FILE]),
         };
         plan_start(&local, store).execute(execute_step, |_| Error::NoBaseCopy(options.database))?;
@@ -299,7 +306,7 @@ fn prepare_new_locations(
         match (links.join(oid.to_string()).read_link().ok(), location) {
             (None, Some(location)) => {
                 locations.claim_directory(&options.data_directory, mapping, &location)?;
-                let new_location = mapping.map_location(&location);
+                let new_location = &*mapping.map_location(&location);
                 create_private_directory(new_location)?;
                 created.insert(oid, new_location.to_owned());
             }
@@ -326,7 +333,7 @@ impl OwnLocations {
         mapping: &TablespaceMapping,
         location: &Path,
     ) -> Result<()> {
-        let new_location = mapping.map_location(location);
+        let new_location = &*mapping.map_location(location);
         match self.0.insert(new_location.into(), Some(location.into())) {
             None => mapping.check_unused(data_directory, location),
             Some(Some(other)) if other != location => {

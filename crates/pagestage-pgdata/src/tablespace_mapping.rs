@@ -3,9 +3,10 @@
 //! The restore applies them to the base copy. It also leaves them in the data directory, because
 //! the WAL creates the tablespaces that are newer than that copy.
 
+use std::borrow::Cow;
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use pagestage_client::StoreClient;
 use serde::{Deserialize, Serialize};
@@ -46,18 +47,31 @@ impl TablespaceMapping {
             .map(Self)
     }
 
+    /// Returns a mapping of every location to the same path below the absolute `root`.
+    pub fn relocate_all(root: PathBuf) -> Self {
+        // No location is empty, so the file keeps its format.
+        Self(vec![(PathBuf::new(), root)])
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn map_location<'a>(&'a self, location: &'a Path) -> &'a Path {
-        let entry = self.0.iter().find(|(old, _)| old == location);
-        entry.map_or(location, |(_, new)| new)
+    pub fn map_location<'a>(&'a self, location: &'a Path) -> Cow<'a, Path> {
+        let map_with_entry = |(old, new): &'a (PathBuf, PathBuf)| match old.as_os_str().is_empty() {
+            false => (old == location).then(|| new.into()),
+            true => {
+                let is_name = |part: &Component| matches!(part, Component::Normal(_));
+                let names = PathBuf::from_iter(location.components().filter(is_name));
+                Some(new.join(names).into())
+            }
+        };
+        (self.0.iter().find_map(map_with_entry)).unwrap_or(location.into())
     }
 
     /// Fails if the new directory of `location` may belong to another server than that in `data_directory`.
     pub fn check_unused(&self, data_directory: &Path, location: &Path) -> Result<()> {
-        let location = self.map_location(location);
+        let location = &*self.map_location(location);
         let names = state_file::list_directory(location)?;
         for name in names.iter().filter(|name| name.starts_with("PG_")) {
             if !is_unused_mount_point(data_directory, &location.join(name))? {
@@ -70,7 +84,7 @@ impl TablespaceMapping {
     /// Creates the new directory of `location`, and `link` to it. The caller creates the version
     /// directory, and then calls [`mark_complete`].
     pub fn create_link(&self, location: &Path, link: &Path) -> Result<()> {
-        let location = self.map_location(location);
+        let location = &*self.map_location(location);
         create_private_directory(location)?;
         mark_incomplete(location)?;
         std::os::unix::fs::symlink(location, link).with_path("create", link)?;
@@ -156,6 +170,19 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn relocation_keeps_every_location_below_its_root() {
+        let mapping = TablespaceMapping::relocate_all("/job".into());
+        assert_eq!(
+            mapping.map_location(Path::new("/a/b")),
+            Path::new("/job/a/b")
+        );
+        assert_eq!(
+            mapping.map_location(Path::new("/../../a")),
+            Path::new("/job/a")
+        );
+    }
 
     #[test]
     fn arguments_need_two_absolute_paths() {

@@ -16,3 +16,23 @@ WHERE relation.oid >= 16384 AND relkind IN ('r', 'm', 'i') AND relpersistence <>
   AND tablespace.oid IS DISTINCT FROM pagestage_get_tablespace();
 
 GRANT SELECT ON pagestage_local_relations TO PUBLIC;
+
+CREATE FUNCTION pagestage_list_builders()
+RETURNS TABLE (name text, is_free boolean)
+LANGUAGE C AS 'MODULE_PATHNAME', 'list_builders_wrapper';
+
+CREATE VIEW pagestage_builders AS SELECT * FROM pagestage_list_builders();
+
+CREATE FUNCTION pagestage_list_build_names()
+RETURNS TABLE (build_id text, index_name text, builder text)
+LANGUAGE C AS 'MODULE_PATHNAME', 'list_build_names_wrapper';
+
+CREATE OR REPLACE VIEW pagestage_builds AS
+SELECT build_id, pid, datname, index_relid, phase, wait_reason, total_bytes, published_bytes,
+       bytes_per_second, elapsed_ms * interval '1 ms' AS elapsed, index_name, builder
+FROM pagestage_list_builds() LEFT JOIN pagestage_list_build_names() USING (build_id)
+LEFT JOIN pg_catalog.pg_database ON oid = datid;
+
+REVOKE ALL ON FUNCTION pagestage_list_builders, pagestage_list_build_names FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION pagestage_list_builders, pagestage_list_build_names TO pg_read_all_stats;
+GRANT SELECT ON pagestage_builders TO pg_read_all_stats;

@@ -58,6 +58,11 @@ pub enum Error {
          replay all existing WAL at once, start it once with recovery_min_apply_delay = 0 and no target"
     )]
     DelayLost(&'static str),
+    #[error(
+        "every builder has other versions than this server; install the same packages on a builder, \
+         or set pagestage.build_location to auto or local"
+    )]
+    NoCompatibleBuilder,
     #[error("a standby cannot write to the store")]
     ReadOnly,
     #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
@@ -250,6 +255,7 @@ impl Error {
             Self::NotPreloaded
             | Self::NotStandby
             | Self::NotPromoted
+            | Self::NoCompatibleBuilder
             | Self::HistoryDiverged(_)
             | Self::DelayLost(_)
             | Self::IncompleteReplay

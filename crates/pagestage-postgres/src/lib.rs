@@ -118,6 +118,7 @@ pub extern "C-unwind" fn _PG_init() {
     exposure::register_callback();
     record::register_resource_manager();
     service::register_worker();
+    hooks::builder::worker::register_worker();
     // SAFETY: the server keeps the pointer, and the value is static.
     unsafe { pg_sys::smgr_register_extension(&SMGR_EXTENSION) };
 }

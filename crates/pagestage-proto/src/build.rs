@@ -105,6 +105,8 @@ pub enum WaitReason {
     },
     /// The publish yields to the queries of its own compute node.
     Queries,
+    /// No builder has a free slot.
+    Builder,
 }
 
 impl WaitReason {
@@ -119,6 +121,7 @@ impl WaitReason {
             Self::LogSpace => "log_space",
             Self::Fence { .. } => "fence",
             Self::Queries => "queries",
+            Self::Builder => "builder",
         }
     }
 }

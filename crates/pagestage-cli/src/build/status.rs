@@ -228,6 +228,7 @@ impl ProgressRow {
         let wait_target = self.wait_reason.and_then(|reason| match reason {
             WaitReason::Paused | WaitReason::RateCap => None,
             WaitReason::Queries => Some("the queries of its node".to_owned()),
+            WaitReason::Builder => Some("a free builder".to_owned()),
             WaitReason::Credits => Some("credits".to_owned()),
             WaitReason::Store => Some("the store".to_owned()),
             WaitReason::StoreFull => Some("disk space in the store".to_owned()),

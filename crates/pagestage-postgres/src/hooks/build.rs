@@ -6,12 +6,13 @@
 
 use std::ffi::{CStr, c_void};
 
-use pagestage::{Build, BuildOptions, BuildReport, Persistence};
+use pagestage::{Build, BuildOptions, BuildReport, Persistence, PublishMode};
 use pagestage_proto::{MAX_BUILD_NAME_BYTES, RelationNumber, Visibility};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
+use crate::hooks::builder::dispatch;
 use crate::hooks::catch_up::{self, Stage};
 use crate::hooks::service;
 use crate::shared::build_table::{BuildEntry, EntryGuard};
@@ -22,13 +23,19 @@ use crate::wal::admission;
 use crate::wal::record::{self, Publication};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
-struct StagedBuild {
+pub(super) struct StagedBuild {
     number: RelationNumber,
     /// `None` once `finish` has consumed it.
     build: Option<Build>,
     owner: pg_sys::ResourceOwner,
     _builder: BuilderGuard,
     _entry: EntryGuard<'static>,
+}
+
+impl StagedBuild {
+    pub(super) fn get_build(&self) -> &Build {
+        self.build.as_ref().expect("the build has not finished")
+    }
 }
 
 struct ResourceKind(pg_sys::ResourceOwnerDesc);
@@ -75,7 +82,11 @@ unsafe extern "C-unwind" fn build_index(
             flush_index(index);
             return result;
         }
-        let staged = begin_build(index, (*index).rd_locator);
+        let result = dispatch::build_on_builder(table, index, info);
+        if !result.is_null() {
+            return result;
+        }
+        let staged = begin_build(index, (*index).rd_locator, settings::get_publish_mode());
         let result = run_build(table, index, info);
         if !staged.is_null() {
             catch_up::run_rounds(table, index, Stage::Staged);
@@ -123,7 +134,7 @@ pub unsafe extern "C-unwind" fn begin_index_copy(
     locator: RelFileLocator,
 ) -> *mut c_void {
     // SAFETY: forwards the server's arguments.
-    unsafe { begin_build(index, locator).cast() }
+    unsafe { begin_build(index, locator, settings::get_publish_mode()).cast() }
 }
 
 pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
@@ -131,11 +142,28 @@ pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
     unsafe { finish_build(staged.cast(), std::ptr::null_mut()) };
 }
 
+/// Begins a build that has no local pages, because a builder uploads them (B4).
+pub(super) unsafe fn begin_remote_build(index: Relation) -> *mut StagedBuild {
+    // SAFETY: `index` is open.
+    unsafe { begin_build(index, (*index).rd_locator, PublishMode::Streamed) }
+}
+
+/// Aborts and frees `staged`, while its transaction continues.
+pub(super) unsafe fn cancel_build(staged: *mut StagedBuild) {
+    // SAFETY: `staged` is from `begin_build`, and its owner no longer releases it.
+    unsafe {
+        pg_sys::ResourceOwnerForget((*staged).owner, staged.into(), &RESOURCE_KIND.0);
+        abort_build(staged.into());
+    }
+}
+
 /// Returns null if the build of `index` in the empty relation `locator` is not staged.
 #[pg_guard]
+#[allow(improper_ctypes_definitions, reason = "only Rust calls it")]
 unsafe extern "C-unwind" fn begin_build(
     index: Relation,
     locator: RelFileLocator,
+    publish_mode: PublishMode,
 ) -> *mut StagedBuild {
     // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
     // entry, because `stage_index` acquires no resource.
@@ -151,7 +179,9 @@ unsafe extern "C-unwind" fn begin_build(
         }
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
-        let Some(staged) = stage_index(locator, (*index).rd_id, &name, owner).or_raise() else {
+        let Some(staged) =
+            stage_index(locator, (*index).rd_id, &name, owner, publish_mode).or_raise()
+        else {
             return std::ptr::null_mut();
         };
         let staged = Box::into_raw(Box::new(staged));
@@ -166,6 +196,7 @@ fn stage_index(
     index_oid: pg_sys::Oid,
     index_name: &str,
     owner: pg_sys::ResourceOwner,
+    publish_mode: PublishMode,
 ) -> Result<Option<StagedBuild>> {
     let number = relation::get_number(locator);
     // Redo of a truncation would empty an index that is rebuilt in the same storage without WAL.
@@ -184,7 +215,7 @@ fn stage_index(
     let options = BuildOptions {
         replace: true,
         visibility: Visibility::Provisional,
-        publish_mode: Some(settings::get_publish_mode()),
+        publish_mode: Some(publish_mode),
         ..BuildOptions::default()
     };
     catch_up::release_files();
@@ -209,7 +240,7 @@ fn stage_index(
 
 /// Returns when the index is durable in the store. Only then can WAL records refer to its pages.
 #[pg_guard]
-unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relation) {
+pub(super) unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, index: Relation) {
     pagestage_fault::hit("postgres.build.pages_written");
     // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
     // owner after an error. `index` is open, or null if no buffer has its pages.

@@ -1,6 +1,7 @@
 //! The entry points that combine the other layers.
 
 pub mod build;
+pub mod builder;
 pub mod catch_up;
 pub mod commit_wait;
 pub mod gist;

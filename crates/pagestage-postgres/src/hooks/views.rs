@@ -111,7 +111,7 @@ fn list_build_history() -> TableIterator<
 }
 
 /// `name` is UTF-8 and may be from another database, so other encodings get escapes.
-fn encode_name(name: &str) -> String {
+pub(super) fn encode_name(name: &str) -> String {
     // SAFETY: the backend is connected to a database.
     match unsafe { pg_sys::GetDatabaseEncoding() } == pg_sys::pg_enc::PG_UTF8 as i32 {
         true => name.to_owned(),
@@ -136,6 +136,7 @@ fn format_wait_reason(reason: WaitReason) -> String {
         WaitReason::Paused => "paused".into(),
         WaitReason::RateCap => "rate cap".into(),
         WaitReason::Queries => "queries".into(),
+        WaitReason::Builder => "builder".into(),
         WaitReason::Credits => "credits".into(),
         WaitReason::Store => "store".into(),
         WaitReason::StoreFull => "store full".into(),

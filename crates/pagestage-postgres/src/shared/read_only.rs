@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 
 use pagestage::{ReadOnlyNode, StorageManager};
+use pgrx::pg_sys::{self, BackendType::B_BG_WORKER};
 
 use crate::error::{Error, OrRaise, Result};
 use crate::shared::node::{self, Node};
+use crate::shared::settings;
 use crate::shared::state::Phase;
 
 thread_local! {
@@ -21,7 +23,12 @@ pub fn attach_node(node: &Node, manager: StorageManager) -> Result<ReadOnlyNode>
 /// Lets this process's `manager` reach the overlay, if the server started as a standby.
 pub fn attach_process(node: &Node, manager: &StorageManager) -> Result<()> {
     if node.read_only.is_some() {
-        READ_ONLY_NODE.set(Some(attach_node(node, manager.clone())?));
+        let attachment = attach_node(node, manager.clone())?;
+        // SAFETY: reads a process-local variable.
+        if settings::IS_BUILDER.get() && unsafe { pg_sys::MyBackendType } == B_BG_WORKER {
+            attachment.enable_read_pacing();
+        }
+        READ_ONLY_NODE.set(Some(attachment));
     }
     Ok(())
 }

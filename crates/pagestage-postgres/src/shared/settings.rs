@@ -29,6 +29,19 @@ enum PublishModeSetting {
     Fenced,
 }
 
+/// Where a concurrent build runs.
+#[derive(Clone, Copy, PartialEq, Eq, PostgresGucEnum)]
+pub enum BuildLocation {
+    /// On a free builder if the table is large, and otherwise on this server.
+    #[name = c"auto"]
+    Auto,
+    #[name = c"local"]
+    Local,
+    /// The build waits for a free builder.
+    #[name = c"builder"]
+    Builder,
+}
+
 /// How a concurrent build finds the rows that its scan has missed.
 #[derive(Clone, Copy, PartialEq, Eq, PostgresGucEnum)]
 pub enum Validation {
@@ -43,6 +56,16 @@ pub enum Validation {
 }
 
 pub static VALIDATION: GucSetting<Validation> = GucSetting::<Validation>::new(Validation::Log);
+/// `Auto` takes a large build's CPU time and snapshot off this server. It is off because a wrong index
+/// is silent, and no independent test has tried to break it yet. Make it the default after one has
+/// (journal/builders.md).
+pub static BUILD_LOCATION: GucSetting<BuildLocation> =
+    GucSetting::<BuildLocation>::new(BuildLocation::Local);
+/// 1 GB. The start of a builder's server takes about as long as a local build of a smaller table.
+pub static MIN_BUILDER_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
+static BUILDER_TIMEOUT_MS: IntegerSetting = IntegerSetting::new(30_000);
+/// Only `pagestage postgres builder` sets it, for the server of a job.
+pub static IS_BUILDER: GucSetting<bool> = GucSetting::<bool>::new(false);
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -78,6 +101,7 @@ pub fn define_settings() {
     define_text_settings();
     define_integer_settings();
     define_rate_settings();
+    define_builder_settings();
     GucRegistry::define_bool_guc(
         c"pagestage.staging",
         c"Builds indexes in local files and publishes them when they are complete.",
@@ -199,6 +223,26 @@ fn define_rate_settings() {
         c"Limit per second on each publish; 0 for none.");
     define_rate(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
         c"Microseconds that background work may add to queries' page reads before it is slowed.");
+}
+
+#[rustfmt::skip]
+fn define_builder_settings() {
+    GucRegistry::define_enum_guc(c"pagestage.build_location",
+        c"Whether a concurrent index build runs on a builder.", c"",
+        &BUILD_LOCATION, GucContext::Userset, GucFlags::empty());
+    GucRegistry::define_int_guc(c"pagestage.min_builder_table_size",
+        c"Size of a table from which the location auto uses a builder.", c"",
+        &MIN_BUILDER_TABLE_BLOCKS, 0, i32::MAX, GucContext::Userset, GucFlags::UNIT_BLOCKS);
+    GucRegistry::define_int_guc(c"pagestage.builder_timeout",
+        c"Silence of a builder after which its build is retried.", c"",
+        &BUILDER_TIMEOUT_MS, 1000, i32::MAX, GucContext::Userset, GucFlags::UNIT_MS);
+    GucRegistry::define_bool_guc(c"pagestage.is_builder",
+        c"Marks the private server of a builder's job.", c"",
+        &IS_BUILDER, GucContext::Postmaster, GucFlags::NO_SHOW_ALL | GucFlags::DISALLOW_IN_AUTO_FILE);
+}
+
+pub fn get_builder_timeout() -> Duration {
+    Duration::from_millis(BUILDER_TIMEOUT_MS.get().unsigned_abs().into())
 }
 
 /// Returns the current values of `pacing` and `publish.rate_cap`.
@@ -324,7 +368,10 @@ pub fn load_read_only_config() -> Result<ReadOnlyConfig> {
     Ok(ReadOnlyConfig {
         overlay_size: ByteSize::mib(OVERLAY_SIZE_MIB.get().unsigned_abs().into()),
         warms_builds: WARM_NEW_INDEXES.get(),
-        name: format!("standby {}:{port}", host_name.trim()),
+        name: match IS_BUILDER.get() {
+            true => format!("builder {}", host_name.trim()),
+            false => format!("standby {}:{port}", host_name.trim()),
+        },
     })
 }
 

@@ -34,7 +34,7 @@ impl StandbyForks<'_> {
 
 impl ForkStorage for StandbyForks<'_> {
     fn create_fork(&self, id: ForkId) -> Result<()> {
-        replay::extend_fork(id.number, id.fork, 0)
+        self.zero_extend_fork(id, 0)
     }
 
     fn has_fork(&self, id: ForkId) -> Result<bool> {
@@ -47,13 +47,22 @@ impl ForkStorage for StandbyForks<'_> {
     }
 
     fn extend_fork(&self, id: ForkId, block: u32, page: &Page) -> Result<()> {
-        replay::extend_fork(id.number, id.fork, block + 1)?;
+        self.zero_extend_fork(id, block + 1)?;
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
         self.write_page(&self.find_relation(id)?, id, block, page)
     }
 
     fn zero_extend_fork(&self, id: ForkId, block_count: u32) -> Result<()> {
-        replay::extend_fork(id.number, id.fork, block_count)
+        match self
+            .0
+            .lookup_relation(id.number)
+            .map(|found| found.relation)
+        {
+            Some(relation) if self.0.is_built_locally(relation) => {
+                Ok(self.0.extend_local_build(relation, id.fork, block_count)?)
+            }
+            _ => replay::extend_fork(id.number, id.fork, block_count),
+        }
     }
 
     fn truncate_fork(&self, id: ForkId, _old_block_count: u32, block_count: u32) -> Result<()> {

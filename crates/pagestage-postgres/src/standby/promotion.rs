@@ -227,7 +227,7 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
         if let Some(location) = location
             && !tablespace::get_directory(*tablespace).is_symlink()
         {
-            create_private_directory(mapping.map_location(location))?;
+            create_private_directory(&mapping.map_location(location))?;
         }
     }
     Ok(wal)

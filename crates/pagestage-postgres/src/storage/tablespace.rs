@@ -128,7 +128,9 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
     let mapping = TablespaceMapping::read(Path::new(""))?.unwrap_or_default();
     let links = HashMap::<_, _>::from_iter(list_links()?);
     // The tablespaces that exist at each point of redo.
-    let mut locations = HashMap::<_, _>::from_iter(links.iter().map(|(oid, path)| (*oid, &**path)));
+    let mut locations = HashMap::<_, std::borrow::Cow<Path>>::from_iter(
+        links.iter().map(|(oid, path)| (*oid, path.into())),
+    );
     for &tablespace in links.keys() {
         if !is_in_wal(tablespace, wal) && !catalog::may_exist_before_redo(tablespace)? {
             locations.remove(&tablespace);
@@ -150,15 +152,15 @@ pub fn check_new_locations(wal: &WalSummary) -> Result<()> {
             }
         }
         let new_location =
-            (links.get(tablespace)).map_or(mapping.map_location(location), |own| own);
-        if !links.values().any(|own| own == new_location) {
+            (links.get(tablespace)).map_or(mapping.map_location(location), |own| own.into());
+        if !links.values().any(|own| *own == new_location) {
             mapping.check_unused(Path::new(""), location)?;
         }
         // A restored primary without a mapping tries the redo, because it may be the only server left.
         let is_exclusive = !mapping.is_empty() || read_only::is_standby();
         if is_exclusive && locations.values().any(|other| *other == new_location) {
             Err(pagestage_pgdata::Error::SharedTablespaceDirectory(
-                new_location.into(),
+                new_location.to_path_buf(),
             ))?;
         }
         locations.insert(*tablespace, new_location);

@@ -152,7 +152,8 @@ impl BuildContext {
         // The controls of a publish delay nothing until it has something to send.
         let is_sending = activity.phase > BuildPhase::Flushing;
         let wait_reason = activity.wait_reason.or(self.control.get_wait_reason());
-        let delay_reason = wait_reason.filter(|_| is_sending);
+        let delay_reason =
+            wait_reason.filter(|reason| is_sending || *reason == WaitReason::Builder);
         (self.history.lock()).add_time(Instant::now(), activity.phase, delay_reason);
         // A pause does not stop the builder, whose scan still reads from the store.
         let is_current = |reason: &WaitReason| is_sending || *reason != WaitReason::Paused;

@@ -127,7 +127,7 @@ pub unsafe extern "C-unwind" fn register_build(table: Relation, index: Relation)
 /// # Safety
 ///
 /// `table` must be open.
-unsafe fn is_supported(table: Relation, access_method_oid: Oid) -> bool {
+pub unsafe fn is_supported(table: Relation, access_method_oid: Oid) -> bool {
     // SAFETY: the index depends on the access method, and that on its handler, so both exist.
     unsafe {
         let cache_id = pg_sys::SysCacheIdentifier::AMOID as i32;

@@ -14,6 +14,7 @@ mod builds;
 mod check;
 mod conversions;
 mod inserter;
+pub mod remote;
 mod sort;
 mod writer;
 
@@ -28,7 +29,7 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::prelude::*;
 
 use self::builds::{Fallback, update_build};
-pub use self::builds::{has_log, release_files, retain_files};
+pub use self::builds::{has_log, is_supported, release_files, retain_files};
 use self::conversions::{convert_snapshot, get_index_name};
 use self::inserter::RowInserter;
 use self::sort::RowSort;
