@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use procfs::process::Process;
 
 use crate::dataset::{self, BuildMeasurement, IndexKind};
 use crate::run_directory::get_program;
@@ -54,6 +55,9 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
     let mut standby = testbed.start_standby("standby", "")?;
     print_times(&rebuild_indexes(&testbed.server)?, &stock_times);
 
+    println!("Rebuilding them again on a builder, which reads and writes only the store");
+    rebuild_on_builder(&testbed)?;
+
     println!("Querying the new indexes on a standby that shares the server's pages");
     check_queries(&mut standby.wait_for_replay(&mut testbed.connect()?)?)?;
     standby.stop()?;
@@ -102,6 +106,32 @@ fn rebuild_indexes(server: &Server) -> Result<Vec<RebuildTimes>> {
         })
     };
     INDEXES.into_iter().map(rebuild_index).collect()
+}
+
+fn rebuild_on_builder(testbed: &Testbed) -> Result<()> {
+    let mut builder = testbed.start_builder("builder", &[])?;
+    let mut session = testbed.connect()?;
+    session.run_statement("SET pagestage.build_location = builder")?;
+    let backend = Process::new(session.query_value("SELECT pg_backend_pid()")?)?;
+    let read_cpu_seconds = || {
+        let ticks = backend.stat().map(|status| status.utime + status.stime)?;
+        anyhow::Ok(ticks as f64 / procfs::ticks_per_second() as f64)
+    };
+    for index in INDEXES {
+        let pgbench = Pgbench::start(&testbed.server, TRANSACTIONS_PER_SECOND)?;
+        let start_cpu_seconds = read_cpu_seconds()?;
+        let build = index.rebuild_index(&mut session)?;
+        println!(
+            "  {:<30} {:>6.1} s, of which the primary's session has used {:.2} s of CPU; pgbench p99 {:.1} ms",
+            index.get_name(),
+            build.seconds,
+            read_cpu_seconds()? - start_cpu_seconds,
+            pgbench.stop()?.compute_p99_ms(&build.interval)
+        );
+    }
+    let build_count = builder.count_builds(&testbed.server.read_log());
+    ensure!(build_count == INDEXES.len(), "{}", builder.read_log_tail());
+    builder.stop()
 }
 
 fn print_times(times: &[RebuildTimes], stock_times: &[RebuildTimes]) {

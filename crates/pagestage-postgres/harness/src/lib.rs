@@ -4,6 +4,8 @@
 
 pub mod backup;
 pub mod bench;
+mod builder;
+mod builder_pool;
 pub mod dataset;
 pub mod demo;
 pub mod differential;
@@ -21,6 +23,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
+pub use builder::Builder;
 pub use pgbench::{Pgbench, TrafficReport};
 pub use run_directory::{RunDirectory, create_command, get_build_directory, run_command};
 pub use server::{Server, send_signal};

@@ -45,6 +45,9 @@ pub struct ScheduleOptions {
     /// Also back the server up, kill the agent, and restore random times.
     #[arg(long)]
     pub backups: bool,
+    /// Run the concurrent builds on a builder.
+    #[arg(long)]
+    pub builders: bool,
 }
 
 #[derive(clap::Args)]
@@ -77,13 +80,15 @@ fn run_on_new_servers(
     schedule: impl FnOnce(&mut Runner) -> Result<()>,
 ) -> Result<Result<Counters, Failure>> {
     let mut runner = Runner::new(templates, store)?;
-    Ok(match schedule(&mut runner) {
-        Ok(()) => Ok(runner.counters),
-        Err(error) => Err(Failure {
-            error: format!("error: {error:#}\n{}", runner.read_log_tail()),
-            steps: runner.steps,
-        }),
-    })
+    Ok(
+        match schedule(&mut runner).and_then(|()| runner.check_builder()) {
+            Ok(()) => Ok(runner.counters),
+            Err(error) => Err(Failure {
+                error: format!("error: {error:#}\n{}", runner.read_log_tail()),
+                steps: runner.steps,
+            }),
+        },
+    )
 }
 
 /// Runs all schedules, also after a failure.
@@ -102,6 +107,9 @@ pub fn run_schedules(options: &ScheduleOptions) -> Result<()> {
             let result = run_on_new_servers(&templates, &mut store, |runner| {
                 if options.unpatched_reference {
                     runner.run_step(Step::UseUnpatchedReference)?;
+                }
+                if options.builders {
+                    runner.run_step(Step::Configure(runner::BUILDER_SETTING.into()))?;
                 }
                 Generator::new(runner, seed, options.backups).run_schedule()
             })?;

@@ -17,16 +17,20 @@ use super::instance::{Instance, Outcome, SERVER_NAMES, STORE_TABLESPACE, Stateme
 use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
 use super::snapshot::{self, Snapshot};
 use super::standby::Standby;
-use crate::{retry_until_ok, run_command};
+use crate::{Builder, retry_until_ok, run_command};
 
 const SUBJECT_SETTINGS: &str = "
     shared_preload_libraries = pagestage
     pagestage.cache_entries = 32
     pagestage.max_relations = 4096
     pagestage.segment_size = 256kB
+    pagestage.min_builder_table_size = 0
     pagestage.min_staged_table_size = 0
     pagestage.staging_min_free_space = 0
     pagestage.staging_quota = 1GB";
+
+/// A schedule with this step has a builder.
+pub const BUILDER_SETTING: &str = "pagestage.build_location = auto";
 
 /// The service checks this often whether a base copy is due.
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,6 +59,7 @@ pub struct Runner<'a> {
     /// `None` until a step needs them.
     servers: Option<Servers>,
     backup: Backup<'a>,
+    builder: Option<Builder>,
     has_orphaned_files: bool,
     has_promoted: bool,
     snapshots: Vec<Snapshot>,
@@ -74,6 +79,7 @@ impl<'a> Runner<'a> {
             backup: Backup::new(store, store_database),
             store,
             servers: None,
+            builder: None,
             has_orphaned_files: false,
             has_promoted: false,
             snapshots: Vec::new(),
@@ -114,6 +120,9 @@ impl<'a> Runner<'a> {
         match &step {
             Step::EnableChecksums | Step::UseUnpatchedReference => {}
             Step::Configure(setting) => {
+                if setting == BUILDER_SETTING && self.builder.is_none() {
+                    self.builder = Some(self.start_builder()?);
+                }
                 if let Some(servers) = &self.servers {
                     servers.append_setting(setting)?;
                 }
@@ -180,6 +189,39 @@ impl<'a> Runner<'a> {
             }
         }
         Ok(true)
+    }
+
+    fn start_builder(&self) -> Result<Builder> {
+        let database = self.store_database.to_string();
+        let directory = self
+            .store
+            .directory
+            .get_path()
+            .join(format!("builder-{database}"));
+        let cluster_directory = self.store.cluster.get_directory();
+        let mut builder = Builder::new(directory, cluster_directory, &["--database", &database])?;
+        builder.spawn().map(|()| builder)
+    }
+
+    /// Ends a schedule. A job that fails only costs a retry, so the counters show how many have.
+    pub fn check_builder(&mut self) -> Result<()> {
+        let Some(builder) = &self.builder else {
+            return Ok(());
+        };
+        builder.wait_for_cleanup()?;
+        for line in builder.read_log().lines() {
+            ensure!(
+                !line.contains("PANIC:") && !line.contains("panicked"),
+                "{line}"
+            );
+            if line.contains("the index is uploaded") {
+                self.increment_counter("indexes that a builder has uploaded".into());
+            } else if let Some((_, cause)) = line.split_once("the job has failed") {
+                let cause = cause.split_once("cause=").map_or("", |(_, cause)| cause);
+                self.increment_counter(format!("failed jobs of a builder: {cause:.60}"));
+            }
+        }
+        Ok(())
     }
 
     fn increment_counter(&mut self, name: String) {

@@ -18,6 +18,7 @@ use pagestage_fault::Action;
 use rand::prelude::*;
 
 use self::workload::Workload;
+use crate::builder_pool::BuilderPool;
 use crate::{Server, TIMEOUT, Testbed, retry_until_ok, send_signal};
 
 /// The cache adopts a part of each index, and the rest is deleted.
@@ -57,6 +58,9 @@ pub struct KillOptions {
     pub kills: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Run the concurrent builds on two builders, which fail too.
+    #[arg(long)]
+    pub builders: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,14 +111,25 @@ impl Fault {
 }
 
 pub fn run_kills(options: &KillOptions) -> Result<()> {
-    let mut testbed = Testbed::start(SETTINGS)?;
+    let builder_settings = if options.builders {
+        BuilderPool::SETTINGS
+    } else {
+        ""
+    };
+    let mut testbed = Testbed::start(&format!("{SETTINGS}{builder_settings}"))?;
+    let mut pool = (options
+        .builders
+        .then(|| BuilderPool::start(&testbed, options.seed)))
+    .transpose()?;
     let mut rng = StdRng::seed_from_u64(options.seed);
     let mut workload = Workload::create(&testbed.server)?;
+    workload.prefers_concurrent_builds = options.builders;
     let mut standby = testbed.start_standby("standby", "")?;
     let mut fault_counts = BTreeMap::new();
     for round in 1..=options.kills {
         let fault = Fault::choose(&mut rng);
         eprintln!("kill {round} of {}: {fault:?}", options.kills);
+        pool.iter_mut().try_for_each(BuilderPool::begin_round)?;
         run_round(&mut testbed, &mut standby, &mut workload, fault, &mut rng).with_context(
             || {
                 format!(
@@ -125,6 +140,7 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
                 )
             },
         )?;
+        (pool.iter_mut()).try_for_each(|pool| pool.end_round(&testbed))?;
         *fault_counts.entry(fault).or_insert(0) += 1;
     }
     for (fault, fault_count) in fault_counts {
@@ -135,7 +151,7 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
         options.kills,
         workload.format_totals()
     );
-    Ok(())
+    pool.iter().try_for_each(BuilderPool::report_totals)
 }
 
 fn run_round(

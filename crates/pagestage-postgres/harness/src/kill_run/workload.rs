@@ -69,6 +69,8 @@ impl<T: Copy + PartialEq + std::fmt::Debug> Tracked<T> {
 
 #[derive(Default)]
 pub struct Workload {
+    /// Makes over half of the DDL statements concurrent builds.
+    pub prefers_concurrent_builds: bool,
     /// The last `id` of each writer.
     last_ids: [Tracked<i64>; WRITER_COUNT],
     index_existence: [Tracked<bool>; INDEXES.len()],
@@ -105,7 +107,13 @@ impl Workload {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut steps: Vec<Step> = vec![
             Box::new(|session| {
-                run_ddl(session, &mut self.index_existence, &mut rng).map(|()| self.ddl_count += 1)
+                run_ddl(
+                    session,
+                    &mut self.index_existence,
+                    self.prefers_concurrent_builds,
+                    &mut rng,
+                )
+                .map(|()| self.ddl_count += 1)
             }),
             Box::new(|session| {
                 thread::sleep(Duration::from_millis(100 + seed % 1000));
@@ -271,13 +279,15 @@ fn insert_row(session: &mut Session, writer: usize, last_id: &mut Tracked<i64>) 
 fn run_ddl(
     session: &mut Session,
     index_existence: &mut [Tracked<bool>],
+    prefers_concurrent_builds: bool,
     rng: &mut StdRng,
 ) -> Result<()> {
     let index = rng.random_range(0..INDEXES.len());
     let (name, definition, _) = INDEXES[index];
     let target = format!("{name} ON ledger USING {definition}");
-    let (will_exist, script) = match (index_existence[index].acknowledged, rng.random_range(0..6)) {
-        (false, 0) => (true, format!("CREATE INDEX CONCURRENTLY {target}")),
+    let choice = rng.random_range(0..if prefers_concurrent_builds { 10 } else { 6 });
+    let (will_exist, script) = match (index_existence[index].acknowledged, choice) {
+        (false, 0 | 6..) => (true, format!("CREATE INDEX CONCURRENTLY {target}")),
         (false, 1) => (false, format!("BEGIN; CREATE INDEX {target}; ROLLBACK")),
         (false, 2) => (
             false,
@@ -291,7 +301,7 @@ fn run_ddl(
         ),
         (false, _) => (true, format!("CREATE INDEX {target}")),
         (true, 0) => (true, format!("REINDEX INDEX {name}")),
-        (true, 1) => (true, format!("REINDEX INDEX CONCURRENTLY {name}")),
+        (true, 1 | 6..) => (true, format!("REINDEX INDEX CONCURRENTLY {name}")),
         (true, 2) => (true, "VACUUM FULL ledger".into()),
         (true, 3) => (true, "VACUUM ledger".into()),
         (true, _) => (false, format!("DROP INDEX {name}")),

@@ -18,6 +18,7 @@ use pagestage_fault::{Action, Rule};
 use rand::prelude::*;
 
 use self::schema::{INDEX_KINDS, IndexKind, PARTITIONS};
+use crate::builder_pool::BuilderPool;
 use crate::{Server, Session, TIMEOUT, Testbed, retry_until_ok, send_signal};
 
 const SETTINGS: &str = "
@@ -47,6 +48,12 @@ const FAULT_POINTS: [&str; 7] = [
     "postgres.catch_up.validation_started",
 ];
 
+/// A build on a builder does not reach these.
+const LOCAL_FAULT_POINTS: [&str; 2] = [
+    "postgres.catch_up.scan_started",
+    "postgres.catch_up.round_started",
+];
+
 #[derive(clap::Args)]
 pub struct RebuildOptions {
     /// Number of statements, each of which builds one index or several.
@@ -54,6 +61,9 @@ pub struct RebuildOptions {
     pub rebuilds: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Run the builds on two builders, which fail too.
+    #[arg(long)]
+    pub builders: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -141,7 +151,16 @@ impl Rebuild {
 }
 
 pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
-    let testbed = Testbed::start(SETTINGS)?;
+    let builder_settings = if options.builders {
+        BuilderPool::SETTINGS
+    } else {
+        ""
+    };
+    let testbed = Testbed::start(&format!("{SETTINGS}{builder_settings}"))?;
+    let mut pool = (options
+        .builders
+        .then(|| BuilderPool::start(&testbed, options.seed)))
+    .transpose()?;
     let publisher = create_subscribed_tables(&testbed)?;
     let should_stop = AtomicBool::new(false);
     let (server, publisher, should_stop) = (&testbed.server, &publisher, &should_stop);
@@ -175,7 +194,10 @@ pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
                 !threads.iter().any(|thread| thread.is_finished()),
                 "a writer has failed"
             );
-            run_rebuild(&testbed, &rebuild, &mut totals).with_context(|| {
+            pool.iter_mut().try_for_each(BuilderPool::begin_round)?;
+            let result = run_rebuild(&testbed, &rebuild, &mut totals)
+                .and_then(|()| (pool.iter_mut()).try_for_each(|pool| pool.end_round(&testbed)));
+            result.with_context(|| {
                 let log = server.read_log_tail();
                 format!(
                     "rebuild {number} of seed {}: {rebuild:?}; {log}",
@@ -199,7 +221,7 @@ pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
             "{name} is 0, so the run has tested nothing"
         );
     }
-    Ok(())
+    pool.iter().try_for_each(BuilderPool::report_totals)
 }
 
 /// Returns the publisher, which writes the rows that follow those of the local writers.
@@ -297,6 +319,9 @@ fn interrupt_rebuild(
     point: &str,
 ) -> Result<()> {
     let reset_count = testbed.server.count_resets();
+    if LOCAL_FAULT_POINTS.contains(&point) {
+        builder.run_statement("SET pagestage.build_location = local")?;
+    }
     let pause = testbed.arm_point(point, Action::Pause)?;
     let script = rebuild.script.clone();
     let thread = thread::spawn(move || builder.run_script(&script));

@@ -1,5 +1,6 @@
 //! A concurrent build that is validated from the insertion log has each row exactly once (P7, V1-V6).
 
+mod builders;
 mod fallbacks;
 mod seeded_bugs;
 mod unique_indexes;
@@ -389,5 +390,6 @@ fn loaded_rebuilds_match_their_tables() -> Result<()> {
     run_rebuilds(&RebuildOptions {
         rebuilds: 30,
         seed: 1,
+        builders: false,
     })
 }

@@ -12,6 +12,7 @@ fn seeded_schedules_agree_with_a_server_without_the_extension() -> Result<()> {
         jobs: 5,
         unpatched_reference: false,
         backups: false,
+        builders: false,
     })
 }
 
@@ -23,6 +24,7 @@ fn seeded_schedules_agree_with_an_unpatched_server() -> Result<()> {
         jobs: 5,
         unpatched_reference: true,
         backups: false,
+        builders: false,
     })
 }
 
@@ -34,6 +36,19 @@ fn seeded_schedules_restore_random_times_from_a_backup() -> Result<()> {
         jobs: 4,
         unpatched_reference: false,
         backups: true,
+        builders: false,
+    })
+}
+
+#[test]
+fn seeded_schedules_with_a_builder_agree() -> Result<()> {
+    run_schedules(&ScheduleOptions {
+        schedules: 4,
+        seed: 35,
+        jobs: 4,
+        unpatched_reference: false,
+        backups: false,
+        builders: true,
     })
 }
 

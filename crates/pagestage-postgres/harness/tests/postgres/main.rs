@@ -4,6 +4,7 @@ mod archives;
 mod attaches;
 mod backups;
 mod barriers;
+mod builders;
 mod builds;
 mod catch_ups;
 mod checkpoints;

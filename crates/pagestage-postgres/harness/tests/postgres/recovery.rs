@@ -107,7 +107,11 @@ fn extended_pages_that_were_never_written_read_as_zeros() -> Result<()> {
 
 #[test]
 fn seeded_kills_lose_nothing() -> Result<()> {
-    run_kills(&KillOptions { kills: 20, seed: 1 })
+    run_kills(&KillOptions {
+        kills: 20,
+        seed: 1,
+        builders: false,
+    })
 }
 
 #[test]
