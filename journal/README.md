@@ -78,6 +78,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Reads that miss every cache](postgres-misses.md)
 - [Parallel GiST builds without a sort or picksplit](parallel-gist-builds.md)
 - [Validating a concurrent build from a log](validation-from-a-log.md)
+- [Building indexes on other machines](builders.md)
 - [An independent test of the insertion log, the parallel GiST build and the layout codec](rebuild-review.md)
 
 ## Testing

@@ -1,0 +1,67 @@
+# Building indexes on other machines
+
+## The problem
+
+A nightly rebuild takes CPU and memory from the primary's queries, its snapshot delays `VACUUM` in the whole database, and one machine limits its speed.
+The table is in the store already, so any machine can read it. [The design](../docs/internals/design.md#builders) has the invariants B1 to B8.
+
+## Where the build runs
+
+| Option | Verdict |
+|---|---|
+| A dedicated standby for each primary | A prototype did this. Forty primaries would need forty idle standbys, and one partitioned table could not use the pool, because a standby can pause at only one position. |
+| A pool in which each machine runs a standby of each database | A job would start at once, but each machine would replay the WAL of all databases all day, and hold a reader lease on each. |
+| Reading the table without a server | Index expressions, TOAST and visibility need PostgreSQL and its catalogs. |
+| **A new private standby for each job** | Chosen. The builder has no state between jobs, so a switch between databases is an ordinary start, and every failure has the same cleanup. It costs a restore of the base copy per job. |
+
+The restore took about 2 s on a loaded machine while it synced its files, and 0.7 to 1.7 s without. A job never survives a crash, so it needs no sync.
+
+The plan had the builder write staging files, as a primary does. A standby has no staging area, but it has an overlay with page hashes and eviction, so the index goes there.
+A failed write to the overlay ends the server. That would be wrong on a primary (P3), and is the right result for a server that exists for one job.
+
+## How primaries find builders
+
+| Option | Verdict |
+|---|---|
+| A list of addresses in each primary | Each change of the pool edits forty configurations, and needs a listening port and another kind of certificate. |
+| Jobs as records in the database's log | Only the writer appends, so a builder could not answer. |
+| **The leader relays, from memory** | Chosen. Both sides connect to the store already. Each repeats its latest message until it is superseded, so a new leader needs no recovery. |
+
+A session chooses the builder, because only it knows which builders have failed or differ. Two sessions can choose the same one, and the loser gets `Busy`.
+A job's id has an assignment number beside the build's id, so that the next offer needs no new build and the history gets no aborted entry.
+
+A retry after a failure is a new build. With the same build, a prepare of the first builder that had timed out could still reach the log, and the second builder's different digest would then end the primary's epoch.
+
+## Who may upload
+
+All builders of a pool share a certificate, so the certificate cannot say which builder a build names. Each builder draws a random key, which the leader shows only to the writer.
+A store node asks the leader once whether the running build names that key. The role has no request that appends to the log or takes an epoch.
+
+## Rows that are written during the build
+
+| Option | Verdict |
+|---|---|
+| The primary inserts all of them after the publish | Its cache has no page of the index, so each row costs a round trip. |
+| The primary sends index tuples | A unique check would read table pages beyond the builder's position, and could mark live entries as dead. |
+| The builder derives the rows from the WAL | It would be a second implementation of the insertion log, and the WAL does not say which rows got an index entry. |
+| **The builder resumes replay, and the primary sends TIDs** | Chosen. It is the same round as on a primary, with one message for each batch. |
+
+A round needs a replay of all WAL since the last one, also that of other tables. The session therefore starts one only if there is at least one row for each 128 kB of that WAL.
+
+The plan assumed that the builder's snapshots are older than the primary's. They are not: a standby replays a commit record while the primary's sessions still see the transaction as running, for example while it waits for a synchronous standby.
+The builder then indexed the row, and the primary's round inserted it again. `commit_that_the_builder_sees_before_the_primary_is_indexed_once` found one duplicate entry until `Snapshot::merge` combined all snapshots of a build.
+
+## Faults on the way
+
+- The job's worker reported its progress before it had connected to a database, and crashed on a null `MyBEEntry`.
+- Replay of an in-place tablespace ended the builder's server with a `PANIC`, until it got `allow_in_place_tablespaces`.
+- The query for the versions kept its catalog locks for the whole build. A rolled-back subtransaction released them, but also ended the statement's progress report. The query now has its own resource owner.
+- A standby does not accept connections while its primary's snapshot has overflowed subtransactions. The session logs its running transactions each second, and gives up after `builder_timeout`.
+
+## Measurements
+
+Not measured yet: the CPU time of the primary, and the throughput of a pool.
+
+## The default
+
+`pagestage.build_location` is `local` until an independent test has examined builders, because a fault in them gives a wrong index without an error.
