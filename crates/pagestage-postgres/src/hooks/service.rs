@@ -51,6 +51,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     // Standard error is the server log.
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
+        .with_ansi(false)
         // Reporting a failed log write (EPIPE, ENOSPC) would panic.
         .log_internal_errors(false)
         .init();

@@ -5,6 +5,19 @@ mod transaction_ids;
 use super::*;
 
 #[test]
+fn warnings_of_the_service_enter_the_server_log_without_escape_sequences() -> Result<()> {
+    let (testbed, _session) = start_with_items("")?;
+    testbed.begin_outage()?;
+    let log = retry_until_ok(|| {
+        Some(testbed.server.read_log())
+            .filter(|log| log.contains("cannot renew the writer's lease"))
+            .context("the service has logged no warning")
+    })?;
+    assert!(!log.contains('\x1b'), "{log}");
+    Ok(())
+}
+
+#[test]
 fn statements_wait_cancellably_and_then_continue() -> Result<()> {
     let (testbed, mut session) =
         start_with_items("pagestage.log_capacity = 1MB\npagestage.page_cache_size = 0")?;
