@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_disk::{Directory, DurableFile};
 use pagestage_fault::{check_io, hit};
-use pagestage_proto::{DatabaseId, Lsn};
+use pagestage_proto::DatabaseId;
 
 use super::error::{IoContext, StorageError, StorageResult};
 use super::format;
@@ -72,7 +72,11 @@ fn read_checkpoint(directory: &Path, database: DatabaseId) -> StorageResult<Stat
 }
 
 /// Returns the last LSN of the checkpoint in `directory`, and changes no file.
-pub(crate) fn read_checkpoint_lsn(directory: &Path, database: DatabaseId) -> StorageResult<Lsn> {
+#[cfg(feature = "testing")]
+pub(crate) fn read_checkpoint_lsn(
+    directory: &Path,
+    database: DatabaseId,
+) -> StorageResult<pagestage_proto::Lsn> {
     Ok(read_checkpoint(directory, database)?.last_lsn)
 }
 

@@ -55,6 +55,7 @@ use pagestage_proto::{
 };
 use parking_lot::Mutex;
 
+#[cfg(feature = "testing")]
 pub(crate) use self::checkpoint::read_checkpoint_lsn;
 pub use self::cold::RangeVersion;
 pub use self::command::{Command, CommandResult, ExtentRelocation, Reply};
