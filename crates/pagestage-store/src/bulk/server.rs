@@ -9,7 +9,9 @@ use pagestage_client::{ClientError, StoreClient};
 use pagestage_proto::bulk::{
     BulkNodeState, BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut,
 };
-use pagestage_proto::extent_format::{ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES};
+use pagestage_proto::extent_format::{
+    ExtentFormatError, ExtentHeader, ExtentIndex, MAX_EXTENT_BYTES,
+};
 use pagestage_proto::{BuildId, BuilderKey, ExtentDescriptor, ExtentId, StoreError};
 use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due};
 use pagestage_transport::{Connection, Identity, TransportError};
@@ -379,9 +381,14 @@ fn validate_upload(
     verify_pages: bool,
 ) -> Result<ExtentIndex, StoreError> {
     let index = ExtentIndex::validate_in_steps(extent, verify_pages, yield_cpu_if_due).map_err(
-        |error| {
-            let detail = format!("an extent of build {build} arrived damaged: {error}");
-            StoreError::Corrupt { detail }
+        |error| match error {
+            // After `Corrupt`, the writer would find its own copy intact and resend it indefinitely.
+            ExtentFormatError::UnknownVersion(_) => StoreError::InvalidRequest {
+                detail: format!("this store node cannot read the extents of build {build}: {error}; upgrade all nodes together"),
+            },
+            _ => StoreError::Corrupt {
+                detail: format!("an extent of build {build} arrived damaged: {error}"),
+            },
         },
     )?;
     // The role was checked against the credit's build only.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, BulkResult, CreditRequest, RelayedPut};
-use pagestage_proto::extent_format::{Codec, ExtentEncoder};
+use pagestage_proto::extent_format::{Codec, EXTENT_FORMAT_VERSION, ExtentEncoder};
 use pagestage_proto::*;
 use pagestage_transport::{Connection, Role};
 
@@ -91,6 +91,21 @@ fn duplicate_is_stored_once_and_invalid_extents_are_refused() {
     }
     let written_bytes = cluster.get_store(0).node.metrics.written_bytes.get();
     assert_eq!(written_bytes, extent.len() as u64);
+}
+
+#[test]
+fn extent_of_an_unknown_version_is_refused_and_not_reported_as_damaged() {
+    const VERSION_OFFSET: usize = 8;
+    let cluster = TestCluster::start(1);
+    let (mut extent, version) = (encode_extent(BUILD, 0), EXTENT_FORMAT_VERSION + 1);
+    let fields = [version, !version].map(u32::to_le_bytes).concat();
+    extent[VERSION_OFFSET..][..fields.len()].copy_from_slice(&fields);
+    let result = put_extent(&mut cluster.connect(0), &extent);
+    let expected = format!("extent format version {version} is unknown");
+    assert!(
+        matches!(&result, Err(StoreError::InvalidRequest { detail }) if detail.contains(&expected)),
+        "{result:?}"
+    );
 }
 
 #[test]
