@@ -72,6 +72,9 @@ pub trait ClusterView: Send + Sync {
     /// `None` unless the node has a replica that is out of quarantine. Must not block.
     fn get_build_extents(&self, build: BuildId) -> Option<(HistoryId, BuildExtents)>;
 
+    /// Fails unless a quorum confirms the history of the node's replica of `database` (R13).
+    fn confirm_history(&self, database: DatabaseId) -> Result<(), StoreError>;
+
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 

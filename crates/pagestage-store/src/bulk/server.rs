@@ -315,10 +315,19 @@ impl Session<'_> {
 }
 
 fn check_undecided(node: &BulkNode, build: BuildId) -> Result<(), StoreError> {
-    match node.cluster.get_build_extents(build) {
-        None | Some((_, BuildExtents::Undecided)) => Ok(()),
-        _ => Err(StoreError::BuildEnded(build)),
+    let has_ended = || {
+        (node.cluster.get_build_extents(build))
+            .is_some_and(|(_, extents)| extents != BuildExtents::Undecided)
+    };
+    if has_ended() {
+        // The refusal is final for the writer, whose epoch only a lost history may have ended (R13).
+        node.cluster.confirm_history(build.database)?;
+        // The node may have replaced its replica meanwhile.
+        if has_ended() {
+            return Err(StoreError::BuildEnded(build));
+        }
     }
+    Ok(())
 }
 
 /// Deletes at the rate of an upload, because the extents' replacements may need the space (R6).

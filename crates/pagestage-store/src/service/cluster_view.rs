@@ -37,6 +37,11 @@ impl ClusterView for Groups {
         ))
     }
 
+    fn confirm_history(&self, database: DatabaseId) -> Result<(), StoreError> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        (self.route_request(database, deadline)?.group).confirm_history(deadline)
+    }
+
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let led_replicas = self
             .list_databases()

@@ -22,6 +22,7 @@ use tempfile::TempDir;
 
 use super::catalog::Fault;
 use super::process::Process;
+use super::settings::get_writer_tls_paths;
 use super::store::Injection;
 use super::testbed::Testbed;
 use crate::check::{Property, retry_until_timeout};
@@ -189,10 +190,17 @@ impl Testbed {
                 .filter_map(|node| self.find_process(*node).map(Process::pause)),
         );
         for node in nodes {
+            // The copy of a changing log is corrupt, and an override does not apply to such a disk.
+            retry_until_timeout(self.timeout, || {
+                let process = self.find_process(*node);
+                ensure!(
+                    !process.is_some_and(|process| process.has_running_thread()),
+                    "{node} has not stopped"
+                );
+                Ok(())
+            })?;
             let backup_path = backups.path().join(node.to_string());
-            // The pause is asynchronous, so a system call in flight can still remove a listed file.
-            let copy_disk = || copy_directory(&self.get_data_directory(*node), &backup_path);
-            retry_until_timeout(self.timeout, copy_disk)?;
+            copy_directory(&self.get_data_directory(*node), &backup_path)?;
         }
         Ok(backups)
     }
@@ -233,6 +241,18 @@ impl Testbed {
             self.timeout
         );
         Ok(Some(injection))
+    }
+
+    /// Returns a client that may write [`LOSING_DATABASE`].
+    fn create_writer_client(&self) -> Result<StoreClient> {
+        let mut config = self.cluster.load_client_config()?;
+        config.timeout = self.timeout;
+        if let Some(tls) = &mut config.tls {
+            let directory = self.cluster.get_directory();
+            [tls.certificate, tls.private_key] =
+                get_writer_tls_paths(LOSING_DATABASE).map(|path| directory.join(path));
+        }
+        Ok(StoreClient::new(&config)?)
     }
 
     fn wait_for_latest_lsn(&mut self) -> Result<Lsn> {
@@ -283,8 +303,7 @@ impl Testbed {
         let kept_lsn = self.wait_for_latest_lsn()?;
         let backups = self.back_up_disks(&nodes)?;
 
-        let (mut client, timeout) = (self.create_client()?, self.timeout);
-        client.set_timeout(Some(timeout));
+        let (client, timeout) = (self.create_writer_client()?, self.timeout);
         let successor = std::thread::spawn(move || write_as_successor(client, kept_lsn, timeout));
         // A node may still exit because of an earlier I/O error, so the supervision continues.
         self.run_until(Duration::MAX, |_| successor.is_finished())?;

@@ -42,6 +42,15 @@ impl Process {
         Fault::with_undo(move || _ = self.send_signal(Signal::CONT))
     }
 
+    /// Returns whether a thread has neither stopped nor exited. A pause takes effect asynchronously.
+    pub fn has_running_thread(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid));
+        (threads.into_iter().flatten().flatten())
+            .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+            .filter_map(|thread_id| read_status_field(thread_id, "State"))
+            .any(|state| !state.starts_with(['T', 'Z', 'X']))
+    }
+
     /// Lowers the descriptor limit to the lowest free descriptor, unless another fault has lowered
     /// it. The later of two undos would otherwise restore the lowered limit for good.
     pub fn exhaust_descriptors(self) -> Option<Fault> {

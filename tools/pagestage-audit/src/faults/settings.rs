@@ -14,6 +14,11 @@ use super::RunOptions;
 
 pub const DATABASE_COUNT: usize = 2;
 
+/// Returns the certificate and the key of the writer of `database`, relative to the cluster's directory.
+pub fn get_writer_tls_paths(database: DatabaseId) -> [String; 2] {
+    ["pem", "key"].map(|extension| format!("tls/writer-{database}.{extension}"))
+}
+
 /// What differs between the clusters of two runs.
 #[derive(Debug, Clone, Serialize)]
 pub struct ClusterSettings {
@@ -98,8 +103,7 @@ impl ClusterSettings {
     pub fn to_writer_overrides(&self, DatabaseId(database): DatabaseId) -> toml::Table {
         let mut overrides = toml! { database = database };
         if self.tls {
-            let [certificate, private_key] =
-                ["pem", "key"].map(|extension| format!("tls/writer-{database}.{extension}"));
+            let [certificate, private_key] = get_writer_tls_paths(DatabaseId(database));
             overrides.extend(
                 toml! { store.tls = { certificate = certificate, private_key = private_key } },
             );

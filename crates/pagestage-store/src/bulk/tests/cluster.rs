@@ -80,6 +80,8 @@ pub struct ScriptedLog {
     pub expiring_builds: Vec<(BuildId, Arc<Manifest>)>,
     /// Further replicas, each with its own history and its one answer for all builds.
     pub replica_answers: HashMap<StoreNodeId, (HistoryId, BuildExtents)>,
+    /// No quorum confirms the history of the replicas.
+    pub is_history_lost: bool,
 }
 
 struct NodeView {
@@ -105,6 +107,13 @@ impl ClusterView for NodeView {
                 )
             })
         })
+    }
+
+    fn confirm_history(&self, _: DatabaseId) -> Result<(), StoreError> {
+        match self.log.lock().is_history_lost {
+            true => Err(crate::error::build_unavailable_error("no quorum")),
+            false => Ok(()),
+        }
     }
 
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {

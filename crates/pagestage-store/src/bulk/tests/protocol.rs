@@ -187,6 +187,18 @@ fn late_extent_of_an_ended_build_is_refused() {
 }
 
 #[test]
+fn end_of_a_build_in_an_unconfirmed_history_is_no_final_refusal() {
+    let cluster = TestCluster::start(1);
+    (cluster.log.lock().builds).insert(BUILD, BuildExtents::Reclaimable);
+    cluster.log.lock().is_history_lost = true;
+    let result = put_extent(&mut cluster.connect(0), &encode_extent(BUILD, 0));
+    assert!(
+        result.as_ref().is_err_and(StoreError::is_retryable),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn writer_is_limited_to_uploads_of_its_database() {
     let cluster = TestCluster::start(1);
     let extent = encode_extent(BUILD, 0);
