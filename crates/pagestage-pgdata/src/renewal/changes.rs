@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use pagestage_proto::Page;
 
+use super::entries::EntryChanges;
 use super::files::{Relation, SEGMENT_BLOCK_COUNT, Segment, StatusLog, parse_database_path};
 use super::record::FileChange;
 use super::transactions::TransactionChanges;
@@ -163,6 +164,7 @@ pub struct FileChanges {
     log_sizes: FileSizes,
     truncated_logs: BTreeSet<StatusLog>,
     pub(super) transactions: TransactionChanges,
+    pub(super) entries: EntryChanges,
 }
 
 impl FileChanges {
@@ -180,6 +182,7 @@ impl FileChanges {
 
     pub fn apply_change(&mut self, change: FileChange) {
         self.transactions.apply_change(change);
+        self.entries.apply_change(change);
         match change {
             FileChange::CreateRelation(relation)
             | FileChange::TruncateRelation { relation, .. }
@@ -218,7 +221,10 @@ impl FileChanges {
                     (self.uncommitted_relations.entry(xid).or_default()).insert(relation);
                 }
             }
-            FileChange::FinishPrepared(_) => {}
+            FileChange::FinishPrepared(_)
+            | FileChange::WriteOffset { .. }
+            | FileChange::WriteMember { .. }
+            | FileChange::WriteTimestamp { .. } => {}
             FileChange::CommitTransaction(xid) | FileChange::PrepareTransaction(xid) => {
                 for relation in self.uncommitted_relations.remove(&xid).unwrap_or_default() {
                     if let Some(changes) = self.relations.get_mut(&relation)

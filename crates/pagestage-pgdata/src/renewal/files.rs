@@ -94,6 +94,7 @@ pub enum StatusLog {
     Commits,
     Offsets,
     Members,
+    Timestamps,
 }
 
 impl StatusLog {
@@ -102,14 +103,25 @@ impl StatusLog {
             Self::Commits => "pg_xact",
             Self::Offsets => "pg_multixact/offsets",
             Self::Members => "pg_multixact/members",
+            Self::Timestamps => "pg_commit_ts",
         })
     }
 
-    /// Returns the log of which `path` is a segment.
+    /// Returns the log of which `path` is a segment, and the number of that segment's first page.
+    pub fn parse_path(path: &Path) -> Option<(Self, u64)> {
+        let number = u32::from_str_radix(path.file_name()?.to_str()?, 16).ok()?;
+        let logs = [
+            Self::Commits,
+            Self::Offsets,
+            Self::Members,
+            Self::Timestamps,
+        ];
+        let log = (logs.into_iter()).find(|log| path.parent() == Some(log.get_directory()))?;
+        Some((log, u64::from(number) * LOG_SEGMENT_PAGE_COUNT))
+    }
+
     pub fn find_for_path(path: &Path) -> Option<Self> {
-        u64::from_str_radix(path.file_name()?.to_str()?, 16).ok()?;
-        let logs = [Self::Commits, Self::Offsets, Self::Members];
-        (logs.into_iter()).find(|log| path.parent() == Some(log.get_directory()))
+        Self::parse_path(path).map(|(log, _)| log)
     }
 
     /// Returns the file that has `page`, and the offset at which that page ends.

@@ -5,6 +5,7 @@
 //! is harmless only if the WAL after the new redo position replaces it.
 
 mod changes;
+mod entries;
 pub(crate) mod files;
 pub(crate) mod record;
 mod scan;
@@ -22,7 +23,7 @@ use pagestage_proto::{PAGE_SIZE, Page};
 pub use changes::{ChecksumFunction, FileChanges};
 use changes::{Defect, FileSizes, is_size_tracked};
 pub use files::SEGMENT_BLOCK_COUNT;
-use files::{Relation, Segment};
+use files::{Relation, Segment, StatusLog};
 pub use scan::WalScan;
 use segment::SegmentReader;
 use transactions::{CommitSegment, parse_state_path};
@@ -41,7 +42,7 @@ pub struct Findings {
     short_files: Vec<PathBuf>,
     /// The first block of each segment that the disk lacks, and that the previous copy has supplied.
     supplied_blocks: Vec<(Relation, u32)>,
-    /// The files of `pg_xact` that lack a commit on the disk, but not in the new copy.
+    /// The files of the status logs that lack an entry on the disk, but not in the new copy.
     repaired_files: Vec<PathBuf>,
     /// The prepared transactions that have neither an intact state file nor an outcome.
     lost_xids: Vec<u32>,
@@ -143,7 +144,7 @@ pub struct Renewal<'a, 'input> {
     changes: &'a FileChanges,
     compute_checksum: Option<ChecksumFunction>,
     previous_entries: tar::Entries<'a, &'input mut dyn Read>,
-    /// The next segment of a relation or of `pg_xact` in the previous copy, if it has been read.
+    /// The next segment of a relation or of a status log in the previous copy, if it has been read.
     next_previous: Option<(PathBuf, PreviousEntry<'a, 'input>)>,
     /// The entries of `pg_tblspc`, and the segments, that the new copy has.
     tablespace_links: BTreeSet<PathBuf>,
@@ -178,7 +179,7 @@ impl<'a, 'input> Renewal<'a, 'input> {
                 self.previous_sizes.insert(path.clone(), entry.size());
             }
             self.previous_prepared_xids.extend(parse_state_path(&path));
-            if self.parse_segment(&path).is_some() || CommitSegment::parse_path(&path).is_some() {
+            if self.parse_segment(&path).is_some() || StatusLog::parse_path(&path).is_some() {
                 self.next_previous = Some((path, entry));
             }
         }
@@ -228,17 +229,10 @@ impl<'a, 'input> Renewal<'a, 'input> {
         if is_size_tracked(path) {
             self.sizes.insert(path.to_owned(), size);
         }
-        if let Some(first_page) = CommitSegment::parse_path(path) {
+        if let Some((log, first_page)) = StatusLog::parse_path(path) {
             let mut contents = Vec::new();
             (file.take(size).read_to_end(&mut contents)).with_path("read", path)?;
-            self.add_commits(
-                packer,
-                path,
-                CommitSegment {
-                    first_page,
-                    contents,
-                },
-            )?;
+            packer.add_bytes(path, &self.repair_log(path, log, first_page, contents)?)?;
             return Ok(true);
         }
         if self.parse_segment(path).is_none() {
@@ -254,26 +248,46 @@ impl<'a, 'input> Renewal<'a, 'input> {
         Ok(true)
     }
 
-    /// Adds the file `path` of `pg_xact`. The walk has passed `pg_twophase` by then.
-    fn add_commits(
+    /// Returns the `contents` of the file `path` of `log`, with the entries that they lack.
+    fn repair_log(
         &mut self,
-        packer: &mut Packer<impl Write>,
         path: &Path,
-        mut segment: CommitSegment,
-    ) -> Result<()> {
+        log: StatusLog,
+        first_page: u64,
+        mut contents: Vec<u8>,
+    ) -> Result<Vec<u8>> {
         let mut previous_contents = Vec::new();
         if let Some((_, mut entry)) = self.take_previous(|other| other == path)? {
             (entry.read_to_end(&mut previous_contents)).with_path("read", PREVIOUS_COPY)?;
         }
-        let changes = &self.changes.transactions;
-        if changes.restore_commits(&mut segment, &previous_contents) {
+        let is_repaired;
+        if log == StatusLog::Commits {
+            let mut segment = CommitSegment {
+                first_page,
+                contents,
+            };
+            is_repaired = self.repair_commits(&mut segment, &previous_contents);
+            contents = segment.contents;
+        } else {
+            let changes = &self.changes.entries;
+            is_repaired =
+                changes.restore_entries(log, first_page, &mut contents, &previous_contents);
+        }
+        if is_repaired {
             self.findings.repaired_files.push(path.to_owned());
         }
+        Ok(contents)
+    }
+
+    /// Returns whether `segment` has lacked a commit. The walk has passed `pg_twophase` by then.
+    fn repair_commits(&mut self, segment: &mut CommitSegment, previous_contents: &[u8]) -> bool {
+        let changes = &self.changes.transactions;
+        let is_repaired = changes.restore_commits(segment, previous_contents);
         // The previous copy can have the state file of a transaction that ended before its checkpoint.
         let expected_xids = changes.list_prepared(&self.previous_prepared_xids);
         let missing_xids = expected_xids.difference(&self.prepared_xids);
         (self.findings.lost_xids).extend(missing_xids.filter(|&&xid| segment.is_in_progress(xid)));
-        packer.add_bytes(path, &segment.contents)
+        is_repaired
     }
 
     fn add_segment(

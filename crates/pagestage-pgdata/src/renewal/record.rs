@@ -16,6 +16,7 @@ const RM_HEAP2_ID: u8 = 9;
 const RM_HEAP_ID: u8 = 10;
 const RM_BTREE_ID: u8 = 11;
 const RM_SEQ_ID: u8 = 15;
+const RM_COMMIT_TS_ID: u8 = 18;
 const RM_GENERIC_ID: u8 = 20;
 
 pub(crate) const XLR_RMGR_INFO_MASK: u8 = 0xF0;
@@ -33,6 +34,9 @@ const BKPIMAGE_APPLY: u8 = 0x02;
 const BKPIMAGE_COMPRESSED: u8 = 0x1C;
 const MAIN_FORKNUM: u8 = 0;
 
+const XLOG_PARAMETER_CHANGE: u8 = 0x60;
+/// The offset of `track_commit_timestamp` in `xl_parameter_change`.
+const TRACKS_TIMESTAMPS_OFFSET: usize = 25;
 const XLOG_FPI: u8 = 0xB0;
 const XLOG_HEAP_OPMASK: u8 = 0x70;
 const XLOG_HEAP2_VISIBLE: u8 = 0x40;
@@ -44,7 +48,10 @@ const CLOG_ZEROPAGE: u8 = 0x00;
 const CLOG_TRUNCATE: u8 = 0x10;
 const XLOG_MULTIXACT_ZERO_OFF_PAGE: u8 = 0x00;
 const XLOG_MULTIXACT_ZERO_MEM_PAGE: u8 = 0x10;
+const XLOG_MULTIXACT_CREATE_ID: u8 = 0x20;
 const XLOG_MULTIXACT_TRUNCATE_ID: u8 = 0x30;
+const COMMIT_TS_ZEROPAGE: u8 = 0x00;
+const COMMIT_TS_TRUNCATE: u8 = 0x10;
 
 pub(crate) const XLOG_XACT_OPMASK: u8 = 0x70;
 pub(crate) const XLOG_XACT_COMMIT: u8 = 0x00;
@@ -58,6 +65,8 @@ const XACT_XINFO_HAS_SUBXACTS: u32 = 2;
 const XACT_XINFO_HAS_RELFILELOCATORS: u32 = 4;
 const XACT_XINFO_HAS_INVALS: u32 = 8;
 const XACT_XINFO_HAS_TWOPHASE: u32 = 16;
+const XACT_XINFO_HAS_ORIGIN: u32 = 32;
+const XACT_XINFO_HAS_GID: u32 = 128;
 const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
 /// The sizes of `xl_xact_stats_item` and `SharedInvalidationMessage`.
 const STATS_ITEM_BYTES: usize = 12;
@@ -97,14 +106,41 @@ pub enum FileChange {
         tablespace: u32,
         database: Option<u32>,
     },
+    /// The members of `multixact` start at `offset`.
+    WriteOffset {
+        multixact: u32,
+        offset: u32,
+    },
+    WriteMember {
+        offset: u32,
+        xid: u32,
+        status: u8,
+    },
+    /// The server records it only with `track_commit_timestamp`.
+    WriteTimestamp {
+        xid: u32,
+        time: u64,
+        origin: u16,
+    },
     /// Adds the page with this number.
     ExtendLog(StatusLog, u64),
     TruncateLog(StatusLog),
 }
 
+/// The fields of a record's header that its main data depends on.
+#[derive(Clone, Copy)]
+struct RecordHeader {
+    resource_manager: u8,
+    info: u8,
+    xid: u32,
+    position: u64,
+    /// The replication origin; 0 for none.
+    origin: u16,
+}
+
 struct Input<'a>(&'a [u8]);
 
-impl Input<'_> {
+impl<'a> Input<'a> {
     fn read_bytes<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (bytes, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
@@ -127,11 +163,10 @@ impl Input<'_> {
         self.read_bytes().map(u64::from_ne_bytes)
     }
 
-    /// Skips a count and that many items.
-    fn skip_array(&mut self, item_bytes: usize) -> Option<()> {
+    /// Reads a count and that many items.
+    fn read_array(&mut self, item_bytes: usize) -> Option<&'a [u8]> {
         let byte_count = self.read_u32()? as usize * item_bytes;
-        self.0 = self.0.get(byte_count..)?;
-        Some(())
+        self.0.split_off(..byte_count)
     }
 
     fn read_relation(&mut self) -> Option<Relation> {
@@ -154,12 +189,12 @@ pub fn decode_record(
     let (_length, xid, _previous) = (input.read_u32()?, input.read_u32()?, input.read_u64()?);
     let [info, resource_manager, ..] = input.read_bytes::<8>()?;
     let info = info & XLR_RMGR_INFO_MASK;
-    let (mut payload_bytes, mut main_bytes, mut relation) = (0, 0, None);
+    let (mut payload_bytes, mut main_bytes, mut relation, mut origin) = (0, 0, None, 0);
     while input.0.len() > payload_bytes + main_bytes {
         match input.read_u8()? {
             XLR_BLOCK_ID_DATA_SHORT => main_bytes = input.read_u8()?.into(),
             XLR_BLOCK_ID_DATA_LONG => main_bytes = input.read_u32()? as usize,
-            XLR_BLOCK_ID_ORIGIN => _ = input.read_u16()?,
+            XLR_BLOCK_ID_ORIGIN => origin = input.read_u16()?,
             XLR_BLOCK_ID_TOPLEVEL_XID => _ = input.read_u32()?,
             ..=XLR_MAX_BLOCK_ID => {
                 let (flags, mut image_flags) = (input.read_u8()?, 0);
@@ -194,7 +229,14 @@ pub fn decode_record(
         }
     }
     let main_data = Input(input.0.get(payload_bytes..)?);
-    decode_main_data(resource_manager, info, xid, position, main_data, consume)
+    let header = RecordHeader {
+        resource_manager,
+        info,
+        xid,
+        position,
+        origin,
+    };
+    decode_main_data(header, main_data, consume)
 }
 
 /// Returns whether such a record certainly sets the LSN of each page that it names. Some records of
@@ -210,15 +252,13 @@ fn sets_page_lsn(resource_manager: u8, info: u8, image_flags: u8) -> bool {
 }
 
 fn decode_main_data(
-    resource_manager: u8,
-    info: u8,
-    xid: u32,
-    position: u64,
+    header: RecordHeader,
     mut input: Input<'_>,
     consume: &mut impl FnMut(FileChange),
 ) -> Option<()> {
-    match (resource_manager, info) {
-        (RM_XACT_ID, _) => decode_outcome(info, xid, position, input, consume)?,
+    let RecordHeader { info, position, .. } = header;
+    match (header.resource_manager, info) {
+        (RM_XACT_ID, _) => decode_outcome(header, input, consume)?,
         (RM_SMGR_ID, XLOG_SMGR_CREATE) => {
             let relation = input.read_relation()?;
             if input.read_u32()? == MAIN_FORKNUM.into() {
@@ -267,19 +307,56 @@ fn decode_main_data(
             consume(FileChange::TruncateLog(StatusLog::Offsets));
             consume(FileChange::TruncateLog(StatusLog::Members));
         }
+        (RM_MULTIXACT_ID, XLOG_MULTIXACT_CREATE_ID) => decode_multixact(input, consume)?,
+        (RM_COMMIT_TS_ID, COMMIT_TS_ZEROPAGE) => consume(FileChange::ExtendLog(
+            StatusLog::Timestamps,
+            input.read_u64()?,
+        )),
+        (RM_COMMIT_TS_ID, COMMIT_TS_TRUNCATE) => {
+            consume(FileChange::TruncateLog(StatusLog::Timestamps))
+        }
+        // The server removes all timestamps when it stops recording them.
+        (RM_XLOG_ID, XLOG_PARAMETER_CHANGE) if *input.0.get(TRACKS_TIMESTAMPS_OFFSET)? == 0 => {
+            consume(FileChange::TruncateLog(StatusLog::Timestamps))
+        }
         _ => {}
     }
     Some(())
 }
 
+/// Follows `RecordNewMultiXact`. No multixact has the ID 0 or the offset 0.
+fn decode_multixact(mut input: Input<'_>, consume: &mut impl FnMut(FileChange)) -> Option<()> {
+    let (multixact, mut offset) = (input.read_u32()?, input.read_u32()?);
+    consume(FileChange::WriteOffset { multixact, offset });
+    for _ in 0..input.read_u32()? {
+        let (xid, status) = (input.read_u32()?, input.read_u32()? as u8);
+        consume(FileChange::WriteMember {
+            offset,
+            xid,
+            status,
+        });
+        offset = offset.wrapping_add(1);
+    }
+    consume(FileChange::WriteOffset {
+        multixact: multixact.wrapping_add(1).max(1),
+        offset: offset.max(1),
+    });
+    Some(())
+}
+
 /// The records of a commit and of an abort start with the same fields.
 fn decode_outcome(
-    info: u8,
-    mut xid: u32,
-    position: u64,
+    header: RecordHeader,
     mut input: Input<'_>,
     consume: &mut impl FnMut(FileChange),
 ) -> Option<()> {
+    let RecordHeader {
+        info,
+        mut xid,
+        position,
+        origin,
+        ..
+    } = header;
     let is_commit = match info & XLOG_XACT_OPMASK {
         XLOG_XACT_COMMIT | XLOG_XACT_COMMIT_PREPARED => true,
         XLOG_XACT_ABORT | XLOG_XACT_ABORT_PREPARED => false,
@@ -289,7 +366,7 @@ fn decode_outcome(
         }
         _ => return Some(()),
     };
-    let _time = input.read_u64()?;
+    let mut time = input.read_u64()?;
     let fields = match info & XLOG_XACT_HAS_INFO {
         0 => 0,
         _ => input.read_u32()?,
@@ -297,14 +374,10 @@ fn decode_outcome(
     if fields & XACT_XINFO_HAS_DBINFO != 0 {
         let _database_and_tablespace = input.read_u64()?;
     }
-    if fields & XACT_XINFO_HAS_SUBXACTS != 0 {
-        for _ in 0..input.read_u32()? {
-            let subtransaction = input.read_u32()?;
-            if is_commit {
-                consume(FileChange::CommitTransaction(subtransaction));
-            }
-        }
-    }
+    let subtransactions = match fields & XACT_XINFO_HAS_SUBXACTS {
+        0 => &[],
+        _ => input.read_array(size_of::<u32>())?,
+    };
     if fields & XACT_XINFO_HAS_RELFILELOCATORS != 0 {
         for _ in 0..input.read_u32()? {
             consume(FileChange::DropRelation {
@@ -314,17 +387,31 @@ fn decode_outcome(
         }
     }
     if fields & XACT_XINFO_HAS_DROPPED_STATS != 0 {
-        input.skip_array(STATS_ITEM_BYTES)?;
+        input.read_array(STATS_ITEM_BYTES)?;
     }
     if fields & XACT_XINFO_HAS_INVALS != 0 {
-        input.skip_array(INVALIDATION_BYTES)?;
+        input.read_array(INVALIDATION_BYTES)?;
     }
     if fields & XACT_XINFO_HAS_TWOPHASE != 0 {
         xid = input.read_u32()?;
         consume(FileChange::FinishPrepared(xid));
     }
+    if fields & XACT_XINFO_HAS_GID != 0 {
+        while input.read_u8()? != 0 {}
+    }
+    if fields & XACT_XINFO_HAS_ORIGIN != 0 {
+        let _origin_position = input.read_u64()?;
+        time = input.read_u64()?;
+    }
     if is_commit {
-        consume(FileChange::CommitTransaction(xid));
+        let subtransactions = subtransactions.as_chunks().0.iter();
+        for xid in subtransactions
+            .map(|&bytes| u32::from_ne_bytes(bytes))
+            .chain([xid])
+        {
+            consume(FileChange::CommitTransaction(xid));
+            consume(FileChange::WriteTimestamp { xid, time, origin });
+        }
     }
     Some(())
 }

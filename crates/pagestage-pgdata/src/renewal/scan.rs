@@ -5,6 +5,7 @@ use std::ops::Range;
 use pagestage_proto::{PAGE_SIZE, Page};
 
 use super::changes::FileChanges;
+use super::entries::EntryChanges;
 use super::record::decode_record;
 use crate::wal_reader::iterate_records;
 use crate::{Error, Result};
@@ -27,6 +28,12 @@ impl WalScan {
             partial_position: 0,
             changes: FileChanges::new(ignored_tablespace),
         }
+    }
+
+    /// Also collects the commit timestamps from `oldest_xid` on, unless that is 0.
+    pub fn with_timestamps(mut self, oldest_xid: u32) -> Self {
+        self.changes.entries = EntryChanges::new(oldest_xid);
+        self
     }
 
     /// `page` starts at `page_position`, and follows that of the previous call.

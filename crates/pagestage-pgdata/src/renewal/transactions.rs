@@ -5,7 +5,7 @@ use std::path::Path;
 
 use pagestage_proto::{PAGE_SIZE, Page};
 
-use super::files::{LOG_SEGMENT_PAGE_COUNT, StatusLog};
+use super::files::StatusLog;
 use super::record::FileChange;
 
 /// From `access/clog.c`: a transaction's status has two bits.
@@ -89,13 +89,6 @@ pub struct CommitSegment {
 }
 
 impl CommitSegment {
-    /// Returns the number of the first page, if `path` is a file of `pg_xact`.
-    pub fn parse_path(path: &Path) -> Option<u64> {
-        StatusLog::find_for_path(path).filter(|&log| log == StatusLog::Commits)?;
-        let number = u32::from_str_radix(path.file_name()?.to_str()?, 16).ok()?;
-        Some(u64::from(number) * LOG_SEGMENT_PAGE_COUNT)
-    }
-
     /// Returns whether this file has the status of `xid`, and shows no outcome.
     pub fn is_in_progress(&self, xid: u32) -> bool {
         let (page_number, index, shift) = locate_status(xid);
@@ -128,6 +121,7 @@ pub fn parse_state_path(path: &Path) -> Option<u32> {
 mod tests {
     use proptest::prelude::*;
 
+    use super::super::files::LOG_SEGMENT_PAGE_COUNT;
     use super::*;
 
     const FIRST_PAGE: u64 = LOG_SEGMENT_PAGE_COUNT;

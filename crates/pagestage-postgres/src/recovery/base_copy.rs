@@ -239,7 +239,9 @@ impl BaseCopier {
         }
         // No WAL leads from a fallback to these files, and an unchecked copy can lack some.
         let mut verification = (control.base_copy.filter(|_| control.is_base_copy_checked))
-            .map(|copy| Verification::begin(self.node, &self.manager, copy, redo_position))
+            .map(|copy| {
+                Verification::begin(self.node, &self.manager, copy, &control_file.checkPointCopy)
+            })
             .transpose()?;
         let mut duration = Duration::ZERO;
         let archive = self.store_archive(BASE_COPY_RELATIONS, previous, |output| {

@@ -47,17 +47,19 @@ pub struct Verification<'a> {
 }
 
 impl<'a> Verification<'a> {
-    /// Reads the WAL up to the new copy's `redo_position`.
+    /// Reads the WAL up to the redo position of the new copy's `checkpoint`.
     pub fn begin(
         node: &'a Node,
         manager: &'a StorageManager,
         previous: BaseCopy,
-        redo_position: u64,
+        checkpoint: &pg_sys::CheckPoint,
     ) -> Result<Self> {
+        let redo_position = checkpoint.redo;
         let store_tablespace = node.get_tablespace().to_u32();
         node.header.wal.wait_until_shipped(manager)?;
         let positions = previous.redo_position..redo_position;
-        let mut scan = WalScan::new(positions.clone(), store_tablespace);
+        let mut scan = WalScan::new(positions.clone(), store_tablespace)
+            .with_timestamps(checkpoint.oldestCommitTsXid.into_inner());
         scan_wal(manager, &mut scan, positions)?;
         Ok(Self {
             node,

@@ -254,3 +254,98 @@ fn damaged_state_file_of_a_prepared_transaction_keeps_the_previous_copy() -> Res
     }
     Ok(())
 }
+
+/// Replaces the last file in `directory` by its version from before `create_entries`, once for entries of
+/// the WAL and once for those of the previous copy. A restore must keep the result of `query`.
+fn check_older_log(directory: &str, create_entries: &str, query: &str) -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("track_commit_timestamp = on")?;
+    let data_directory = testbed.server.get_data_directory();
+    for (id, is_in_previous_copy) in [(1, false), (2, true)] {
+        session.run_script(&format!(
+            "{}; CHECKPOINT",
+            create_entries.replace("ID", "100")
+        ))?;
+        let name: String = session.query_value(&format!(
+            "SELECT '{directory}/' || max(name) FROM pg_ls_dir('{directory}') AS name WHERE name ~ '^0'"
+        ))?;
+        let path = data_directory.join(&name);
+        let older_contents = fs::read(&path)?;
+        session.run_script(&create_entries.replace("ID", &id.to_string()))?;
+        match is_in_previous_copy {
+            true => renew_base_copy(&mut session)?,
+            false => session.run_statement("CHECKPOINT")?,
+        }
+        assert!(!testbed.server.read_log().contains("keeps its blocks"));
+        let contents = fs::read(&path)?;
+        (File::options().write(true).open(&path)?).write_all_at(&older_contents, 0)?;
+        // A write would make the server replace the older page.
+        make_base_copy_due_without_commit(&mut session)?;
+        wait_for_base_copy(&mut session)?;
+        let expected = session.query_text(query)?;
+        let has_warned = testbed.server.read_log().contains(&name);
+        testbed.destroy_and_restore()?;
+        testbed.server.clear_log()?;
+        session = testbed.connect()?;
+        assert_eq!(session.query_text(query)?, expected);
+        assert!(has_warned && fs::read(&path)?.starts_with(&contents));
+    }
+    Ok(())
+}
+
+fn make_base_copy_due_without_commit(session: &mut Session) -> Result<()> {
+    for _ in 0..6 {
+        session
+            .run_script("SELECT pg_logical_emit_message(false, '', ''); SELECT pg_switch_wal()")?;
+    }
+    session.run_statement("CHECKPOINT")
+}
+
+#[test]
+fn older_multixact_file_loses_no_update() -> Result<()> {
+    // The old version of the row gets a multixact whose second member has updated it.
+    let update_row = "BEGIN; SELECT FROM local WHERE id = ID FOR KEY SHARE; SAVEPOINT other;
+        UPDATE local SET name = name || '.' WHERE id = ID; COMMIT";
+    let query = "SELECT string_agg(members::text, '') FROM generate_series(1, mxid_age('1')) AS id,
+        pg_get_multixact_members(id::text::xid) AS members";
+    for directory in ["pg_multixact/members", "pg_multixact/offsets"] {
+        check_older_log(directory, update_row, query)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn older_commit_timestamp_file_loses_no_timestamp() -> Result<()> {
+    let update_rows = "SELECT pg_replication_origin_create(random()::text);
+        BEGIN; UPDATE local SET name = '' WHERE id = ID; SAVEPOINT other;
+        UPDATE local SET name = '' WHERE id = ID + 10; COMMIT;
+        SELECT pg_replication_origin_session_setup(min(roname)) FROM pg_replication_origin;
+        BEGIN; SELECT pg_replication_origin_xact_setup('0/1', '2001-02-03');
+        UPDATE local SET name = '' WHERE id = ID + 20; COMMIT;
+        SELECT pg_replication_origin_session_reset()";
+    let query = "SELECT string_agg(pg_xact_commit_timestamp_origin(xmin)::text, '' ORDER BY id)
+        FROM local WHERE id < 30";
+    check_older_log("pg_commit_ts", update_rows, query)
+}
+
+#[test]
+fn commit_timestamps_disappear_only_with_their_setting() -> Result<()> {
+    let (mut testbed, mut session, _) = start_with_local_table("track_commit_timestamp = on")?;
+    let name = "pg_commit_ts/0000";
+    delete_file(&testbed.server.get_data_directory().join(name))?;
+    testbed.server.clear_log()?;
+    make_base_copy_due_without_commit(&mut session)?;
+    wait_for_log_text(&testbed.server, &format!("file {name:?} is damaged"))?;
+    for (id, value) in (1..).zip(["off", "on", "off"]) {
+        testbed.server.stop()?;
+        (testbed.server).append_settings(&format!("track_commit_timestamp = {value}"))?;
+        testbed.server.clear_log()?;
+        testbed.server.start()?;
+        let mut session = testbed.connect()?;
+        session.run_statement(&format!("DELETE FROM local WHERE id = {id}"))?;
+        if id != 1 {
+            renew_base_copy(&mut session)?;
+            assert!(!testbed.server.read_log().contains(name));
+        }
+    }
+    Ok(())
+}
