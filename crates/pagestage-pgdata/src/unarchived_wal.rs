@@ -5,6 +5,7 @@ use std::ops::Range;
 use pagestage_proto::Page;
 use serde::{Deserialize, Serialize};
 
+use crate::layout::align_down;
 use crate::{Result, versioned_page};
 
 const FORMAT_VERSION: u64 = 1;
@@ -46,6 +47,24 @@ impl UnarchivedWal {
     pub fn count_bytes(&self, end: u64) -> u64 {
         let count_range = |range: &Range<u64>| range.end.min(end).saturating_sub(range.start);
         self.ranges.iter().map(count_range).sum()
+    }
+
+    /// Returns whether the store keeps the WAL at `positions` for the archive.
+    ///
+    /// It keeps the oldest `max_bytes`, which continue the archive without a gap, and each later segment
+    /// of which it has the only copy. `is_local` tells whether the segment at a position waits in `pg_wal`.
+    pub fn is_kept(
+        &self,
+        positions: &Range<u64>,
+        segment_bytes: u64,
+        max_bytes: u64,
+        is_local: impl Fn(u64) -> bool,
+    ) -> bool {
+        let starts = align_down(positions.start, segment_bytes)..positions.end;
+        starts.step_by(segment_bytes as usize).any(|start| {
+            self.overlaps(&(start..start + segment_bytes))
+                && (self.count_bytes(start) < max_bytes || !is_local(start))
+        })
     }
 
     /// Removes `positions`, unless the result would not fit into a page. A position that stays in
@@ -104,6 +123,24 @@ mod tests {
                 prop_assert_eq!(set.overlaps(&range), model.range(range).next().is_some());
             }
         }
+    }
+
+    #[test]
+    fn store_keeps_the_oldest_segments_and_those_that_only_it_has() {
+        let mut set = UnarchivedWal::new(1, 16);
+        set.remove_range(&(32..64));
+        // A relation has two segments, or a segment has two relations.
+        let list_kept = |relation_bytes: u64| {
+            let starts = (0..160).step_by(relation_bytes as usize);
+            let is_kept = |&start: &u64| {
+                set.is_kept(&(start..start + relation_bytes), 16, 32, |start| {
+                    start != 144
+                })
+            };
+            Vec::from_iter(starts.filter(is_kept))
+        };
+        assert_eq!(list_kept(32), [0, 64, 128]);
+        assert_eq!(list_kept(8), [16, 24, 64, 72, 144, 152]);
     }
 
     #[test]

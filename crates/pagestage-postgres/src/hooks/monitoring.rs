@@ -1,16 +1,20 @@
 //! The `/metrics`, `/health` and `/ready` endpoints, which the service process serves.
 
-use std::io;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use pagestage_client::TlsCredentials;
 use pagestage_cluster::{METRIC_PREFIX, Monitor};
 use pgrx::prelude::*;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use crate::recovery::base_copy::verification;
 use crate::shared::node::Node;
 use crate::shared::settings;
+use crate::wal;
 
 /// The endpoints, unless they could not be started.
 #[derive(Clone)]
@@ -46,5 +50,23 @@ impl Endpoints {
                 verification::check_readiness()
             });
         }
+    }
+}
+
+/// Reports how far a primary's WAL archive is behind.
+pub struct ArchiveCollector(pub &'static Node);
+
+impl fmt::Debug for ArchiveCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ArchiveCollector")
+    }
+}
+
+impl Collector for ArchiveCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (name, help) = ("unarchived_wal_bytes", "WAL that the archive lacks.");
+        let byte_count = wal::archive::count_unarchived_bytes(self.0);
+        (encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
+            .encode_gauge(&(byte_count as i64))
     }
 }

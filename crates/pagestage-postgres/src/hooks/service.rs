@@ -12,7 +12,7 @@ use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
 
 use crate::error::{Error, Result};
-use crate::hooks::monitoring::Endpoints;
+use crate::hooks::monitoring::{ArchiveCollector, Endpoints};
 use crate::recovery::base_copy::{self, BaseCopier};
 use crate::shared::node::{self, Node};
 use crate::shared::settings;
@@ -62,6 +62,7 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         pg_sys::before_shmem_exit(Some(reset_server_on_failure), 0.into());
         pg_sys::wal_segment_size as u64
     };
+    publish_settings();
     let paths = base_copy::get_server_paths();
     // Signals are still blocked. The service's threads inherit that mask from this thread, so the
     // server's signal handlers run only on the main thread.
@@ -101,7 +102,10 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     match get_thread_result(starter) {
         Ok((service, threads)) => {
             endpoints.register_service(
-                |registry| service.register_metrics(registry),
+                |registry| {
+                    service.register_metrics(registry);
+                    registry.register_collector(Box::new(ArchiveCollector(node)));
+                },
                 service.create_readiness_check(),
             );
             supervise_service(node, service, threads)
@@ -222,8 +226,15 @@ fn reload_config_if_requested() {
         if (&raw const pg_sys::ConfigReloadPending).read_volatile() != 0 {
             (&raw mut pg_sys::ConfigReloadPending).write_volatile(0);
             pg_sys::ProcessConfigFile(pg_sys::GucContext::PGC_SIGHUP);
+            publish_settings();
         }
     }
+}
+
+/// Only the main thread can read a setting.
+fn publish_settings() {
+    let max_bytes = settings::get_max_unarchived_bytes();
+    (node::get_node().header.max_unarchived_bytes).store(max_bytes, SeqCst);
 }
 
 /// Waits up to `timeout`, and returns whether the service must stop. Exits if the postmaster died,

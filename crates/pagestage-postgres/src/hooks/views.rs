@@ -159,6 +159,10 @@ fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value
     let wal_fields = [
         ("unshipped_wal_bytes", written_end - shipped_end),
         (
+            "unarchived_wal_bytes",
+            crate::wal::archive::count_unarchived_bytes(node::get_node()),
+        ),
+        (
             "restore_wal_bytes",
             shipped_end.saturating_sub(header.base_redo_position.load(SeqCst)),
         ),

@@ -362,6 +362,7 @@ impl BaseCopier {
             control.configuration,
         ];
         let unarchived = wal::archive::read_unarchived_wal(&self.manager)?;
+        let mut has_dropped_unarchived = false;
         for descriptor in self.manager.list_relations()? {
             // Key files have the lifetime of their configuration.
             let number = (CONFIGURATION_RELATIONS.into_iter())
@@ -374,11 +375,21 @@ impl BaseCopier {
                     .flatten()
                     .any(|archive| archive.number == number)
                 || layout::get_wal_range(number).is_some_and(|range| {
-                    range.end > control.wal_start || unarchived.overlaps(&range)
+                    range.end > control.wal_start
+                        || wal::archive::is_kept(self.node, &unarchived, &range)
                 });
             if !is_used && CONFIGURATION_RELATIONS.contains(&number) == is_configuration {
                 self.manager.drop_relation(descriptor.relation)?;
+                has_dropped_unarchived |=
+                    layout::get_wal_range(number).is_some_and(|range| unarchived.overlaps(&range));
             }
+        }
+        if has_dropped_unarchived {
+            tracing::warn!(
+                unarchived_bytes = wal::archive::count_unarchived_bytes(self.node),
+                "the unarchived WAL exceeds pagestage.max_unarchived_wal_size; only pg_wal has the later \
+                 segments, so a failover would leave a gap in the archive"
+            );
         }
         Ok(())
     }

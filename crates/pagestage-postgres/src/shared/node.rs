@@ -37,6 +37,10 @@ shared_struct! {
         pub min_redo_position: AtomicU64,
         /// The redo position of the base copy in the store.
         pub base_redo_position: AtomicU64,
+        /// The end of the WAL, less the bytes that the archive lacks; 0 if the server does not archive.
+        pub archived_position: AtomicU64,
+        /// The value of `pagestage.max_unarchived_wal_size`, for the service's threads.
+        pub max_unarchived_bytes: AtomicU64,
         pub wal: WalProgress,
         pub receiver: ReceiverProgress,
         pub mounts: MountTable,

@@ -93,6 +93,7 @@ static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 /// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
 static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
+static MAX_UNARCHIVED_WAL_MIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 
 /// Pages in one round trip of 2 ms at 500 MB/s.
 const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
@@ -100,8 +101,8 @@ const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
 pub fn define_settings() {
     define_text_settings();
     define_integer_settings();
-    define_rate_settings();
     define_builder_settings();
+    define_reloaded_settings();
     GucRegistry::define_bool_guc(
         c"pagestage.staging",
         c"Builds indexes in local files and publishes them when they are complete.",
@@ -215,14 +216,16 @@ fn define_integer_settings() {
 }
 
 #[rustfmt::skip]
-fn define_rate_settings() {
-    let define_rate = |name: &'static CStr, setting, unit, description| {
+fn define_reloaded_settings() {
+    let define_limit = |name: &'static CStr, setting, unit, description| {
         GucRegistry::define_int_guc(name, description, c"", setting, 0, i32::MAX, GucContext::Sighup, unit);
     };
-    define_rate(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, GucFlags::UNIT_KB,
+    define_limit(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, GucFlags::UNIT_KB,
         c"Limit per second on each publish; 0 for none.");
-    define_rate(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
+    define_limit(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
         c"Microseconds that background work may add to queries' page reads before it is slowed.");
+    define_limit(c"pagestage.max_unarchived_wal_size", &MAX_UNARCHIVED_WAL_MIB, GucFlags::UNIT_MB,
+        c"WAL that the store keeps only for the archive. Later segments wait in pg_wal alone.");
 }
 
 #[rustfmt::skip]
@@ -406,3 +409,7 @@ fn get_text(setting: &TextSetting) -> Option<String> {
 
 /// Catalog entries beyond `pagestage.max_relations`, so that a full catalog cannot stop the WAL.
 pub const RESERVED_RELATION_COUNT: u32 = 16_384;
+
+pub fn get_max_unarchived_bytes() -> u64 {
+    ByteSize::mib(MAX_UNARCHIVED_WAL_MIB.get().unsigned_abs().into()).0
+}

@@ -1,7 +1,7 @@
 //! Keeps the WAL archive free of gaps across restores and promotions (W7).
 //!
-//! The store lists the segments that the archive may lack, and keeps their WAL. The archiver fetches
-//! those that `pg_wal` lacks, oldest first, so a failover does not wait for them. The startup process
+//! The store lists the segments that the archive may lack, and keeps their WAL up to a limit. The archiver
+//! fetches those that `pg_wal` lacks, oldest first, so a failover does not wait for them. The startup process
 //! writes the list until the end of a start, and the archiver afterwards.
 
 use std::cell::{Cell, RefCell};
@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage::StorageManager;
 use pagestage_pgdata::layout::{self, CONTROL_RELATION, UNARCHIVED_WAL_BLOCK};
@@ -20,7 +21,7 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::ffi;
-use crate::shared::node::{self};
+use crate::shared::node::{self, Node};
 use crate::shared::state::{Flag, Phase};
 use crate::wal::files::WalFiles;
 use crate::wal::{self, admission};
@@ -81,6 +82,39 @@ pub fn read_unarchived_wal(manager: &StorageManager) -> Result<UnarchivedWal> {
     Ok(UnarchivedWal::decode(&pages[0])?)
 }
 
+/// Returns whether the store keeps the WAL at `positions` for the archive. It does not call into the server.
+pub fn is_kept(node: &Node, unarchived: &UnarchivedWal, positions: &Range<u64>) -> bool {
+    // SAFETY: the segment size is fixed.
+    let segment_bytes = unsafe { pg_sys::wal_segment_size } as u64;
+    let files = WalFiles::new(unarchived.get_timeline(), segment_bytes);
+    // No checkpoint removes a segment that has this status.
+    let is_local = |position| {
+        let name = files.format_name(position);
+        (Path::new(STATUS_DIRECTORY).join(format!("{name}.ready"))).exists()
+            && Path::new(wal::files::DIRECTORY).join(name).exists()
+    };
+    let max_bytes = node.header.max_unarchived_bytes.load(SeqCst);
+    unarchived.is_kept(positions, segment_bytes, max_bytes, is_local)
+}
+
+/// Returns the size of the WAL that the archive lacks. It calls neither the server nor the store.
+pub fn count_unarchived_bytes(node: &Node) -> u64 {
+    match node.header.archived_position.load(SeqCst) {
+        0 => 0,
+        position => node.header.wal.get_written_end().saturating_sub(position),
+    }
+}
+
+/// The list has all WAL after the current end, so its size grows with that end.
+fn publish_size(unarchived: &UnarchivedWal) {
+    let header = &node::get_node().header;
+    let end = header.wal.get_written_end();
+    let position = unarchived
+        .find_next(end)
+        .map_or(0, |end| end - unarchived.count_bytes(end));
+    header.archived_position.store(position, SeqCst);
+}
+
 fn open_files() -> WalFiles {
     // SAFETY: recovery has ended, and the segment size is fixed.
     unsafe {
@@ -114,6 +148,7 @@ pub fn begin_run() -> Result<()> {
     if unarchived != previous {
         write_page(&manager, UNARCHIVED_WAL_BLOCK, &unarchived.encode())?;
     }
+    publish_size(&unarchived);
     Ok(())
 }
 
@@ -143,6 +178,7 @@ fn update_list(update: impl FnOnce(&StorageManager, &mut UnarchivedWal) -> Resul
         if unarchived != previous {
             write_page(&manager, UNARCHIVED_WAL_BLOCK, &unarchived.encode())?;
         }
+        publish_size(&unarchived);
         UNARCHIVED.set(Some(unarchived));
         Result::<()>::Ok(())
     };

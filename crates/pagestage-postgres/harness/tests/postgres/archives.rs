@@ -186,6 +186,62 @@ fn store_keeps_no_wal_for_a_server_that_has_stopped_archiving() -> Result<()> {
 }
 
 #[test]
+fn store_keeps_only_the_oldest_unarchived_wal_and_the_server_reports_all() -> Result<()> {
+    // No other test listens on this loopback address, so the port stays free.
+    let address = std::net::TcpListener::bind("127.0.0.39:0")?.local_addr()?;
+    let (testbed, archive) = start_with_archive(&format!(
+        "pagestage.max_unarchived_wal_size = 32MB\npagestage.monitoring_address = '{address}'"
+    ))?;
+    let expected = write_unarchived_segments(&testbed, &archive)?;
+    // Two relations can have the oldest segments, and two those since the base copy.
+    retry_until_ok(|| {
+        let relation_count = count_wal_relations(&testbed)?;
+        ensure!(relation_count <= 4, "relation_count={relation_count}");
+        ensure!(
+            testbed
+                .server
+                .read_log()
+                .contains("exceeds pagestage.max_unarchived_wal_size")
+        );
+        Ok(())
+    })?;
+    let mut session = testbed.connect()?;
+    let statistic = session.get_statistic("unarchived_wal_bytes")?;
+    let metrics = pagestage_cluster::fetch_metrics(address)?;
+    let metric =
+        (metrics.lines()).find_map(|line| line.strip_prefix("pagestage_unarchived_wal_bytes "));
+    for byte_count in [statistic, metric.context("no metric")?.parse()?] {
+        assert_eq!(byte_count >> 24, expected.len() as i64);
+    }
+    archive.end_outage()?;
+    wait_for_archiver(&mut session)?;
+    let [first, last] = [expected.keys().next(), expected.keys().last()].map(Option::unwrap);
+    assert_eq!(hash_segments(&archive.directory, first, last)?, expected);
+    wait_until(
+        &mut session,
+        "(SELECT value < 16e6 FROM pagestage_statistics WHERE name = 'unarchived_wal_bytes')",
+    )
+}
+
+#[test]
+fn lower_limit_keeps_the_segments_that_only_the_store_has() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive("")?;
+    let expected = write_unarchived_segments(&testbed, &archive)?;
+    testbed.server.kill()?;
+    testbed.replace_files()?;
+    (testbed.server).append_settings("pagestage.max_unarchived_wal_size = 0")?;
+    testbed.server.start()?;
+    renew_base_copy(&mut testbed.connect()?)?;
+    archive.end_outage()?;
+    wait_for_archiver(&mut testbed.connect()?)?;
+    let [first, last] = [expected.keys().next(), expected.keys().last()].map(Option::unwrap);
+    retry_until_ok(|| {
+        ensure!(hash_segments(&archive.directory, first, last)? == expected);
+        Ok(())
+    })
+}
+
+#[test]
 fn copy_of_an_index_keeps_pace_with_the_store_and_the_rate_cap() -> Result<()> {
     let (testbed, _archive) = start_with_archive("")?;
     let mut session = testbed.connect()?;
