@@ -60,9 +60,10 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 20] = [
+const OMITTED_PATHS: [&str; 21] = [
     CONTROL_FILE,
     "current_logfiles",
+    crate::CONTINUE_TIMELINE_PATH,
     "pagestage/delay-lease",
     "pagestage/followed-history",
     "pagestage/followed-run",

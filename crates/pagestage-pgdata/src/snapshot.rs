@@ -94,7 +94,7 @@ impl Snapshot {
         (self.relations.get(&number)).map_or(0, |info| info.fork_sizes[0].unwrap_or(0))
     }
 
-    fn read_pages(
+    pub(crate) fn read_pages(
         &self,
         client: &mut StoreClient,
         number: RelationNumber,

@@ -7,6 +7,10 @@ use crate::{Result, versioned_page};
 
 const FORMAT_VERSION: u64 = 1;
 
+/// With this file, an operator states that only this data directory has written the latest WAL of
+/// its timeline, and that it has all of it.
+pub const CONTINUE_TIMELINE_PATH: &str = "pagestage/continue-timeline";
+
 /// The data directory that has written the latest WAL of a timeline.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimelineOwner {
@@ -17,14 +21,24 @@ pub struct TimelineOwner {
 }
 
 impl TimelineOwner {
-    /// Returns whether `successor` may write other WAL at positions that this owner has passed on.
+    /// Returns whether `server` may write other WAL at positions that some server has passed on.
     ///
-    /// No WAL leaves a server before the store has it (W2), so that needs an override, and a
-    /// directory that has its WAL from the store. Nothing records what an override has lost.
-    pub fn is_forked_by(&self, successor: &Self) -> bool {
-        self.timeline == successor.timeline
-            && self.history != successor.history
-            && self.writer_id != successor.writer_id
+    /// No WAL leaves a server before the store has it (W2), so that needs an override. Nothing records
+    /// what an override has lost. That can be the whole run of a successor, or WAL that a snapshot of
+    /// the owner's directory lacks, so the owner is no exception.
+    pub fn is_forked_by(&self, server: &Self) -> bool {
+        self.timeline == server.timeline && self.history != server.history
+    }
+
+    /// Returns whether an operator may let `server` continue a timeline that it may fork. Any other
+    /// directory has its WAL from the store, and so lacks whatever the override has lost.
+    pub fn can_be_continued_by(&self, server: &Self) -> bool {
+        self.writer_id == server.writer_id
+    }
+
+    /// Returns whether a standby may pass on the WAL of `timeline` that it receives in `history`.
+    pub fn permits_standby(&self, timeline: u32, history: HistoryId) -> bool {
+        self.timeline == timeline && self.history == history
     }
 
     /// Returns an owner that every server of this timeline forks. The source of a restored backup may

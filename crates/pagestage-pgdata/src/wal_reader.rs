@@ -264,6 +264,24 @@ pub fn read_control(
     })
 }
 
+/// Returns `None` unless the store has an owner of the timeline at `lsn`.
+pub fn read_timeline_owner(
+    client: &mut StoreClient,
+    database: DatabaseId,
+    lsn: Lsn,
+) -> Result<Option<crate::TimelineOwner>> {
+    let (mut snapshot, block) = (
+        Snapshot::create_empty(database, lsn),
+        layout::TIMELINE_OWNER_BLOCK,
+    );
+    load_relation(client, &mut snapshot, CONTROL_RELATION)?;
+    let mut page = [0; PAGE_SIZE];
+    if snapshot.count_blocks(CONTROL_RELATION) > block.0 {
+        snapshot.read_pages(client, CONTROL_RELATION, block, &mut page)?;
+    }
+    crate::TimelineOwner::decode(&page)
+}
+
 /// Passes WAL that the store has at `lsn` to `consume`, from the page of `position` to at most the
 /// end of its relation. Returns the position to continue from, which is `position` at the end.
 ///

@@ -160,13 +160,20 @@ pub enum Error {
     )]
     TimelineSwitch(u32),
     #[error(
-        "timeline {0} is neither archived nor streamed, because the server was restored or promoted \
-         after an override of the store's quarantine, or restored from a backup, and an archive may \
-         have other WAL at the same positions; stop the server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start \
-         it, and take a new base backup",
-        next = .0 + 1
+        "timeline {0} is neither archived nor streamed, because an archive may have other WAL at the \
+         same positions after an override of the store's quarantine or a restore from a backup; stop \
+         the server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start it, and take a new \
+         base backup; if this data directory was the last primary before an override and is no older \
+         copy, create the file {path:?} instead",
+        next = .0 + 1,
+        path = pagestage_pgdata::CONTINUE_TIMELINE_PATH
     )]
     TimelineForked(u32),
+    #[error(
+        "timeline {0} is neither archived nor streamed until the standby has seen that its primary \
+         may do so; see the primary's log"
+    )]
+    TimelineUnconfirmed(u32),
     #[error(
         "block {block} of file {path:?} is outdated: it {}, but the server has written it with LSN {}; \
          the file is an older copy, or its disk has lost a write; `pagestage postgres restore` \
@@ -273,6 +280,7 @@ impl Error {
             | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)
             | Self::TimelineForked(_)
+            | Self::TimelineUnconfirmed(_)
             | Self::ConfigurationMissing(_)
             | Self::RecoverySkipped
             | Self::LocalPages(_)

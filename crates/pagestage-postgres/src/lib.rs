@@ -90,6 +90,7 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     wrap_local_smgr: Some(local_pages::wrap_callbacks),
     sync_local_relation: Some(local_pages::sync_relation),
     forget_local_database: Some(local_pages::forget_database),
+    check_standby_export: Some(wal::fork::check_standby_export),
     get_received_wal: Some(standby::get_received_wal),
     begin_promotion: Some(standby::promotion::begin_promotion),
     complete_promotion: Some(standby::promotion::complete_promotion),

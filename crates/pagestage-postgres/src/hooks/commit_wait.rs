@@ -44,8 +44,13 @@ const RESERVED_ID_COMMANDS: [CommandTag::Type; 4] = [
 /// or less if the service has stopped for a shutdown.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn wait_for_wal_copy(end: u64) -> u64 {
-    wal::fork::check_export().or_raise();
     streams::record_export(end);
+    let stored_end = wait_for_export(end);
+    wal::fork::check_export(stored_end).or_raise();
+    stored_end
+}
+
+fn wait_for_export(end: u64) -> u64 {
     let node = node::get_node();
     // SAFETY: reads process-local state.
     let is_writing = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;

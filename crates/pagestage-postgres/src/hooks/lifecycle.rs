@@ -99,6 +99,7 @@ fn sync_store(flags: u32) -> Result<()> {
     if node.has_reached(Phase::StartupComplete) {
         let pending_intents = resolve::resolve_intents(Occasion::Running)?;
         if is_shutdown {
+            wal::fork::prepare_shutdown(node);
             unlogged::save_relations()?;
             recovery_guard::remove_recovery_guard()?;
             state_file::remove_file(Path::new(RUNNING_FILE))?;

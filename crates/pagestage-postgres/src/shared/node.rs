@@ -42,6 +42,7 @@ shared_struct! {
         /// The value of `pagestage.max_unarchived_wal_size`, for the service's threads.
         pub max_unarchived_bytes: AtomicU64,
         pub wal: WalProgress,
+        pub export: ExportState,
         pub receiver: ReceiverProgress,
         pub mounts: MountTable,
         pub insertion_logs: LogTable,
@@ -206,6 +207,18 @@ pub fn wait_for_service(is_done: impl Fn(&Node) -> bool) -> Result<()> {
 }
 
 shared_struct! {
+    /// Whether WAL may leave for an archive or a physical stream (W11).
+    pub struct ExportState {
+        /// 1 if no archive can have other WAL at the positions of this server's, and otherwise 0.
+        pub is_permitted: AtomicU32,
+        /// When a primary's last check of the store's history began, in milliseconds since 1970.
+        pub check_time_ms: AtomicU64,
+        /// The end of the store's WAL at that time.
+        pub checked_end: AtomicU64,
+    }
+}
+
+shared_struct! {
     pub struct ReceiverProgress {
         /// The end of the WAL in `pg_wal`.
         pub received_end: AtomicU64,
@@ -221,4 +234,9 @@ shared_struct! {
 /// Discards the base copies in progress or to come whose redo would start before `position`.
 pub fn require_redo_position(position: u64) {
     (get_node().header.min_redo_position).fetch_max(position, SeqCst);
+}
+
+/// Returns the milliseconds since 1970.
+pub fn get_time_ms() -> u64 {
+    (std::time::SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |duration| duration.as_millis() as u64)
 }

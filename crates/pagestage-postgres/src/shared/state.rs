@@ -79,8 +79,6 @@ pub enum Flag {
     SettingsLowered,
     /// This start has found a tablespace that was moved by its link.
     TablespaceMoved,
-    /// An archive may have other WAL at the positions that this run writes.
-    TimelineForked,
     /// A drop could not create the file that reserves its file number.
     ReservationFailed,
 }

@@ -12,7 +12,6 @@ pub mod statistics;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::SystemTime;
 
 use pagestage::StorageManager;
 use pagestage_pgdata::state_file;
@@ -26,10 +25,6 @@ use crate::shared::read_only::attach_node;
 unsafe extern "C" {
     /// From `access/twophase.h`.
     static max_prepared_xacts: i32;
-}
-
-fn get_time_ms() -> u64 {
-    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |duration| duration.as_millis() as u64)
 }
 
 /// Gives the other processes the cause of the service's end. It does not call into the server.

@@ -13,11 +13,11 @@ use pagestage_client::{ClientError, StoreClient};
 use pagestage_pgdata::layout::WAL_RELATION_BYTES;
 use pagestage_pgdata::start::standby::StartingBase;
 use pagestage_pgdata::{Control, FollowedHistory, FollowedRun};
-use pagestage_proto::{DatabaseId, Lsn, StoreError};
+use pagestage_proto::{Lsn, StoreError};
 use prometheus_client::registry::Registry;
 
 use crate::error::{Error, PathContext, Result};
-use crate::shared::node::Node;
+use crate::shared::node::{self, Node};
 use crate::shared::state::{Flag, Phase, ServiceStatus};
 use crate::shared::{read_only, store_client};
 use crate::standby::delay::{self, DelayLease};
@@ -67,7 +67,7 @@ impl Follower {
         node.header
             .receiver
             .contact_time_ms
-            .store(super::get_time_ms(), SeqCst);
+            .store(node::get_time_ms(), SeqCst);
         node.enter_phase(Phase::BaseLeased);
         Ok(Self {
             attachment,
@@ -142,22 +142,28 @@ struct HistoryTracker {
     followed: FollowedHistory,
     /// The greatest LSN whose WAL may be in `pg_wal`, also from a round that has failed.
     last_lsn: Lsn,
+    owner_check_time: Instant,
 }
 
 impl HistoryTracker {
     /// The startup process has written the file, and has fetched the WAL up to `last_lsn`.
     fn read(last_lsn: Lsn) -> Result<Self> {
         let followed = FollowedHistory::read(Path::new(""))?;
-        Ok(Self { followed, last_lsn })
+        Ok(Self {
+            followed,
+            last_lsn,
+            owner_check_time: Instant::now(),
+        })
     }
 
     /// Waits for the log to pass `known_lsn`. Fails if the store has lost an LSN that this returned.
     fn wait_for_lsn(
         &mut self,
+        node: &Node,
         client: &mut StoreClient,
-        database: DatabaseId,
         known_lsn: Lsn,
     ) -> Result<Lsn> {
+        let database = node.config.database;
         match client.wait_for_lsn_in_history(
             database,
             Some(self.followed.id),
@@ -167,6 +173,8 @@ impl HistoryTracker {
             Err(ClientError::Store(StoreError::HistoryChanged {
                 history, fork_lsn, ..
             })) if self.last_lsn <= fork_lsn => {
+                // The primary may now write other WAL at positions that an archive has (W11).
+                node.header.export.is_permitted.store(0, SeqCst);
                 self.followed.id = history;
                 self.followed.write(Path::new(""))?;
                 Ok(known_lsn)
@@ -177,6 +185,12 @@ impl HistoryTracker {
             result => {
                 let lsn = result?;
                 self.last_lsn = self.last_lsn.max(lsn);
+                if !wal::fork::is_export_permitted(node)
+                    && self.owner_check_time.elapsed() >= wal::fork::HISTORY_CHECK_INTERVAL
+                {
+                    self.owner_check_time = Instant::now();
+                    wal::fork::follow_owner(node, client, self.followed.id, lsn)?;
+                }
                 Ok(lsn)
             }
         }
@@ -230,8 +244,8 @@ fn receive_round(
     segment_bytes: u64,
 ) -> Result<Lsn> {
     let (database, progress) = (node.config.database, &node.header.receiver);
-    let lsn = history.wait_for_lsn(client, database, known_lsn)?;
-    progress.contact_time_ms.store(super::get_time_ms(), SeqCst);
+    let lsn = history.wait_for_lsn(node, client, known_lsn)?;
+    progress.contact_time_ms.store(node::get_time_ms(), SeqCst);
     if lsn <= known_lsn || lsn < tracker.lsn {
         return Ok(known_lsn);
     }

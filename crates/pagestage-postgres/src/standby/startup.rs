@@ -245,6 +245,8 @@ impl<'a> StandbyStart<'a> {
         progress.fetched_lsn.store(self.store.lsn.0, SeqCst);
         progress.received_end.store(self.store.wal_end, SeqCst);
         node.header.timeline.store(timeline, SeqCst);
+        let (history, lsn) = (self.store.history.get_id(), self.store.lsn);
+        retry_on_timeout(|| wal::fork::follow_owner(node, &mut self.client, history, lsn))?;
         node.enter_phase(Phase::Following);
         redo::prepare_redo(wal)
     }

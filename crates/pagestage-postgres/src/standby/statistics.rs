@@ -9,10 +9,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
-use crate::shared::node::Node;
+use crate::shared::node::{self, Node};
 
 fn measure_silence_ms(node: &Node) -> u64 {
-    super::get_time_ms().saturating_sub(node.header.receiver.contact_time_ms.load(SeqCst))
+    node::get_time_ms().saturating_sub(node.header.receiver.contact_time_ms.load(SeqCst))
 }
 
 /// Fails once the store has been silent for as long as makes a primary unready.

@@ -1,29 +1,35 @@
 //! Keeps the WAL of two histories out of one archive (W11).
 //!
-//! An override of the store's quarantine can lose WAL that has been archived or streamed. A restored or
-//! promoted server then writes other WAL at the same positions, so it passes on none of that timeline.
+//! An override of the store's quarantine can lose WAL that has been archived or streamed. A server
+//! may then write other WAL at the same positions, so it and its standbys pass on none of that timeline.
 
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage::StorageManager;
 use pagestage_client::StoreClient;
-use pagestage_pgdata::TimelineOwner;
 use pagestage_pgdata::layout::{CONTROL_RELATION, TIMELINE_OWNER_BLOCK};
-use pagestage_proto::PAGE_SIZE;
+use pagestage_pgdata::{CONTINUE_TIMELINE_PATH, TimelineOwner, state_file};
+use pagestage_proto::{HistoryId, Lsn, PAGE_SIZE};
 use pgrx::pg_sys::BackendType;
 use pgrx::prelude::*;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, OrRaise, Result};
 use crate::ffi;
 use crate::shared::node::{self, Node};
 use crate::shared::state::{Flag, Phase};
 use crate::shared::store_client::{create_client, retry_on_timeout};
 use crate::wal::{self, consumers, streams};
 
-const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A running primary does not learn of an override from its writes. It trusts a check for less time
+/// than it takes to start a successor, lose that run, and override the quarantine.
+const MAX_CHECK_AGE_MS: u64 = 3000;
+const CHECK_WAIT_INTERVAL_MS: i64 = 10;
+const SHUTDOWN_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// It does not call into the server.
 fn describe_server(node: &Node, client: &mut StoreClient) -> Result<TimelineOwner> {
@@ -40,22 +46,51 @@ fn read_owner(manager: &StorageManager) -> Result<Option<TimelineOwner>> {
     Ok(TimelineOwner::decode(&pages[0])?)
 }
 
-/// Makes this server the owner of its timeline, unless it forks it. Precedes the first WAL that this
-/// run can pass on.
+/// Compares this primary with the owner of its timeline, and makes it the owner unless it may fork
+/// that timeline. Returns whether it is the owner. It does not call into the server.
+///
+/// `owner` has the store's page. `prepare_timeline` precedes the first owner of another timeline.
+fn update_owner(
+    node: &Node,
+    manager: &StorageManager,
+    client: &mut StoreClient,
+    owner: &mut Option<TimelineOwner>,
+    prepare_timeline: impl FnOnce(u32),
+) -> Result<bool> {
+    let (start_time_ms, stored_end) = (node::get_time_ms(), node.header.wal.get_stored_end());
+    let server = describe_server(node, client)?;
+    let (state, path) = (&node.header.export, Path::new(CONTINUE_TIMELINE_PATH));
+    let is_confirmed = path.exists();
+    let is_forked = owner.is_some_and(|owner| {
+        owner.is_forked_by(&server) && !(is_confirmed && owner.can_be_continued_by(&server))
+    });
+    if !is_forked && *owner != Some(server) {
+        if owner.is_some_and(|owner| owner.timeline != server.timeline) {
+            prepare_timeline(server.timeline);
+        }
+        wal::archive::write_page(manager, TIMELINE_OWNER_BLOCK, &server.encode())?;
+        *owner = Some(server);
+    }
+    // An exporter reads these in the opposite order.
+    state.is_permitted.store((!is_forked).into(), SeqCst);
+    state.checked_end.store(stored_end, SeqCst);
+    state.check_time_ms.store(start_time_ms, SeqCst);
+    // The operator's statement does not apply to a later override.
+    if is_confirmed {
+        state_file::remove_file(path)?;
+    }
+    Ok(!is_forked)
+}
+
+/// Precedes the first WAL that this run can pass on.
 pub fn begin_run() -> Result<()> {
     let (node, manager, mut client) = (node::get_node(), node::get_manager()?, create_client()?);
-    let server = retry_on_timeout(|| describe_server(node, &mut client))?;
-    match read_owner(&manager)? {
-        Some(owner) if owner == server => return Ok(()),
-        Some(owner) if owner.is_forked_by(&server) => {
-            node.set_flag(Flag::TimelineForked);
-            warning!("pagestage: {}", Error::TimelineForked(server.timeline));
-            return Ok(());
-        }
-        Some(owner) if owner.timeline != server.timeline => create_history_file(server.timeline),
-        _ => {}
+    let mut owner = read_owner(&manager)?;
+    let update = || update_owner(node, &manager, &mut client, &mut owner, create_history_file);
+    if !retry_on_timeout(update)? {
+        warning!("pagestage: {}", create_error(node));
     }
-    wal::archive::write_page(&manager, TIMELINE_OWNER_BLOCK, &server.encode())
+    Ok(())
 }
 
 /// `pg_resetwal` creates none, and `pg_basebackup` and `pg_receivewal` need it. The file lets the
@@ -68,27 +103,27 @@ fn create_history_file(timeline: u32) {
     }
 }
 
-/// Records each override that this server has outlasted, so that it does not count against a later
-/// successor. Runs in the service until the node stops, and does not call into the server.
+/// Notices each override that this primary outlasts, and an operator's confirmation. Runs in the
+/// service until the node stops, and does not call into the server.
 pub fn follow_history(node: &Node) -> Result<()> {
     let manager = StorageManager::attach(&node.region, node.config)?;
     let mut client = node.config.create_store_client()?;
-    let mut stored_owner = None;
-    let mut update_owner = || -> Result<()> {
-        let server = describe_server(node, &mut client)?;
-        if stored_owner != Some(server) && read_owner(&manager)? != Some(server) {
-            // The store refuses the write if the override has lost a part of this server's log.
-            wal::archive::write_page(&manager, TIMELINE_OWNER_BLOCK, &server.encode())?;
+    let mut owner = None;
+    let mut check_history = || -> Result<()> {
+        if owner.is_none() {
+            owner = read_owner(&manager)?;
         }
-        stored_owner = Some(server);
+        let was_permitted = is_export_permitted(node);
+        if !update_owner(node, &manager, &mut client, &mut owner, drop)? && was_permitted {
+            tracing::warn!("{}", create_error(node));
+        }
         Ok(())
     };
     while manager.check_health().is_ok() {
         thread::sleep(HISTORY_CHECK_INTERVAL);
-        // The startup process sets the flag before it enters that phase.
+        // Until that phase, the startup process does this.
         if node.has_reached(Phase::StartupComplete)
-            && !node.has_flag(Flag::TimelineForked)
-            && let Err(error) = update_owner()
+            && let Err(error) = check_history()
         {
             tracing::debug!(%error, "cannot check the store's history");
         }
@@ -96,16 +131,95 @@ pub fn follow_history(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Fails if this process would add WAL of a forked timeline to an archive or a physical standby. A
-/// base backup starts with this history's pages, so it may have its own WAL.
-pub fn check_export() -> Result<()> {
-    let node = node::get_node();
+/// Decides whether a standby may pass on its WAL, from the state at `lsn`, which is of `history`. It
+/// does not call into the server.
+pub fn follow_owner(
+    node: &Node,
+    client: &mut StoreClient,
+    history: HistoryId,
+    lsn: Lsn,
+) -> Result<()> {
+    let owner = pagestage_pgdata::read_timeline_owner(client, node.config.database, lsn)?;
+    let timeline = node.header.timeline.load(SeqCst);
+    let is_permitted = owner.is_none_or(|owner| owner.permits_standby(timeline, history));
+    (node.header.export.is_permitted).store(is_permitted.into(), SeqCst);
+    Ok(())
+}
+
+pub fn is_export_permitted(node: &Node) -> bool {
+    node.header.export.is_permitted.load(SeqCst) != 0
+}
+
+/// Returns whether a primary can assume that no override has happened since its last check.
+fn is_check_recent(node: &Node) -> bool {
+    let check_time_ms = node.header.export.check_time_ms.load(SeqCst);
+    node::get_time_ms().abs_diff(check_time_ms) < MAX_CHECK_AGE_MS
+}
+
+/// Waits for a last check, because the archiver and the WAL senders outlast the service. Without one,
+/// they pass on the remaining WAL after the next start.
+pub fn prepare_shutdown(node: &Node) {
+    let deadline = Instant::now() + SHUTDOWN_CHECK_TIMEOUT;
+    while !is_check_recent(node) {
+        if Instant::now() >= deadline {
+            return node.header.export.is_permitted.store(0, SeqCst);
+        }
+        thread::sleep(Duration::from_millis(CHECK_WAIT_INTERVAL_MS as u64));
+    }
+}
+
+fn create_error(node: &Node) -> Error {
+    Error::TimelineForked(node.header.timeline.load(SeqCst))
+}
+
+/// Returns whether this process adds WAL to an archive or a physical standby. A base backup starts
+/// with this history's pages, so it may have its own WAL.
+fn is_exporter() -> bool {
     // SAFETY: reads a process-local variable.
     let is_archiver = unsafe { pg_sys::MyBackendType } == BackendType::B_ARCHIVER;
     let is_backup_stream = || consumers::is_backup_running() && streams::has_temporary_slot();
-    let is_exporter = || is_archiver || (streams::is_stream_sender() && !is_backup_stream());
-    match node.has_flag(Flag::TimelineForked) && is_exporter() {
-        true => Err(Error::TimelineForked(node.header.timeline.load(SeqCst))),
-        false => Ok(()),
+    is_archiver || (streams::is_stream_sender() && !is_backup_stream())
+}
+
+/// Fails if this process of a primary would pass on WAL of a forked timeline. The store has the WAL
+/// up to `end`.
+pub fn check_export(end: u64) -> Result<()> {
+    if !is_exporter() {
+        return Ok(());
+    }
+    let node = node::get_node();
+    // After that flag, the result of `prepare_shutdown` is final.
+    while end > node.header.export.checked_end.load(SeqCst)
+        && !is_check_recent(node)
+        && !node.has_flag(Flag::ShutdownCheckpointComplete)
+    {
+        let events = pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+        // SAFETY: the latch is not used without `WL_LATCH_SET`.
+        unsafe {
+            let event = pg_sys::PG_WAIT_EXTENSION;
+            pg_sys::WaitLatch(
+                pg_sys::MyLatch,
+                events as i32,
+                CHECK_WAIT_INTERVAL_MS,
+                event,
+            );
+        }
+        pg_sys::check_for_interrupts!();
+    }
+    match is_export_permitted(node) {
+        true => Ok(()),
+        false => Err(create_error(node)),
+    }
+}
+
+/// Precedes the exit of WAL that a standby has received.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn check_standby_export() {
+    let node = node::get_node();
+    if is_exporter() && !is_export_permitted(node) {
+        Err(Error::TimelineUnconfirmed(
+            node.header.timeline.load(SeqCst),
+        ))
+        .or_raise()
     }
 }
