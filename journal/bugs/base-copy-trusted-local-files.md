@@ -76,9 +76,9 @@ in `stamps/stamp.rs` and `renewal/segment.rs`. Two of the tests renew the copy u
 
 ## Limits
 
-[A later fix](renewal-lost-transaction-states.md) covers the commits in `pg_xact`, and `pg_twophase`.
+[A later fix](renewal-lost-transaction-states.md) covers the commits in `pg_xact`, `pg_twophase`, `pg_multixact` and `pg_commit_ts`.
 
-- A renewal does not verify the contents of `pg_xact` and `pg_multixact`, nor the other forks, `pg_twophase`, `pg_commit_ts` or the local files of the store's tablespace. A truncation of a status log excuses any missing segment of it in that renewal.
+- A renewal does not verify the other forks or the local files of the store's tablespace. A truncation of a status log excuses any missing segment of it in that renewal.
 - It does not miss a file that `CREATE DATABASE ... STRATEGY file_copy` has created since the previous copy, unless the WAL has written to it.
 - The first copy, the one after offline changes, and the first start after the upgrade take the files as they are.
 - Only whole directories have stamps. [Another fix](older-page-enters-wal.md) covers a single replaced file.

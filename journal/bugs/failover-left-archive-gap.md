@@ -18,7 +18,18 @@ any file is then either archived or not yet fetched. A removal from the set may 
 
 The set also tells a successor which of its inherited segments the archive already has, so it no longer offers those.
 
-**Cost.** While the archive is unavailable, the store grows like `pg_wal`. A limit would bring the gap back.
+## The limit
 
-**Tests.** `restored_server_archives_the_segments_behind_its_base_copy`, `promoted_standby_archives_the_segments_that_it_has_removed` and
-`store_keeps_no_wal_for_a_server_that_has_stopped_archiving`, and a property test of the set.
+At first the store grew like `pg_wal` while the archive was unavailable, and nothing showed why. Other databases share those disks, and no `DROP` frees that space.
+
+| Option | Verdict |
+|---|---|
+| Stop the writes at a limit | It keeps every segment, but a failed archive would stop the database long before `pg_wal` is full. |
+| Drop the oldest segments | A failover would lose the whole backlog, because a recovery ends at the first gap. |
+| Drop the segments beyond a limit, if they wait in `pg_wal` | Chosen. That is stock PostgreSQL's protection for them, and the store's for the first 16 GB. A successor never drops what only the store has. |
+
+The statistic `unarchived_wal_bytes` comes from one number in shared memory, which the archiver updates, so it also answers during an outage of the store.
+
+**Tests.** `restored_server_archives_the_segments_behind_its_base_copy`, `promoted_standby_archives_the_segments_that_it_has_removed`,
+`store_keeps_no_wal_for_a_server_that_has_stopped_archiving`, `store_keeps_only_the_oldest_unarchived_wal_and_the_server_reports_all`,
+`lower_limit_keeps_the_segments_that_only_the_store_has`, and a property test of the set.

@@ -40,6 +40,12 @@ The first design failed redo at once. That would have refused a data directory f
 It also overlooked that redo extends a short file with valid buffers of zeros, which no read checks. Redo now extends such a file on the disk first.
 The next version relied on PostgreSQL's check of invalid pages at the end of redo. Only a standby has that check, so a primary kept the page of zeros, and the test's table looked empty.
 
+## Cost
+
+`pg_prewarm` in `read` mode read 100,000 blocks from the kernel's cache, one per call, alternately of a local table and of a temporary one, which is not checked.
+Five runs of each, on a 32-core machine at a load average of about 90, took 7.3 to 7.5 µs and 2.1 to 2.3 µs of CPU time per block. A check thus costs about 5 µs per call, and a sequential scan reads 16 blocks per call.
+A write opens the file twice, and a length costs one `stat`; neither was measured. A cache of descriptors would save most of that.
+
 ## Limits
 
 An older visibility map is not noticed, because clearing a bit leaves its page's LSN unchanged. Its bits can make an index-only scan return deleted rows, and its image can enter the WAL. No row is lost.

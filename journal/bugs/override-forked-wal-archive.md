@@ -12,15 +12,29 @@ history and end where the records stop linking up. The manual only advised a new
 | Refuse the start | The database would be down after a disaster for the sake of its archive. |
 | Run, but pass on no WAL of that timeline | Chosen. The archiver fails, so monitoring and `barman check` notice it. `pg_resetwal -l` gives a new timeline, and starts already handle that tool. |
 
-The store cannot tell a lossy override from a harmless one, and refusing after every override would cost each server a new base backup. So the store
-records the timeline's owner: its writer identity, and the last history in which it ran. The owner has all WAL that it has passed on, and continues. Once it
-has done so, the override no longer counts against its successors. A running primary checks the history every 2 s for that.
+The store cannot tell a lossy override from a harmless one. It records the timeline's owner: its writer identity, and the last history in which it was allowed to pass on WAL.
 
 The new timeline's history file names a switch at position 0/1. With the true position, the recovery of an earlier backup would follow the old timeline
 into the lost commits, find no link to the new one, and end without an error.
 
-**Limits.** The owner also continues if the override has lost the whole run of its successor, or if its own directory is an older snapshot. The store then has no
-trace of the other WAL. The first differing segment has the name of an archived one, so an archive that refuses to overwrite a file reports it.
-A standby's own WAL senders and `archive_mode = always` are not checked.
+## The owner is no exception
 
-**Tests.** `restore_after_an_override_passes_on_wal_only_on_a_new_timeline` and `primary_that_has_the_lost_wal_continues_the_archive_and_so_does_its_successor`.
+The first fix let the owner continue, because it has all WAL that it has passed on. That still mixed two histories when the override had lost the whole run of a successor, or when the owner's directory was
+an older snapshot. The store has no trace of the other WAL then. A standby's WAL senders and `archive_mode = always` were not checked at all.
+
+| Option | Verdict |
+|---|---|
+| Exempt an owner that has run throughout | It can have been paused while its successor ran. |
+| Read the archive, and compare its last segment | It needs a `restore_command`, and does not cover a stream. |
+| Require a new timeline after every override | Most overrides lose nothing, and each would cost a restart, all replication slots and a base backup. |
+| Refuse after every override, until the operator confirms the owner or starts a new timeline | Chosen. The operator has just run the override, and knows whether a failover preceded it. Only the recorded owner can be confirmed. |
+
+A running writer continues into a new history without learning of it, so the service asks for the history every second. A resumed primary could archive a segment before that request.
+An exporter therefore waits unless a check began after the store had its WAL, or within the last 3 s. That assumes that a failover, the loss of a majority of the disks and an override together take longer.
+A request for each message of a WAL sender would be exact, and would add a round trip to each.
+
+A standby stops its exports when it notices a new history, before it receives WAL of it. It continues once the store's owner has that history.
+
+**Limits.** Store nodes that return to backups and elect a leader without an override start no history, so nothing notices that case.
+
+**Tests.** `archives::forks`.
