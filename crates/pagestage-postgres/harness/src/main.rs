@@ -15,6 +15,8 @@ enum Command {
     Night(bench::night::NightCommand),
     /// Write indexes and tables to files, whose pages `pagestage bench run` can publish.
     Pages(bench::pages::PagesOptions),
+    /// Measure a continuous backup under traffic, and its restore.
+    Backup(bench::backup::BackupOptions),
     /// Measure the standbys of a running primary.
     StandbyBench(standby_bench::StandbyBenchOptions),
     /// Kill server processes and store nodes under load, and check the database after each kill.
@@ -33,6 +35,7 @@ fn main() -> anyhow::Result<()> {
         Command::Bench(options) => bench::run_bench(&options),
         Command::Night(command) => command.run(),
         Command::Pages(options) => bench::pages::write_pages(&options),
+        Command::Backup(options) => bench::backup::run_backup_bench(&options),
         Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),
         Command::Kill(options) => kill_run::run_kills(&options),
         Command::Rebuilds(options) => rebuild_run::run_rebuilds(&options),

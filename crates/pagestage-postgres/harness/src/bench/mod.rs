@@ -1,5 +1,6 @@
 //! Compares index rebuilds, queries and bulk operations in the store with stock PostgreSQL.
 
+pub mod backup;
 mod deployment;
 pub mod night;
 mod operations;
