@@ -178,6 +178,8 @@ pub struct Mark {
 
 #[cfg(test)]
 mod tests {
+    use pagestage_proto::{ChangeKind, Generation, RelationNumber};
+
     use super::*;
 
     const SOURCE: Source = Source {
@@ -197,6 +199,97 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert!(is_damaged("a", &flipped) && is_damaged("a", &bytes[..bit / 8]));
         }
+    }
+
+    /// A failure means that the format has changed, which needs a new version and a reader of the old one.
+    #[test]
+    fn encoding_of_version_1_is_stable() {
+        let (lsn, fork, block) = (Lsn(3), Fork(1), BlockNumber(4));
+        let relation = RelationId {
+            number: RelationNumber(5),
+            generation: Generation(6),
+        };
+        let (visibility, fork_sizes) = (Visibility::Provisional, [Some(7), None, Some(0), None]);
+        let kinds = [
+            ChangeKind::Create {
+                visibility,
+                fork_sizes,
+            },
+            ChangeKind::Resize {
+                fork,
+                block_count: 8,
+            },
+            ChangeKind::Expose,
+            ChangeKind::Drop,
+        ];
+        let image = PackedImage {
+            relation,
+            fork,
+            block,
+            hash: PageHash(9),
+            stored_bytes: 10,
+            writes: vec![(lsn, 11)],
+        };
+        let segment = SegmentManifest {
+            changes: kinds
+                .map(|kind| Change {
+                    lsn,
+                    relation,
+                    kind,
+                })
+                .into(),
+            packs: vec![Pack {
+                name: PackName { lsn, random_id: 12 },
+                images: vec![image],
+            }],
+            marks: vec![Mark {
+                lsn,
+                wal_end: 13,
+                time: Timestamp(14),
+                name: Some(vec![15]),
+            }],
+            scan: MarkScan::default(),
+        };
+        let range_lsns = [vec![lsn], vec![], vec![], vec![]];
+        let snapshot = SnapshotManifest {
+            relations: vec![SnapshotRelation {
+                relation,
+                visibility,
+                fork_sizes,
+                range_lsns,
+            }],
+            scan: MarkScan::default(),
+        };
+        let point = Point {
+            lsn,
+            origin_lsn: Lsn(1),
+            observed_time: Timestamp(16),
+            wal_end: 17,
+            mark_time: Timestamp(18),
+        };
+        let expected: [&[u8]; _] = [
+            &[
+                4, 3, 5, 6, 0, 1, 1, 7, 0, 1, 0, 0, 3, 5, 6, 1, 1, 8, 3, 5, 6, 3, 3, 5, 6, 4,
+            ],
+            &[
+                1, 3, 12, 1, 5, 6, 1, 4, 9, 10, 1, 3, 11, 1, 3, 13, 14, 1, 1, 15, 0, 0, 0,
+            ],
+            &[1, 5, 6, 1, 1, 7, 0, 1, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0],
+            &[3, 1, 16, 17, 18, 1, 2],
+        ];
+        assert_eq!(
+            pagestage_proto::encode(&(segment, snapshot, point, SOURCE)),
+            expected.concat()
+        );
+        let image = PageImage {
+            hash: PageHash(1),
+            data: vec![2].into(),
+        };
+        let range = RangePages(vec![None, Some(image)]).encode("a");
+        assert_eq!(
+            range[..range.len() - 8],
+            *b"PSBACKUP\x01\0\0\0\x02\0\x01\x01\x01\x02"
+        );
     }
 
     #[test]

@@ -1,4 +1,6 @@
 //! What a backup reads: the effects of a log's records, as the retained history has them (R15).
+//!
+//! A backup stores [`Change`], so a change of that type also needs a new version of the backup format.
 
 use serde::{Deserialize, Serialize};
 

@@ -13,6 +13,7 @@ use pagestage_postgres_harness::backup::{BackupAgent, Repository, get_server_tim
 use pagestage_proto::{DatabaseId, ReadPoint};
 
 use super::*;
+use crate::restores::lost_writes::{lose_recent_writes, stop_third_node};
 use crate::standbys::CHECKSUM;
 
 fn create_repository(testbed: &Testbed) -> Repository {
@@ -298,4 +299,96 @@ fn agent_that_starts_before_the_server_reports_only_restorable_points() -> Resul
     restore_copy(&testbed, &repository, 1, &["--target-time", start_time])?
         .connect()
         .map(drop)
+}
+
+#[test]
+fn override_begins_another_history_and_both_stay_restorable() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    let repository = create_repository(&testbed);
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    let mut agent = start_agent(&testbed, &repository)?;
+    stop_third_node(&testbed, &mut session)?;
+    session
+        .run_script("UPDATE items SET name = 'lost' WHERE id < 900; REINDEX INDEX items_name")?;
+    let (lost_time, lost_items) = (
+        get_server_time(&mut session)?,
+        session.query_text(CHECKSUM)?,
+    );
+    repository.wait_for_time(&lost_time)?;
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("items WHERE name = 'lost'")?, 0);
+    session
+        .run_script("UPDATE items SET name = 'kept' WHERE id > 59000; REINDEX INDEX items_name")?;
+    (repository.wait_for_time(&get_server_time(&mut session)?))
+        .with_context(|| agent.read_log())?;
+    agent.check_running()?;
+    assert_eq!(repository.list_windows()?.len(), 2);
+    check_items(
+        &restore_copy(&testbed, &repository, 1, &["--target-time", &lost_time])?,
+        &lost_items,
+    )?;
+    repository.run_json("prune --retention 0s")?;
+    assert_eq!(repository.run_json("verify")?["window_count"], 1);
+    check_items(
+        &restore_copy(&testbed, &repository, 2, &[])?,
+        &session.query_text(CHECKSUM)?,
+    )
+}
+
+#[test]
+fn time_separates_the_commits_of_concurrent_sessions() -> Result<()> {
+    let (testbed, mut session) = start_with_items("track_commit_timestamp = on")?;
+    let repository = create_repository(&testbed);
+    let _agent = start_agent(&testbed, &repository)?;
+    // Each commit has a row, and some have enough subtransactions to span pages of the WAL.
+    session.run_statement("CREATE TABLE commits (id bigserial PRIMARY KEY, session int)")?;
+    let start_writer = |number: usize| {
+        let savepoints = "SAVEPOINT s; SELECT pg_logical_emit_message(true, '', ''); RELEASE s;"
+            .repeat([0, 0, 3, 700][number]);
+        let transaction =
+            format!("BEGIN; INSERT INTO commits (session) VALUES ({number}); {savepoints} COMMIT");
+        BackgroundScript::start(
+            &testbed,
+            &vec![transaction; [300, 300, 150, 6][number]].join(";"),
+        )
+    };
+    let writers = (0..4).map(start_writer).collect::<Result<Vec<_>>>()?;
+    session.run_script("CHECKPOINT; REINDEX INDEX CONCURRENTLY commits_pkey; CHECKPOINT")?;
+    writers.into_iter().try_for_each(BackgroundScript::join)?;
+    repository.wait_for_time(&get_server_time(&mut session)?)?;
+
+    let commits =
+        "(SELECT id, session, pg_xact_commit_timestamp(xmin) AS time FROM commits) AS commits";
+    let times: Vec<String> = session.query_column(&format!(
+        "SELECT unnest(percentile_disc(ARRAY[0.3, 0.7]) WITHIN GROUP (ORDER BY time))::text FROM {commits} WHERE session = 3"
+    ))?;
+    for (database, time) in (1..).zip(times) {
+        let copy = restore_copy(&testbed, &repository, database, &["--target-time", &time])?;
+        let actual: Vec<i64> = copy
+            .connect()?
+            .query_column("SELECT id FROM commits ORDER BY id")?;
+        let earlier: Vec<i64> = session.query_column(&format!(
+            "SELECT id FROM {commits} WHERE time <= '{time}' ORDER BY id"
+        ))?;
+        assert!(
+            actual.iter().all(|id| earlier.contains(id)),
+            "a commit after {time} is restored"
+        );
+        // As in stock recovery, a commit with a later time can precede those in progress in the WAL.
+        let missing = Vec::from_iter(earlier.iter().filter(|id| !actual.contains(id)));
+        let last_ids: Vec<i64> = session.query_column(&format!(
+            "SELECT max(id) FROM {commits} WHERE time <= '{time}' GROUP BY session"
+        ))?;
+        assert!(
+            missing.iter().all(|id| last_ids.contains(id)),
+            "{missing:?} are missing at {time}"
+        );
+        copy.connect()?.run_amcheck()?;
+    }
+    Ok(())
 }
