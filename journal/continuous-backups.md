@@ -50,6 +50,7 @@ Segments need no such write, because two overlapping segments are both true.
 
 - The paused agent of that test wrote its old head after the pruning, and `verify` reported a lost snapshot. A head before the first window is now no evidence.
 - `object_store` repeats requests, but not the read of a listing's body. One truncated response failed a restore. A listing now continues after its last object.
+- Ranges had a directory for each generation, and [SeaweedFS lost a part of their listing](bugs/restore-missed-listed-range.md).
 
 ## Limits
 

@@ -2,6 +2,8 @@
 //!
 //! The agent has no local state. After any error, it continues from what the repository has.
 
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -13,7 +15,7 @@ use pagestage_proto::{
 };
 
 use crate::manifest::{SegmentManifest, SnapshotManifest, Source};
-use crate::names::{HeadName, Point, Series, SnapshotName, format_source_path};
+use crate::names::{HeadName, Point, RangeName, Series, SnapshotName, format_source_path};
 use crate::parallel::REQUEST_COUNT;
 use crate::segment::Tip;
 use crate::window::Listing;
@@ -57,6 +59,7 @@ pub(crate) struct Archive<'a> {
     pub repository: &'a Repository,
     pub series: Series,
     source: Source,
+    pub copied_ranges: OnceLock<BTreeSet<RangeName>>,
 }
 
 impl Archive<'_> {
@@ -163,6 +166,7 @@ impl Agent {
             repository,
             series: Series { database, history },
             source,
+            copied_ranges: OnceLock::new(),
         };
         archive.confirm_log(client).map(|_| archive)
     }

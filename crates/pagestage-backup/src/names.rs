@@ -1,6 +1,7 @@
 //! The names of objects. They have all that windows and pruning depend on, so a listing suffices for both.
 //!
 //! A name is decimal numbers with `-` between them. The first is padded, so that listings are in order.
+//! No kind has subdirectories: SeaweedFS ends a listing early at those that pruning has emptied.
 
 use std::ops::Range;
 
@@ -23,20 +24,17 @@ pub trait ObjectName: Sized {
 
     /// Returns the name inside [`Self::DIRECTORY`].
     fn format_name(&self) -> String {
-        join_numbers(&self.to_numbers())
+        let numbers = self.to_numbers();
+        let others = numbers[1..].iter().map(|number| format!("-{number}"));
+        format!("{:020}{}", numbers[0], String::from_iter(others))
     }
 
     /// Returns `None` for any text that [`Self::format_name`] does not return.
     fn parse_name(name: &str) -> Option<Self> {
-        let numbers = name.split(['-', '/']).map(|field| field.parse().ok());
+        let numbers = name.split('-').map(|field| field.parse().ok());
         Self::from_numbers(&numbers.collect::<Option<Vec<_>>>()?)
             .filter(|parsed| parsed.format_name() == name)
     }
-}
-
-fn join_numbers(numbers: &[u64]) -> String {
-    let others = numbers[1..].iter().map(|number| format!("-{number}"));
-    format!("{:020}{}", numbers[0], String::from_iter(others))
 }
 
 pub fn format_database_path(database: DatabaseId) -> String {
@@ -283,15 +281,6 @@ impl ObjectName for RangeName {
             block_count: block_count as u32,
             lsn: Lsn(lsn),
         })
-    }
-
-    /// Each generation has a directory, which an interrupted copy of a build lists.
-    fn format_name(&self) -> String {
-        format!(
-            "{}/{}",
-            self.generation,
-            join_numbers(&self.to_numbers()[1..])
-        )
     }
 }
 

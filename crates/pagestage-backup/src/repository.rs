@@ -220,18 +220,9 @@ impl Repository {
 
     /// Returns the name and the size of each object of one kind, in no order. It ignores other names.
     pub(crate) fn list_objects<N: ObjectName>(&self, series: Series) -> Result<Vec<(N, u64)>> {
-        self.list_subdirectory(series, "")
-    }
-
-    /// Like [`Self::list_objects`], for the names that begin with `subdirectory` and `/`.
-    pub(crate) fn list_subdirectory<N: ObjectName>(
-        &self,
-        series: Series,
-        subdirectory: &str,
-    ) -> Result<Vec<(N, u64)>> {
         let directory = format!("{}/", series.format_directory::<N>());
-        let path = format!("{directory}{subdirectory}");
-        let (prefix, mut objects, mut last_path) = (Path::from(path.as_str()), Vec::new(), None);
+        let (prefix, mut objects, mut last_path) =
+            (Path::from(directory.as_str()), Vec::new(), None);
         // Only S3 has interruptions, and it lists in order. Each part has its own attempts.
         let mut list_part = async || {
             let mut stream = match &last_path {
@@ -251,7 +242,7 @@ impl Repository {
             }
             Ok(true)
         };
-        while !self.send_request("list", &path, &mut list_part)? {}
+        while !self.send_request("list", &directory, &mut list_part)? {}
         Ok(objects)
     }
 

@@ -185,6 +185,20 @@ impl Archive<'_> {
         Ok((Pack { name, images }, packed))
     }
 
+    /// Returns the ranges from `lsn` on that existed at the first call. Only an earlier session can have
+    /// left some, and the LSNs of later calls are higher.
+    fn list_copied_ranges(&self, lsn: Lsn) -> Result<&BTreeSet<RangeName>> {
+        if let Some(ranges) = self.copied_ranges.get() {
+            return Ok(ranges);
+        }
+        let names = (self
+            .repository
+            .list_objects::<RangeName>(self.series)?
+            .into_iter())
+        .map(|(name, _)| name);
+        Ok((self.copied_ranges).get_or_init(|| names.filter(|name| name.lsn >= lsn).collect()))
+    }
+
     /// Returns the ranges of the builds in `changes` that the repository may lack.
     fn list_missing_ranges(&self, changes: &[Change]) -> Result<Vec<(RelationId, RangeName)>> {
         let mut missing = Vec::new();
@@ -199,11 +213,8 @@ impl Archive<'_> {
             };
             let mut ranges = BTreeSet::from_iter(split_relation(relation, fork_sizes, lsn));
             if ranges.len() > MAX_REPEATED_RANGE_COUNT {
-                for (name, _) in (self.repository)
-                    .list_subdirectory(self.series, &relation.generation.to_string())?
-                {
-                    ranges.remove::<RangeName>(&name);
-                }
+                let copied_ranges = self.list_copied_ranges(lsn)?;
+                ranges.retain(|name| !copied_ranges.contains(name));
             }
             missing.extend(ranges.into_iter().map(|name| (relation, name)));
         }

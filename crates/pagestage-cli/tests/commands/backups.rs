@@ -410,6 +410,28 @@ fn snapshot_copies_only_changed_ranges_also_after_a_kill_and_a_gap() {
 }
 
 #[test]
+fn interrupted_copy_of_a_build_continues() {
+    let mut site = Site::start("1h");
+    site.create_relation(7, 1);
+    site.back_up_once("");
+    site.build_relation(8, 18 * 512, None);
+    let (mut command, faults) = site.create_faulty_command("run --database 0 --once");
+    // The manifest follows the 18 ranges.
+    let _kill = faults
+        .arm_point(
+            "backup.object.write",
+            Rule::once(Action::Kill).with_skip_count(18),
+        )
+        .unwrap();
+    assert!(!command.output().unwrap().status.success());
+    let ranges = site.list_objects("ranges");
+    assert_eq!((ranges.len(), site.list_objects("log").len()), (19, 0));
+    fs::remove_file(&ranges[5]).unwrap();
+    assert!((512 * 1000..512 * 1100).contains(&site.back_up_once("")));
+    site.assert_restores(1, "", &site.read_contents(SOURCE, None));
+}
+
+#[test]
 fn missing_or_damaged_object_is_named_and_leaves_the_database_empty() {
     let mut site = Site::start("1h");
     let relation = site.create_relation(7, 600);
