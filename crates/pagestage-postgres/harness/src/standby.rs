@@ -14,6 +14,10 @@ impl Testbed {
         command.arg("--standby");
         for link in fs::read_dir(self.server.get_data_directory().join("pg_tblspc"))? {
             let link = link?;
+            // The tablespace that `postgres init` creates is inside the data directory.
+            if !link.file_type()?.is_symlink() {
+                continue;
+            }
             let new_location = standby.get_directory().join(link.file_name());
             command.arg(format!(
                 "--tablespace-mapping={}={}",

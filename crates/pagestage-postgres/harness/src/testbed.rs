@@ -208,6 +208,11 @@ impl Testbed {
         // Drops and extensions reach the store asynchronously.
         retry_until_ok(|| {
             let mut visible = self.list_visible_relations()?;
+            // After `postgres init`, the store has the tables of `information_schema`.
+            let initial_relations: Vec<i64> = session.query_column(
+                "SELECT relation_number::bigint FROM pagestage_relations WHERE relfilenode < 16384 AND datid < 16384",
+            )?;
+            visible.retain(|number, _| !initial_relations.contains(&(*number as i64)));
             let rows = session.query_rows(&format!(
                 "SELECT relname::text, pagestage_relation_number(oid)::bigint,
                         pg_relation_size(oid) / {PAGE_SIZE},
