@@ -60,7 +60,19 @@ The builder then indexed the row, and the primary's round inserted it again. `co
 
 ## Measurements
 
-Not measured yet: the CPU time of the primary, and the throughput of a pool.
+Each row has three alternating runs of `REINDEX INDEX CONCURRENTLY` without other traffic, with `maintenance_work_mem = 512MB` and the default of two parallel workers.
+The CPU time is that of all processes of the primary, from `/proc`. It includes their idle cost, which was 0.12 s per second directly after the load.
+The store, the primary and the builder shared one machine with 32 cores and a load average near 200, so the elapsed times show only the order of magnitude.
+
+| Index | CPU of the primary, local | With a builder | Ratio of the medians | Elapsed, local | With a builder |
+|---|---|---|---|---|---|
+| B-tree, 3 million integers | 1.19 to 1.42 s | 0.09 to 0.14 s | 0.09 | 0.9 to 1.2 s | 1.7 to 2.1 s |
+| GiST, 3 million points | 1.21 to 1.51 s | 0.07 to 0.12 s | 0.07 | 0.7 to 0.9 s | 1.3 to 1.7 s |
+| HNSW, 20,000 vectors of 64 dimensions | 6.2 to 8.0 s | 0.18 to 0.20 s | 0.03 | 6.4 to 8.4 s | 7.6 to 8.2 s |
+
+The first job paused its replay 0.5 s after it began, and its cleanup took another 0.55 s after the upload. A switch between databases costs the same.
+
+Not measured: the primary's CPU time under writes, its query latency, and the throughput of a pool on separate machines.
 
 ## The default
 
