@@ -38,7 +38,7 @@ fn create_large_index(session: &mut Session, index: IndexKind) -> Result<()> {
 
 #[test]
 fn exact_indexes_agree_with_sequential_scans() -> Result<()> {
-    let (testbed, mut session, pgbench) = start_traffic(500_000, 1)?;
+    let (testbed, mut session, pgbench) = start_traffic(600_000, 1)?;
     for index in [
         IndexKind::GistSorted,
         IndexKind::GistBuffered,
