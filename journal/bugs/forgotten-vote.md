@@ -16,7 +16,7 @@ The model then found the same loss with three voters: a removed voter that misse
 restarted replica asks. The leader now appends an entry after each removal, which that candidate lacks. Until all peers have it, a restarted replica also takes the next term.
 Each replica writes that position with its Raft state, under its own key, so it survives a restart of all other voters during the candidacy.
 
-**Tests.** `one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable`, two tests in `consensus/ready.rs`, `the_position_of_a_removed_voter_survives_restarts`, and `quarantine_membership_model.rs`. The
+**Tests.** `one_of_five_voters_abstains_from_the_next_term_if_another_is_unreachable`, two tests in `pagestage-consensus`, `the_position_of_a_removed_voter_survives_restarts`, and `quarantine_membership_model.rs`. The
 model has one restored node, and no loss with five voters (0.3 million states), one move (0.1 million) and two moves (6.8 million). It finds each of five seeded departures.
 
 **Cost.** While one of five metadata voters is unreachable, each restart of another takes one election timeout longer and causes a metadata election.

@@ -56,12 +56,42 @@ pub trait Environment {
 }
 
 /// A deliberate departure from the protocol.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
 pub enum Bug {
     /// A restarted replica trusts its disk.
     SkipQuarantine,
     /// Replicas of different histories form one Raft group.
     IgnoreHistory,
+    /// Votes and acknowledgements do not wait for their write.
+    AnswerBeforeSync,
+    /// A leader keeps the match index of a follower that has restarted.
+    KeepMatchIndex,
+    /// One voter's answer ends an isolation.
+    HearOnePeer,
+    /// A leader admits a replica without a quorum's confirmation.
+    AdmitWithoutQuorum,
+    /// An admission requires only the committed part of the leader's log.
+    AdmitAtCommitIndex,
+    /// An admission among five voters omits the term that an unreachable candidate may have.
+    AdmitInLeaderTerm,
+    /// A replica that is catching up votes for a log that ends before its required position.
+    VoteForAnyLog,
+    /// A restarted replica votes in the term that its peers have reported.
+    VoteInReportedTerm,
+    /// A voter grants a pre-vote without moving to the candidate's term.
+    CampaignAheadOfMajority,
+    /// A restarted replica ignores that a removed voter can still campaign.
+    IgnoreRemovedCandidate,
+    /// A restarted replica also requires the end of a learner's log.
+    RequireLearnerPosition,
+    /// A restarted replica asks only the voters that its own disk names.
+    AskOnlyOwnVoters,
+    /// The answer of an empty disk needs no confirmation by the placement.
+    TrustEmptyFormerVoter,
+    /// A witness gives its record to every later incarnation.
+    ReuseWitnessRecord,
+    /// A witness keeps its record when it hears from another leader or candidate.
+    KeepRecordUnderOtherLeader,
 }
 
 /// One atomic change to a group's log.

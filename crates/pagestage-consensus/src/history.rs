@@ -56,6 +56,11 @@ impl History {
         (self.forks.last()).map_or_else(LogPosition::default, |fork| fork.last_position)
     }
 
+    /// Returns the index up to which a log that ends at the fork position is known to be committed.
+    pub(crate) fn get_fork_commit_index(&self) -> u64 {
+        self.forks.last().map_or(0, |fork| fork.commit_index)
+    }
+
     /// Returns true also for equal histories.
     pub fn is_descendant_of(&self, ancestor: &Self) -> bool {
         self.forks.starts_with(&ancestor.forks)

@@ -84,6 +84,16 @@ impl<E: Environment> Replica<E> {
         }
     }
 
+    /// Must be called while the group has a leader. The peers' last answers can outlast that leader, and
+    /// their override would then fork a group that needs only an election.
+    pub(crate) fn end_override(&mut self) {
+        self.history_progress.is_overridden = false;
+        self.history_progress.invitations.clear();
+        for (summary, _) in (self.peers.values_mut()).filter_map(|peer| peer.summary.as_mut()) {
+            summary.is_overridden = false;
+        }
+    }
+
     /// Takes the next step of an override, while the group has no leader.
     pub(crate) fn advance_override(&mut self) {
         let mut has_pending_invitation = false;
@@ -199,6 +209,11 @@ impl<E: Environment> Replica<E> {
         if !is_kept {
             tracing::warn!(group = %self.id, history = %history.get_id(), "discarding a log that has passed the fork of its group's history");
             state = DurableState::from_term(state.term);
+        }
+        // The fork has the majority of the newest configuration that any replica has committed. A replica
+        // that knew only the previous one would wait for votes that the new history lacks.
+        if is_kept && self.get_last_position() == fork_position {
+            state.commit_index = state.commit_index.max(history.get_fork_commit_index());
         }
         // The entries of the new history must differ in their terms from those that it has inherited.
         if state.term < fork_position.term {

@@ -152,10 +152,10 @@ impl GroupMessage {
         stored: Option<StoredReplica>,
         has_saved_start_time: bool,
     ) -> Option<Self> {
-        let (log, history) = match stored {
+        let (log, history, commit_position) = match stored {
             // The replica is being created and will answer the next probe.
             Some(StoredReplica::Live(_)) => return None,
-            Some(StoredReplica::Removed(log, history)) => (log, history),
+            Some(StoredReplica::Removed(log, history, position)) => (log, history, position),
             None => Default::default(),
         };
         matches!(self.body, Body::Probe { .. }).then(|| Self {
@@ -168,6 +168,7 @@ impl GroupMessage {
                 summary: Box::new(ReplicaSummary {
                     log,
                     history,
+                    commit_position,
                     ..ReplicaSummary::default()
                 }),
                 is_established: false,

@@ -31,7 +31,7 @@ use crate::recovery::INITIAL_POSITION;
 use crate::replica::{MAX_INFLIGHT_MESSAGES, Replica};
 use crate::storage::{Configuration, LogPosition};
 use crate::witness::WitnessRecord;
-use crate::{ELECTION_TICKS, Environment, to_raft_id};
+use crate::{Bug, ELECTION_TICKS, Environment, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.
 const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
@@ -63,25 +63,6 @@ pub(crate) enum Quarantine {
     Stopped,
 }
 
-impl Quarantine {
-    pub(crate) fn accepts_message(self, message: &Message) -> bool {
-        match (self, message.msg_type) {
-            (Self::Released, _) => true,
-            (Self::Isolated | Self::Stopped, _) => false,
-            (
-                Self::CatchingUp(required),
-                MessageType::MsgRequestVote | MessageType::MsgRequestPreVote,
-            ) => {
-                LogPosition {
-                    term: message.log_term,
-                    index: message.index,
-                } >= required
-            }
-            (Self::CatchingUp(_), _) => true,
-        }
-    }
-}
-
 /// What a replica knows about the current incarnation of a peer.
 #[derive(Debug, Default)]
 pub(crate) struct PeerState {
@@ -96,7 +77,7 @@ pub(crate) struct PeerState {
     /// The preceding index and the tick of the last append that was sent to find its match index.
     pub(crate) last_probing_append: Option<(u64, u64)>,
     /// Its last answer to a probe of this incarnation, and the tick of its arrival.
-    summary: Option<(ReplicaSummary, u64)>,
+    pub(crate) summary: Option<(ReplicaSummary, u64)>,
     /// According to that answer, it ignores this process's predecessors even after a crash.
     pub(crate) has_saved_start_time: bool,
 }
@@ -104,6 +85,22 @@ pub(crate) struct PeerState {
 impl<E: Environment> Replica<E> {
     pub fn is_released(&self) -> bool {
         self.quarantine == Quarantine::Released
+    }
+
+    pub(crate) fn accepts_in_quarantine(&self, message: &Message) -> bool {
+        match (self.quarantine, message.msg_type) {
+            (Quarantine::Released, _) => true,
+            (Quarantine::Isolated | Quarantine::Stopped, _) => false,
+            (
+                Quarantine::CatchingUp(required),
+                MessageType::MsgRequestVote | MessageType::MsgRequestPreVote,
+            ) => {
+                let (term, index) = (message.log_term, message.index);
+                LogPosition { term, index } >= required
+                    || self.environment.has_bug(Bug::VoteForAnyLog)
+            }
+            (Quarantine::CatchingUp(_), _) => true,
+        }
     }
 
     pub(crate) fn summarize_log(&self) -> LogSummary {
@@ -179,7 +176,9 @@ impl<E: Environment> Replica<E> {
         // The peer may have lost entries that it acknowledged. A heartbeat based on the old match
         // index would make it commit entries that it does not have.
         let next_index = self.node.raft.raft_log.last_index() + 1;
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(to_raft_id(sender)) {
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(to_raft_id(sender))
+            && !self.environment.has_bug(Bug::KeepMatchIndex)
+        {
             let is_recently_active = progress.recent_active;
             *progress = Progress::new(next_index, MAX_INFLIGHT_MESSAGES);
             progress.recent_active = is_recently_active;
@@ -236,6 +235,9 @@ impl<E: Environment> Replica<E> {
         probe_tick: u64,
     ) {
         if self.is_leader() && self.environment.has_saved_start_time(sender) {
+            if self.environment.has_bug(Bug::AdmitWithoutQuorum) {
+                return self.send_admission(sender, probe_tick);
+            }
             // The sender answers no heartbeat while it is isolated or in another history, so the
             // quorum that confirms this read excludes it.
             let sequence = self.allocate_sequence();
@@ -258,13 +260,18 @@ impl<E: Environment> Replica<E> {
         };
         // That candidate's term is at most one higher; see `adopt_candidate_term`.
         let can_miss_candidate = voters.contains(&peer)
-            && (voters.len() > MAX_FULLY_CONFIRMING_VOTERS
+            && ((voters.len() > MAX_FULLY_CONFIRMING_VOTERS
+                && !self.environment.has_bug(Bug::AdmitInLeaderTerm))
                 || (self.has_removed_voter() && voters.iter().any(can_elect_removed_voter)));
+        // The commit index would not suffice: a delayed acknowledgement of the peer's previous
+        // incarnation can still commit any entry of this log.
+        let mut position = self.get_last_position();
+        if self.environment.has_bug(Bug::AdmitAtCommitIndex) {
+            (position.index, position.term) = self.node.raft.raft_log.commit_info();
+        }
         let body = Body::Admission {
             term: self.node.raft.term + u64::from(can_miss_candidate),
-            // The commit index would not suffice: a delayed acknowledgement of the peer's previous
-            // incarnation can still commit any entry of this log.
-            position: self.get_last_position(),
+            position,
             history: self.get_history().clone(),
             probe_tick,
         };
@@ -291,44 +298,35 @@ impl<E: Environment> Replica<E> {
         candidate_term <= self.node.raft.term
     }
 
-    pub(crate) fn compare_configurations(&mut self, sender: StoreNodeId, summary: &LogSummary) {
-        let configuration = self.get_configuration();
-        if !self.is_released()
-            && self.get_leader().is_none()
-            && summary.configuration.index < configuration.index
-            && configuration.voters.contains(&sender)
+    /// Learns what a peer of this history knows to be committed, without a leader. The replicas that
+    /// can be elected may have a change of the voters but not its commit. They would then never campaign,
+    /// or wait for the vote of a node that has already removed its replica.
+    pub(crate) fn adopt_committed_state(&mut self, summary: &ReplicaSummary) {
+        let configuration = &summary.log.configuration;
+        if configuration.index > self.evidence.newest_configuration.index
+            && !self.environment.has_bug(Bug::AskOnlyOwnVoters)
         {
-            self.send_commit_position(sender, summary.term);
+            self.evidence.newest_configuration = configuration.clone();
         }
-        if summary.configuration.index > self.evidence.newest_configuration.index {
-            self.evidence.newest_configuration = summary.configuration.clone();
+        let needs_commit = configuration.index > self.get_configuration().index
+            && self.get_leader().is_none()
+            && matches!(
+                self.quarantine,
+                Quarantine::CatchingUp(_) | Quarantine::Released
+            );
+        // An earlier entry of the same term precedes that position in its leader's log.
+        let LogPosition { term, index } = summary.commit_position;
+        let raft = &mut self.node.raft;
+        let index = index.min(raft.raft_log.last_index());
+        if needs_commit && raft.raft_log.maybe_commit(index, term) {
+            // The voters of a running campaign must not change.
+            raft.become_follower(raft.term, INVALID_ID);
         }
     }
 
     pub(crate) fn record_answer(&mut self, sender: StoreNodeId, summary: ReplicaSummary) {
         self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
-    }
-
-    /// Tells `receiver` what is committed, without a leader. After a power loss, the only replica
-    /// that can leave quarantine may be one that has its own promotion but not the commit of it,
-    /// and so would never campaign.
-    ///
-    /// Raft takes the commit position from a vote request that it rejects, if its own log has that
-    /// entry. This request claims an empty log, and a pre-vote changes no term.
-    fn send_commit_position(&mut self, receiver: StoreNodeId, receiver_term: u64) {
-        let raft = &self.node.raft;
-        let (commit, commit_term) = raft.raft_log.commit_info();
-        let request = Message {
-            msg_type: MessageType::MsgRequestPreVote,
-            from: raft.id,
-            to: to_raft_id(receiver),
-            term: raft.term.max(receiver_term).saturating_add(1),
-            commit,
-            commit_term,
-            ..Message::default()
-        };
-        self.send_body(receiver, request.into());
     }
 
     /// Leaves isolation if every other voter has answered a probe.
@@ -379,14 +377,16 @@ impl<E: Environment> Replica<E> {
         let term = term.unwrap_or(0) + u64::from(can_miss_candidate);
         // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
         // voter from campaigning.
-        self.require_position(
-            term,
-            self.find_greatest_position(&self.list_required_peers()),
-        );
+        let mut peers = self.list_required_peers();
+        if self.environment.has_bug(Bug::RequireLearnerPosition) {
+            peers.extend(self.peers.keys());
+        }
+        self.require_position(term, self.find_greatest_position(&peers));
     }
 
     fn has_removed_voter(&self) -> bool {
         self.get_removal_position() != LogPosition::default()
+            && !self.environment.has_bug(Bug::IgnoreRemovedCandidate)
     }
 
     fn find_greatest_position(&self, peers: &[StoreNodeId]) -> LogPosition {
@@ -426,7 +426,7 @@ impl<E: Environment> Replica<E> {
                     raft.become_follower(term, INVALID_ID);
                 }
                 // It may have voted in this term and forgotten, so it votes only in later ones.
-                if raft.vote == INVALID_ID {
+                if raft.vote == INVALID_ID && !self.environment.has_bug(Bug::VoteInReportedTerm) {
                     raft.vote = raft.id;
                 }
                 self.quarantine = Quarantine::CatchingUp(position);
@@ -478,6 +478,16 @@ impl<E: Environment> Replica<E> {
             {
                 self.list_required_peers()
             }
+            // This replica may need the log of a peer that only a fork can release.
+            peers if peers.is_empty() => {
+                let mut peers = self.list_required_peers();
+                peers.retain(|peer| {
+                    (self.get_answer(*peer)).is_some_and(|answer| {
+                        answer.is_overridden && answer.quarantine == Quarantine::Isolated
+                    })
+                });
+                peers
+            }
             peers => peers,
         }
     }
@@ -489,7 +499,9 @@ impl<E: Environment> Replica<E> {
         let has_empty_peer = peers.iter().any(|peer| self.is_empty_node(*peer));
         let is_empty_voter = self.is_empty_node(self.config.node_id)
             && (self.find_newest_configuration().voters).contains(&self.config.node_id);
-        if has_empty_peer || is_empty_voter {
+        if (has_empty_peer || is_empty_voter)
+            && !self.environment.has_bug(Bug::TrustEmptyFormerVoter)
+        {
             peers.extend(self.list_informed_nodes());
             peers.sort();
             peers.dedup();
@@ -501,6 +513,9 @@ impl<E: Environment> Replica<E> {
                 && (self.get_summary(*peer).is_none()
                     || (!accepts_empty_peers && self.is_empty_node(*peer)))
         });
+        if peers.len() == 1 && !has_empty_peer && self.environment.has_bug(Bug::HearOnePeer) {
+            return Vec::new();
+        }
         if peers.is_empty() {
             // One durable copy suffices: a peer that restarts hears it, or a quorum that still runs.
             let required_peers = self.list_required_peers();

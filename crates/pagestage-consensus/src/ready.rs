@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::GroupMessage;
 use crate::storage::{Configuration, DurableState, LogPosition, Removal, StoredReplica};
-use crate::{Effect, Environment, LogWrite, Replica, to_node_id};
+use crate::{Bug, Effect, Environment, LogWrite, Replica, to_node_id};
 
 /// Messages that can wait for one write. More accumulate only while the disk is stalled.
 const MAX_DEFERRED_MESSAGES: usize = 1024;
@@ -116,8 +116,7 @@ impl<E: Environment> Replica<E> {
         self.fail_proposals(u64::MAX);
         self.reads.in_flight = None;
         if self.get_leader().is_some() {
-            self.history_progress.is_overridden = false;
-            self.history_progress.invitations.clear();
+            self.end_override();
         }
         // A failed pre-vote ends with the same leader in the same term.
         if let Some(leader) = self.get_leader()
@@ -198,7 +197,8 @@ impl<E: Environment> Replica<E> {
 
     fn dispatch_messages(&mut self, messages: Vec<Message>, awaits_sync: bool) {
         // A sole voter leads before its term is durable, and a crash would let it reuse the term.
-        let awaits_sync = awaits_sync || self.durable_term < self.node.raft.term;
+        let awaits_sync = (awaits_sync || self.durable_term < self.node.raft.term)
+            && !self.environment.has_bug(Bug::AnswerBeforeSync);
         for message in messages {
             let Some(receiver) = to_node_id(message.to) else {
                 continue;

@@ -177,7 +177,7 @@ fn load_log<D: ReplicaDisk>(
     let mut is_complete = false;
     // The tombstone of a database whose creation an override has lost is that of another group.
     let stored_replica = disk.read_state()?.filter(|stored| {
-        !matches!(stored, StoredReplica::Removed(_, removed) if !removed.is_descendant_of(history))
+        !matches!(stored, StoredReplica::Removed(_, removed, _) if !removed.is_descendant_of(history))
     });
     match (stored_replica, origin) {
         (Some(StoredReplica::Live(stored)), _) => {

@@ -175,7 +175,11 @@ impl<E: Environment> Replica<E> {
         LogWrite {
             removal: Some(Removal::All),
             entries: Vec::new(),
-            state: StoredReplica::Removed(summary, self.get_history().clone()),
+            state: StoredReplica::Removed(
+                summary,
+                self.get_history().clone(),
+                self.summarize_replica().commit_position,
+            ),
         }
     }
 
@@ -281,6 +285,8 @@ impl<E: Environment> Replica<E> {
         }
         if self.get_leader().is_none() {
             self.search_for_leader();
+        } else {
+            self.end_override();
         }
         if !self.is_leader() {
             self.fail_proposals(self.tick_count.saturating_sub(FORWARDED_PROPOSAL_TICKS));
@@ -351,7 +357,7 @@ impl<E: Environment> Replica<E> {
                     true => self.handle_foreign_summary(&summary.history),
                     false => {
                         self.record_removal_position(removal_position);
-                        self.compare_configurations(sender, &summary.log);
+                        self.adopt_committed_state(&summary);
                     }
                 }
                 self.record_answer(sender, *summary)
@@ -367,12 +373,14 @@ impl<E: Environment> Replica<E> {
     }
 
     fn step_message(&mut self, sender: StoreNodeId, message: Message) {
-        let is_accepted = self.quarantine.accepts_message(&message)
+        let is_accepted = self.accepts_in_quarantine(&message)
             && match message.msg_type {
                 MessageType::MsgTimeoutNow => self.can_campaign(),
                 MessageType::MsgTransferLeader => self.accept_takeover(sender),
                 MessageType::MsgRequestPreVote => {
-                    self.adopt_candidate_term(&message) && !self.has_precedence(sender, &message)
+                    (self.environment.has_bug(Bug::CampaignAheadOfMajority)
+                        || self.adopt_candidate_term(&message))
+                        && !self.has_precedence(sender, &message)
                 }
                 // Raft would also count a delayed pre-vote for the current term.
                 MessageType::MsgRequestPreVoteResponse => {
@@ -536,15 +544,19 @@ impl<E: Environment> Replica<E> {
         })
     }
 
-    pub fn get_status(&self) -> ReplicaStatus {
+    pub fn get_role(&self) -> ReplicaRole {
         let raft = &self.node.raft;
-        let role = match raft.state {
+        match raft.state {
             _ if !self.is_released() => ReplicaRole::Quarantined,
             StateRole::Leader => ReplicaRole::Leader,
             StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
             StateRole::Follower if raft.promotable() => ReplicaRole::Follower,
             StateRole::Follower => ReplicaRole::Learner,
-        };
+        }
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let raft = &self.node.raft;
         let voters = self.get_configuration().voters.clone();
         let mut lagging_peers = self.target.voters.clone();
         lagging_peers.retain(|node| {
@@ -552,7 +564,7 @@ impl<E: Environment> Replica<E> {
         });
         ReplicaStatus {
             group: self.id,
-            role,
+            role: self.get_role(),
             leader: self.get_leader(),
             term: raft.term,
             first_index: raft.raft_log.first_index(),

@@ -144,15 +144,20 @@ impl DurableState {
 pub enum StoredReplica {
     Live(DurableState),
     /// The last state of a replica that left its group. It keeps a peer with an old disk from
-    /// mistaking this node for an empty member (R7).
-    Removed(LogSummary, #[serde(skip)] History),
+    /// mistaking this node for an empty member (R7). The position is that of its last committed entry.
+    /// Like the history, it has its own key.
+    Removed(
+        LogSummary,
+        #[serde(skip)] History,
+        #[serde(skip)] LogPosition,
+    ),
 }
 
 impl StoredReplica {
     pub fn get_history_mut(&mut self) -> &mut History {
         match self {
             Self::Live(state) => &mut state.history,
-            Self::Removed(_, history) => history,
+            Self::Removed(_, history, _) => history,
         }
     }
 }

@@ -9,9 +9,11 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 
 use crate::message::{Body, LogSummary, ReplicaSummary};
-use crate::quarantine::PeerState;
+use crate::quarantine::{PeerState, Quarantine};
 use crate::storage::ReplicaStorage;
 use crate::*;
+
+const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
 
 struct FixedEnvironment;
 
@@ -93,7 +95,6 @@ fn complete_writes(replica: &mut TestReplica) {
 
 #[test]
 fn a_leader_steps_down_after_it_commits_its_own_removal() {
-    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
     let mut replica = create_replica(&PEERS);
 
     // The previous leader replicated the removal, and failed before it committed it.
@@ -235,7 +236,6 @@ fn a_leader_that_must_leave_hands_over_to_a_voter_that_leaves_later() {
 
 #[test]
 fn a_restarted_replica_skips_a_term_while_a_peer_can_elect_a_removed_voter() {
-    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
     let to_position = |index| LogPosition { term: 2, index };
     for (lagging_index, expected_term) in [(10, 3), (11, 2)] {
         let mut replica = create_isolated_replica(&PEERS);
@@ -262,7 +262,6 @@ fn a_restarted_replica_skips_a_term_while_a_peer_can_elect_a_removed_voter() {
 
 #[test]
 fn an_override_refuses_a_partly_rebuilt_log() {
-    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
     const TERM: u64 = 2;
     const REQUIRED_INDEX: u64 = 5;
     for last_index in [REQUIRED_INDEX - 1, REQUIRED_INDEX] {
@@ -315,7 +314,6 @@ fn an_override_refuses_a_partly_rebuilt_log() {
 
 #[test]
 fn a_campaign_starts_only_after_a_majority_has_the_preceding_term() {
-    const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
     let mut replica = create_replica(&PEERS);
     let request = Message {
         msg_type: MessageType::MsgRequestPreVote,
@@ -361,4 +359,145 @@ fn a_burst_of_heartbeat_responses_causes_one_probing_append_per_tick() {
         replica.pending_writes[0].messages.len()
     });
     assert_eq!(append_counts, [1, 2]);
+}
+
+fn deliver_summary(replica: &mut TestReplica, sender: StoreNodeId, summary: ReplicaSummary) {
+    let body = Body::Summary {
+        summary: Box::new(summary),
+        is_established: true,
+        removal_position: LogPosition::default(),
+        has_saved_start_time: true,
+    };
+    deliver_body(replica, sender, body);
+}
+
+/// Returns the summary of a voter whose log of term 1 ends at `last_index`.
+fn build_summary(last_index: u64, quarantine: Quarantine, is_overridden: bool) -> ReplicaSummary {
+    let configuration = Configuration {
+        voters: [0, 1, 2].map(StoreNodeId).into(),
+        ..Configuration::default()
+    };
+    ReplicaSummary {
+        log: LogSummary {
+            term: 1,
+            last_position: LogPosition {
+                term: 1,
+                index: last_index,
+            },
+            configuration,
+        },
+        has_log: true,
+        quarantine,
+        is_overridden,
+        ..ReplicaSummary::default()
+    }
+}
+
+/// Delivers two uncommitted entries of term 1. The second removes the voter `PEERS[1]`.
+fn append_removal(replica: &mut TestReplica) {
+    let removal = ConfChange {
+        change_type: ConfChangeType::RemoveNode,
+        node_id: to_raft_id(PEERS[1]),
+        ..ConfChange::default()
+    };
+    let mut entries = [1, 2].map(|index| Entry {
+        term: 1,
+        index,
+        ..Entry::default()
+    });
+    entries[1].entry_type = EntryType::EntryConfChange;
+    entries[1].data = removal.write_to_bytes().unwrap().into();
+    let append = Message {
+        msg_type: MessageType::MsgAppend,
+        from: to_raft_id(PEERS[0]),
+        term: 1,
+        entries: entries.into_iter().collect(),
+        ..Message::default()
+    };
+    deliver_body(replica, PEERS[0], append.into());
+}
+
+#[test]
+fn a_voter_learns_a_committed_removal_from_the_tombstone_of_the_removed_one() {
+    // A commit position of another term says nothing about this log.
+    for (commit_term, expected_count) in [(1, 2), (2, 3)] {
+        let mut replica = create_replica(&PEERS);
+        append_removal(&mut replica);
+        replica.suspect_node(PEERS[0]);
+        let mut log = build_summary(5, Quarantine::Released, false).log;
+        log.configuration.index = 2;
+        let commit_position = LogPosition {
+            term: commit_term,
+            index: 4,
+        };
+        let tombstone = StoredReplica::Removed(log, History::default(), commit_position);
+        let probe = replica.build_message(
+            PEERS[1],
+            Body::Probe {
+                needs_admission: false,
+                tick: 0,
+            },
+        );
+        replica.handle_message(
+            PEERS[1],
+            probe.answer_without_replica(Some(tombstone), true).unwrap(),
+        );
+        complete_writes(&mut replica);
+        assert_eq!(replica.get_configuration().voters.len(), expected_count);
+    }
+}
+
+#[test]
+fn the_source_of_a_fork_takes_the_commit_index_of_its_peers() {
+    let mut replica = create_replica(&PEERS);
+    append_removal(&mut replica);
+    replica.suspect_node(PEERS[0]);
+    let summary = ReplicaSummary {
+        commit_position: LogPosition { term: 1, index: 2 },
+        ..build_summary(2, Quarantine::Isolated, true)
+    };
+    deliver_summary(&mut replica, PEERS[1], summary);
+    replica.tick();
+    let (write, _) = replica.close_for_history_change().unwrap();
+    assert!(matches!(write.state, StoredReplica::Live(state) if state.commit_index == 2));
+}
+
+#[test]
+fn an_override_that_a_leader_has_ended_forks_no_log() {
+    for has_seen_leader in [false, true] {
+        let mut replica = create_replica(&PEERS);
+        append_removal(&mut replica);
+        deliver_summary(
+            &mut replica,
+            PEERS[1],
+            build_summary(1, Quarantine::Isolated, true),
+        );
+        if has_seen_leader {
+            replica.tick();
+        }
+        replica.suspect_node(PEERS[0]);
+        replica.tick();
+        assert_eq!(replica.has_history_change(), !has_seen_leader);
+    }
+}
+
+#[test]
+fn a_replica_that_needs_the_log_of_an_overridden_peer_accepts_an_override() {
+    for is_peer_overridden in [false, true] {
+        let mut replica = create_isolated_replica(&PEERS);
+        replica.handle_admission(1, LogPosition { term: 1, index: 3 });
+        append_removal(&mut replica);
+        replica.suspect_node(PEERS[0]);
+        deliver_summary(
+            &mut replica,
+            PEERS[0],
+            build_summary(3, Quarantine::Isolated, is_peer_overridden),
+        );
+        deliver_summary(
+            &mut replica,
+            PEERS[1],
+            build_summary(2, Quarantine::Released, false),
+        );
+        assert_eq!(replica.override_quarantine(), is_peer_overridden);
+    }
 }

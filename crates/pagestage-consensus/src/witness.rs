@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
 use crate::quarantine::Quarantine;
 use crate::storage::LogPosition;
-use crate::{Environment, Replica};
+use crate::{Bug, Environment, Replica};
 
 /// With more voters, a majority can exclude both a replica and its witness.
 const MAX_WITNESSED_VOTERS: usize = 4;
@@ -262,8 +262,13 @@ impl<E: Environment> Replica<E> {
                     // A node with an empty disk answers probes before it creates its replica. It
                     // cannot vote or acknowledge until then, so it is not the successor.
                     true if incarnation == NO_INCARNATION => false,
-                    true => *record.successor.get_or_insert(incarnation) != incarnation,
-                    false => seeks_quorum,
+                    true => {
+                        *record.successor.get_or_insert(incarnation) != incarnation
+                            && !self.environment.has_bug(Bug::ReuseWitnessRecord)
+                    }
+                    false => {
+                        seeks_quorum && !self.environment.has_bug(Bug::KeepRecordUnderOtherLeader)
+                    }
                 });
         }
     }
@@ -273,7 +278,8 @@ impl<E: Environment> Replica<E> {
         let peer = &self.peers[&peer_id];
         if let Some(record) = &peer.witness_record
             && let Some(final_state) = &record.final_state
-            && record.successor == Some(peer.incarnation)
+            && (record.successor == Some(peer.incarnation)
+                || self.environment.has_bug(Bug::ReuseWitnessRecord))
             && self
                 .environment
                 .get_boot_time()

@@ -1,4 +1,4 @@
-//! A model of Raft with the restart quarantine of `consensus/quarantine.rs` (R7, P5).
+//! A model of Raft with the restart quarantine of `pagestage-consensus` (R7, P5).
 //!
 //! The group has three voters and optionally a learner; its members do not change. Any node can
 //! restart, and one of the restarts can be from an empty disk or from a backup of any age.
@@ -7,7 +7,7 @@
 //! even after its sender has lost it. That stands for a delayed message. A restart forgets the
 //! recorded ones, because a replica drops messages for an earlier incarnation.
 //!
-//! Node 0 can also shut down cleanly and leave its final state with a witness (`consensus/witness.rs`).
+//! Node 0 can also shut down cleanly and leave its final state with a witness (its `witness.rs`).
 //! The nonce of that exchange makes it atomic. A probe stands for any message of a new incarnation.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

@@ -31,6 +31,7 @@ use crate::{NodeError, StoreConfig};
 const STATE_KEY: &[u8] = b"state";
 const REMOVAL_POSITION_KEY: &[u8] = b"removal";
 const REBUILD_POSITION_KEY: &[u8] = b"rebuild";
+const COMMIT_POSITION_KEY: &[u8] = b"commit";
 const WITNESS_KEY: &[u8] = b"witness";
 const HISTORY_KEY: &[u8] = b"history";
 const BATCH_MARKER_KEY: &[u8] = b"marker";
@@ -265,6 +266,11 @@ impl LogStore {
         {
             *replica.get_history_mut() = decode(&encoded)?;
         }
+        if let Some(StoredReplica::Removed(_, _, position)) = &mut replica
+            && let Some(encoded) = self.engine.get(region, COMMIT_POSITION_KEY)
+        {
+            *position = decode(&encoded)?;
+        }
         if let Some(StoredReplica::Live(state)) = &mut replica {
             if let Some(encoded) = self.engine.get(region, REMOVAL_POSITION_KEY) {
                 state.removal_position = decode(&encoded)?;
@@ -425,6 +431,9 @@ impl LogWriter {
             .put(region, STATE_KEY.to_vec(), encode(&write.state))?;
         let history = encode(write.state.get_history_mut());
         self.batch.put(region, HISTORY_KEY.to_vec(), history)?;
+        if let StoredReplica::Removed(_, _, position) = &write.state {
+            (self.batch).put(region, COMMIT_POSITION_KEY.to_vec(), encode(position))?;
+        }
         if let StoredReplica::Live(state) = &write.state {
             for (key, position) in [
                 (REMOVAL_POSITION_KEY, state.removal_position),
