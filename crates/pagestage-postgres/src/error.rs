@@ -243,7 +243,7 @@ impl Error {
         matches!(errno, Some(libc::ENOSPC | libc::EDQUOT))
     }
 
-    fn get_sql_state(&self) -> PgSqlErrorCode {
+    pub fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
             _ if self.is_disk_full() => ERRCODE_DISK_FULL,
             Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,

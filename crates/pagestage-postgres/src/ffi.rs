@@ -39,6 +39,9 @@ unsafe extern "C-unwind" {
         relation: pg_sys::Oid,
     ) -> pg_sys::RelFileNumber;
 
+    pub fn RegisterTimeout(id: c_int, handler: extern "C-unwind" fn()) -> c_int;
+    pub fn enable_timeout_every(id: c_int, first_time: pg_sys::TimestampTz, interval_ms: c_int);
+
     pub fn BarrierInit(barrier: *mut Barrier, participant_count: c_int);
     pub fn BarrierAttach(barrier: *mut Barrier) -> c_int;
     pub fn smgr_bulk_start_rel(relation: pg_sys::Relation, fork: ForkNumber::Type) -> *mut c_void;
@@ -113,6 +116,9 @@ pub struct Barrier {
 pub const TRANSACTION_STATUS_IN_PROGRESS: c_int = 0;
 pub const TRANSACTION_STATUS_COMMITTED: c_int = 1;
 pub const TRANSACTION_STATUS_ABORTED: c_int = 2;
+
+/// From `utils/timeout.h`.
+pub const USER_TIMEOUT: c_int = 13;
 
 /// From `storage/pmsignal.h`.
 pub const PMSIGNAL_RECOVERY_STARTED: c_int = 0;

@@ -14,11 +14,12 @@ use pgrx::prelude::*;
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::builder::dispatch;
 use crate::hooks::catch_up::{self, Stage};
-use crate::hooks::service;
+use crate::hooks::{abort_watch, service};
 use crate::shared::build_table::{BuildEntry, EntryGuard};
+use crate::shared::interrupt::{BuildEvent, WaitEvent};
 use crate::shared::participant::{BuilderGuard, is_participant};
 use crate::shared::{node, relation, settings};
-use crate::storage::{tablespace, transaction, unpatched_redo};
+use crate::storage::{tablespace, transaction, unfinished, unpatched_redo};
 use crate::wal::admission;
 use crate::wal::record::{self, Publication};
 
@@ -29,10 +30,19 @@ pub(super) struct StagedBuild {
     build: Option<Build>,
     owner: pg_sys::ResourceOwner,
     _builder: BuilderGuard,
-    _entry: EntryGuard<'static>,
+    entry: EntryGuard<'static>,
 }
 
 impl StagedBuild {
+    /// Returns the build for its publish or its abort.
+    fn take_build(&mut self) -> Option<Build> {
+        self.entry.mark_ending();
+        if let Some(build) = &self.build {
+            abort_watch::stop_watching(build);
+        }
+        self.build.take()
+    }
+
     pub(super) fn get_build(&self) -> &Build {
         self.build.as_ref().expect("the build has not finished")
     }
@@ -77,8 +87,13 @@ unsafe extern "C-unwind" fn build_index(
             .or_else(|| super::gist::select_build_function(table, index))
             .or((*(*index).rd_indam).ambuild)
             .unwrap_unchecked();
-        if is_small_build(table, index) {
+        let build_pages = || {
             let result = run_build(table, index, info);
+            unfinished::discard_stale_buffers(index);
+            result
+        };
+        if is_small_build(table, index) {
+            let result = build_pages();
             flush_index(index);
             return result;
         }
@@ -87,12 +102,16 @@ unsafe extern "C-unwind" fn build_index(
             return result;
         }
         let staged = begin_build(index, (*index).rd_locator, settings::get_publish_mode());
-        let result = run_build(table, index, info);
-        if !staged.is_null() {
-            catch_up::run_rounds(table, index, Stage::Staged);
-            finish_build(staged, index);
-            catch_up::run_rounds(table, index, Stage::Published);
+        if staged.is_null() {
+            return build_pages();
         }
+        let result = abort_watch::run_watched((*staged).get_build(), || {
+            let result = build_pages();
+            catch_up::run_rounds(table, index, Stage::Staged);
+            result
+        });
+        finish_build(staged, index);
+        catch_up::run_rounds(table, index, Stage::Published);
         result
     }
 }
@@ -227,6 +246,7 @@ fn stage_index(
         begin_lsn: manager.get_last_lsn()?,
         builder_pid: std::process::id(),
         index_oid,
+        is_ending: false,
     };
     let entry = node::get_node().builds.insert_entry(number, entry)?;
     Ok(Some(StagedBuild {
@@ -234,7 +254,7 @@ fn stage_index(
         build: Some(build),
         owner,
         _builder: BuilderGuard::new(),
-        _entry: entry,
+        entry,
     }))
 }
 
@@ -245,10 +265,14 @@ pub(super) unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, in
     // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
     // owner after an error. `index` is open, or null if no buffer has its pages.
     let report = unsafe {
-        let build = (*staged).build.take().expect("a build finishes once");
-        let flush_buffers = |_| {
+        let event_number = BuildEvent::Publish.get_number();
+        let build = (*staged).take_build().expect("a build finishes once");
+        let mut event = Some(WaitEvent::report(event_number));
+        let flush_buffers = move |_| {
             if !index.is_null() {
+                event.take();
                 pg_sys::FlushRelationBuffers(index);
+                event = Some(WaitEvent::report(event_number));
             }
             Ok(())
         };
@@ -303,7 +327,7 @@ fn explain_finish_error(error: pagestage::Error) -> Error {
 unsafe extern "C-unwind" fn abort_build(staged: Datum) {
     // SAFETY: the resource owner passes the pointer from `begin_build`, once.
     let mut staged = unsafe { Box::from_raw(staged.cast_mut_ptr::<StagedBuild>()) };
-    if let Some(build) = staged.build.take() {
+    if let Some(build) = staged.take_build() {
         build
             .abort()
             .or_warn("The next server start removes the staged files.");

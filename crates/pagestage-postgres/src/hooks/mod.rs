@@ -1,5 +1,6 @@
 //! The entry points that combine the other layers.
 
+mod abort_watch;
 pub mod build;
 pub mod builder;
 pub mod catch_up;

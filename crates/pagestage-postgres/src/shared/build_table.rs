@@ -18,6 +18,7 @@ shared_struct! {
         /// Nonzero while the slot is taken.
         builder_pid: AtomicU32,
         index_oid: AtomicU32,
+        is_ending: AtomicU32,
     }
 }
 
@@ -28,6 +29,8 @@ pub struct BuildEntry {
     pub begin_lsn: Lsn,
     pub builder_pid: u32,
     pub index_oid: Oid,
+    /// Whether the builder has stopped reading the index, in order to publish it or to abort.
+    pub is_ending: bool,
 }
 
 pub struct BuildTable {
@@ -62,6 +65,7 @@ impl BuildTable {
         slot.begin_lsn.store(entry.begin_lsn.0, Ordering::SeqCst);
         slot.index_oid
             .store(entry.index_oid.to_u32(), Ordering::SeqCst);
+        (slot.is_ending).store(entry.is_ending.into(), Ordering::SeqCst);
         slot.number.store(number.0, Ordering::SeqCst);
         Ok(EntryGuard(slot))
     }
@@ -82,9 +86,16 @@ impl BuildTable {
             begin_lsn: Lsn(slot.begin_lsn.load(Ordering::SeqCst)),
             builder_pid: slot.builder_pid.load(Ordering::SeqCst),
             index_oid: slot.index_oid.load(Ordering::SeqCst).into(),
+            is_ending: slot.is_ending.load(Ordering::SeqCst) != 0,
         };
         // Another relation's build may have taken the slot while the fields were read.
         has_number(slot).then_some(entry)
+    }
+}
+
+impl EntryGuard<'_> {
+    pub fn mark_ending(&self) {
+        self.0.is_ending.store(1, Ordering::SeqCst);
     }
 }
 

@@ -34,11 +34,28 @@ unsafe extern "C" {
     // From `utils/timeout.h`. They raise no error.
     fn get_timeout_active(id: c_int) -> bool;
     fn enable_timeout_after(id: c_int, delay_ms: c_int);
-    fn disable_timeout(id: c_int, keep_indicator: bool);
+    pub fn disable_timeout(id: c_int, keep_indicator: bool);
     fn get_timeout_finish_time(id: c_int) -> pg_sys::TimestampTz;
 
     /// From `tcop/tcopprot.h`. It raises no error.
     fn HasPendingRecoveryConflict() -> bool;
+}
+
+/// The extension's own wait events.
+#[derive(Clone, Copy)]
+pub enum BuildEvent {
+    Publish,
+}
+
+impl BuildEvent {
+    /// Registers the name at the first call in the server. It can raise an error.
+    pub fn get_number(self) -> u32 {
+        let name = match self {
+            Self::Publish => c"PagestagePublish",
+        };
+        // SAFETY: the argument is a C string.
+        unsafe { pg_sys::WaitEventExtensionNew(name.as_ptr()) }
+    }
 }
 
 /// Shows an event in `pg_stat_activity.wait_event` until it is dropped.

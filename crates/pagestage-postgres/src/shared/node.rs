@@ -46,6 +46,8 @@ shared_struct! {
         pub receiver: ReceiverProgress,
         pub mounts: MountTable,
         pub insertion_logs: LogTable,
+        /// One bit for each class of relation numbers; see `storage/unfinished.rs`.
+        pub unfinished_read_marks: [AtomicU64; 64],
     }
 }
 
@@ -149,6 +151,7 @@ fn attach_manager() -> Result<StorageManager> {
     memory_reserve::restore_reserve()?;
     let manager = StorageManager::attach(&node.region, node.config)?;
     manager.set_interrupt_callback(interrupt::is_interrupted);
+    manager.allow_reads_of_builds();
     read_only::attach_process(node, &manager)?;
     reserve_descriptors(node);
     raise_heap_trim_threshold();

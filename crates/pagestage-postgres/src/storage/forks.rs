@@ -10,7 +10,7 @@ use pgrx::pg_sys::{self, WaitEventIO};
 use crate::error::Result;
 use crate::shared::interrupt::WaitEvent;
 use crate::shared::{node, participant, relation};
-use crate::storage::{readahead, transaction, unlogged};
+use crate::storage::{readahead, transaction, unfinished, unlogged};
 use crate::wal::admission;
 
 /// A fork in the store's tablespace, other than the init fork.
@@ -165,6 +165,9 @@ impl ForkStorage for PrimaryForks {
 
     fn prefetch_blocks(&self, id: ForkId, blocks: Range<u32>) -> Result<()> {
         let (manager, descriptor) = resolve_and_join(id)?;
+        if unfinished::is_unfinished(&descriptor) {
+            return Ok(());
+        }
         Ok(readahead::prefetch_blocks(
             &manager,
             &descriptor,
@@ -175,6 +178,9 @@ impl ForkStorage for PrimaryForks {
 
     fn read_blocks(&self, id: ForkId, first_block: u32, pages: &mut [&mut Page]) -> Result<()> {
         let (manager, descriptor) = resolve_and_join(id)?;
+        if id.fork == Fork::MAIN && unfinished::is_unfinished(&descriptor) {
+            return unfinished::read_blocks(&manager, id.number, first_block, pages);
+        }
         Ok(match descriptor.persistence {
             Persistence::Permanent => {
                 readahead::read_blocks(&manager, &descriptor, id.fork, first_block, pages)

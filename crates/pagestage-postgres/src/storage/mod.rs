@@ -13,5 +13,6 @@ pub mod removal;
 pub mod resolve;
 pub mod tablespace;
 pub mod transaction;
+pub mod unfinished;
 pub mod unlogged;
 pub mod unpatched_redo;

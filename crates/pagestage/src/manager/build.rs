@@ -70,6 +70,17 @@ impl Build {
         &self.0.manager
     }
 
+    /// Fails with [`Error::BuildAborted`] once the build has aborted. It takes no lock and allocates
+    /// nothing, so a signal handler can call it.
+    pub fn check_not_aborted(&self) -> Result<()> {
+        match self.get_state() {
+            Some(state @ State::Aborted { .. }) => {
+                Err((self.0.manager.inner.node).describe_ended(self.relation(), state))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Names the relation in the build's [`crate::BuildHistory`]. A name is cut to 255 bytes.
     pub fn set_name(&self, name: &str) -> Result<()> {
         let name = name[..name.floor_char_boundary(MAX_BUILD_NAME_BYTES)].to_owned();
@@ -176,13 +187,15 @@ impl Build {
         }
     }
 
-    fn is_uncommitted(&self) -> bool {
+    fn get_state(&self) -> Option<State> {
         let (catalog, relation) = (&self.0.manager.inner.node.catalog, self.relation());
-        let state = catalog
-            .find_relation(relation)
-            .map(|index| catalog.get_entry(index).get_state_of(relation));
+        (catalog.find_relation(relation))
+            .map(|index| catalog.get_entry(index).get_state_of(relation))
+    }
+
+    fn is_uncommitted(&self) -> bool {
         matches!(
-            state,
+            self.get_state(),
             Some(State::Building | State::Sealed | State::Aborted { .. })
         )
     }

@@ -11,6 +11,7 @@ mod remote;
 mod remote_build;
 mod retained;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -74,6 +75,7 @@ struct Attachment {
     mailbox_lock: Mutex<()>,
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
+    can_read_builds: AtomicBool,
     interrupt: InterruptCheck,
     /// Set by [`ReadOnlyNode::attach`]. After a promotion, it has pages that the store lacks.
     read_only_memory: OnceLock<Arc<ReadOnlyMemory>>,
@@ -118,6 +120,7 @@ impl StorageManager {
             handles,
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
+            can_read_builds: AtomicBool::new(false),
             interrupt,
             read_only_memory: OnceLock::new(),
             node,
@@ -131,6 +134,12 @@ impl StorageManager {
     /// [`Error::Interrupted`]. The callback must not call the storage manager.
     pub fn set_interrupt_callback(&self, is_interrupted: impl Fn() -> bool + Send + 'static) {
         *self.inner.interrupt.0.lock() = Some(Box::new(is_interrupted));
+    }
+
+    /// Lets this attachment read builds in which it does not take part, instead of failing with
+    /// [`Error::RelationBuilding`] (P4). Their pages can still change, and an abort removes them.
+    pub fn allow_reads_of_builds(&self) {
+        self.inner.can_read_builds.store(true, Relaxed);
     }
 
     /// Returns the database that this node writes.
@@ -354,9 +363,17 @@ impl Attachment {
         Ok(cached)
     }
 
-    /// P4: only the participants of a build read its relation.
     #[inline]
     fn check_read_access(&self, relation: RelationId, state: State) -> Result<()> {
+        match state {
+            State::Building | State::Sealed if self.can_read_builds.load(Relaxed) => Ok(()),
+            _ => self.check_access(relation, state),
+        }
+    }
+
+    /// P4: only the participants of a build use its relation.
+    #[inline]
+    fn check_access(&self, relation: RelationId, state: State) -> Result<()> {
         match state {
             State::LocalFailed { errno } => Err(Error::LocalRelationFailed { relation, errno }),
             State::Building | State::Sealed if !self.joined_builds.lock().contains(&relation) => {
@@ -370,7 +387,7 @@ impl Attachment {
     fn check_modify_access(&self, relation: RelationId, state: State) -> Result<()> {
         match state {
             State::Sealed => Err(Error::BuildSealed(self.node.get_build_id(relation))),
-            _ => self.check_read_access(relation, state),
+            _ => self.check_access(relation, state),
         }
     }
 

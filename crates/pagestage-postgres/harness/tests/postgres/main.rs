@@ -44,6 +44,7 @@ mod stale_records;
 mod standbys;
 mod subscriptions;
 mod transactions;
+mod unfinished_indexes;
 mod unlogged;
 mod unstored_wal;
 mod upgrades;

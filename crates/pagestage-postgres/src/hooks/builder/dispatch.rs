@@ -15,6 +15,7 @@ use crate::hooks::catch_up::{self, Stage};
 use crate::hooks::{build, views};
 use crate::shared::node;
 use crate::shared::settings::{self, BuildLocation};
+use crate::storage::unfinished;
 
 const POOL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -50,6 +51,7 @@ pub unsafe fn build_on_builder(
                 unreachable!("an error does not return")
             }
             Outcome::Published(result) => {
+                unfinished::discard_stale_buffers(index);
                 // This node's page cache has no page of the index. Warming it belongs here, before
                 // the rounds read it and before queries switch to it.
                 catch_up::run_rounds(table, index, Stage::Published);

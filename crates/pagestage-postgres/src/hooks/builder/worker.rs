@@ -138,6 +138,7 @@ unsafe fn begin_job(link: &Link) -> Result<Option<String>> {
         begin_lsn: Lsn(0),
         builder_pid: std::process::id(),
         index_oid: job.index_oid.into(),
+        is_ending: false,
     };
     // Both make this process and its workers skip the WAL, until the server ends.
     std::mem::forget(node::get_node().builds.insert_entry(number, entry)?);
