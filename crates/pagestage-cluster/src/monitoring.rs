@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagestage_client::TlsCredentials;
 use parking_lot::RwLock;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::Health;
@@ -85,14 +85,8 @@ impl Monitor {
     pub fn start_for_compute_node(
         address: Option<SocketAddr>,
         tls: Option<Arc<TlsCredentials>>,
-        staging_quota_bytes: u64,
     ) -> io::Result<Arc<Self>> {
         let mut registry = Registry::with_prefix(METRIC_PREFIX);
-        registry.register(
-            "staging_quota_bytes",
-            "The value of staging.quota",
-            ConstGauge::new(staging_quota_bytes as i64),
-        );
         let is_attached = <Gauge>::default();
         registry.register(
             "compute_attached",

@@ -33,6 +33,8 @@ pub enum Error {
     OutOfMemory(usize),
     #[error("the store did not accept a write within {0:?}")]
     StoreTimeout(Duration),
+    #[error("{0}")]
+    BuildTooLarge(String),
     #[error("invalid value for {name}: {detail}")]
     InvalidSetting { name: &'static str, detail: String },
     #[error(
@@ -247,6 +249,7 @@ impl Error {
         match self {
             _ if self.is_disk_full() => ERRCODE_DISK_FULL,
             Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,
+            Self::BuildTooLarge(_) => ERRCODE_DISK_FULL,
             Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_))

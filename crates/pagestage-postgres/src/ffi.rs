@@ -42,6 +42,9 @@ unsafe extern "C-unwind" {
     pub fn RegisterTimeout(id: c_int, handler: extern "C-unwind" fn()) -> c_int;
     pub fn enable_timeout_every(id: c_int, first_time: pg_sys::TimestampTz, interval_ms: c_int);
 
+    pub fn _bt_allequalimage(index: pg_sys::Relation, logs_result: bool) -> bool;
+    pub fn toast_raw_datum_size(value: pg_sys::Datum) -> usize;
+
     pub fn BarrierInit(barrier: *mut Barrier, participant_count: c_int);
     pub fn BarrierAttach(barrier: *mut Barrier) -> c_int;
     pub fn smgr_bulk_start_rel(relation: pg_sys::Relation, fork: ForkNumber::Type) -> *mut c_void;

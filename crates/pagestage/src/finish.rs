@@ -97,6 +97,7 @@ fn seal_build(core: &Core, build: &BuildContext) -> Result<()> {
         }
     }
     node.catalog.get_entry(build.index).state.mark_sealed();
+    core.release_declared_space(build.relation);
     build.check_running(node)
 }
 

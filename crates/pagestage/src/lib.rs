@@ -88,6 +88,6 @@ pub use staging::segment::SEGMENT_EXTENSION;
 pub use statistics::Statistics;
 pub use types::{
     BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind, RemoteControls,
-    RemoteProgress,
+    RemoteProgress, StagingReport,
 };
 pub use writer_id::{generate_writer_id, load_writer_id, save_writer_id};

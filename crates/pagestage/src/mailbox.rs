@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BuildOptions, BuildReport, Error, RelationKind, RemoteControls, RemoteProgress, Result,
+    StagingReport,
 };
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -58,6 +59,7 @@ pub(crate) enum Request {
     /// The builder's last request. It aborts the build unless the build has committed.
     ReleaseBuild(BuildId),
     ListBuilds,
+    MeasureStaging,
     /// Answered with [`Response::IsStaged`] once the files are deleted, or after a short wait.
     AwaitCleanup(RelationId),
     /// Answered with [`Response::Controls`].
@@ -88,6 +90,7 @@ pub(crate) enum Response {
     Builds(Vec<BuildProgress>),
     IsStaged(bool),
     Controls(RemoteControls),
+    Staging(StagingReport),
 }
 
 impl Response {

@@ -84,6 +84,8 @@ define_statistics! {
     catalog_entries: Gauge(CatalogEntries),
     /// Bytes charged against the staging quota.
     staging_reserved_bytes: Gauge(StagingReservedBytes),
+    /// The current value of `staging.quota`.
+    staging_quota_bytes: Gauge(StagingQuotaBytes),
     /// Relations whose segment files are being deleted.
     pending_deletions: Gauge(PendingDeletions),
     /// Uncompressed bytes of builds sent as extents.

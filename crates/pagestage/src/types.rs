@@ -97,3 +97,19 @@ pub struct RemoteControls {
     pub priority: u8,
     pub rate_cap: Option<u64>,
 }
+
+/// The result of [`crate::StorageManager::measure_staging_space`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct StagingReport {
+    /// What `staging.quota` leaves once all builds have ended and all deletions are complete.
+    pub max_quota_bytes: u64,
+    /// What all disks together then have above `staging.min_free_space`, without a page cache.
+    pub max_disk_bytes: u64,
+    /// The part of each that builds have, including their retained files (S9).
+    pub build_bytes: u64,
+    /// The builders of those builds.
+    pub builder_pids: Vec<u32>,
+    /// The `st_dev` of each staging directory.
+    pub devices: Vec<u64>,
+}

@@ -6,7 +6,16 @@ import signal
 
 import psycopg
 import pytest
-from harness import DISK_PROFILE, BugError, assert_correct, log_step, poll_until, require_setup, wait_until
+from harness import (
+    DISK_PROFILE,
+    BugError,
+    assert_correct,
+    create_directory,
+    log_step,
+    poll_until,
+    require_setup,
+    wait_until,
+)
 
 CREATE_LOCAL_ROWS = "CREATE UNLOGGED TABLE local_rows TABLESPACE pg_default AS SELECT 1 AS value"
 WAIT_MESSAGE = "The shutdown waits"
@@ -50,6 +59,33 @@ def test_full_data_directory_blocks_drop(testbed, small_store, is_control, file_
     error = server.try_sql("DROP TABLE scratch")
     is_freed = poll_until(lambda: volume.get_free_mib() > previous_free_mib + 50, 10)
     assert_correct(not error and is_freed, f"DROP TABLE: {error or 'completed'}; is_freed={is_freed}")
+
+
+@pytest.mark.parametrize("small_disk", ["staging", "sort", "both"])
+def test_build_fills_disk_before_it_fails(testbed, small_store, is_control, small_disk):
+    """An index and its sort files take about 25 MiB each, and a disk is too small for what it must hold. The statement
+    must fail before the build starts, and name the setting. In the control the disk has 4 MiB more than it must hold.
+    """
+    needed_mib = {"staging": 28, "sort": 24, "both": 52}[small_disk]
+    volume = testbed.create_tmpfs("disk", needed_mib + 4 if is_control else needed_mib * 2 // 3)
+    server = testbed.create_server("primary", small_store, DISK_PROFILE)
+    settings = {"pagestage.staging_min_free_space": 0, "pagestage.page_cache_size": 0, "maintenance_work_mem": "1MB"}
+    if small_disk != "sort":
+        settings["pagestage.staging_directories"] = volume.path / "staging"
+    server.initialize_primary(settings)
+    server.run_sql(
+        "CREATE EXTENSION pagestage",
+        "CREATE TABLE items AS SELECT md5(id::text) AS name FROM generate_series(1, 480000) AS id",
+    )
+    statements = ["CREATE INDEX ON items (name)"]
+    if small_disk != "staging":
+        server.run_sql(f"CREATE TABLESPACE sort LOCATION '{create_directory(volume.path / 'sort')}'")
+        statements.insert(0, "SET temp_tablespaces = sort")
+    error = server.try_sql(*statements)
+    expected = "temp_tablespaces" if small_disk == "sort" else "pagestage.staging_directories"
+    aborted_count = server.query_value("SELECT value FROM pagestage_statistics WHERE name = 'aborted_builds'")
+    is_refused = "needs at least" in error and expected in error and aborted_count == 0
+    assert_correct(not error if is_control else is_refused, f"aborted_count={aborted_count}: {error}")
 
 
 def test_full_tablespace_stalls_shutdown(testbed, small_store, is_control):

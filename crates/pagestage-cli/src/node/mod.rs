@@ -150,7 +150,6 @@ pub fn run_compute_node(config_path: &Path) -> Result<Report> {
     let monitor = Monitor::start_for_compute_node(
         monitoring.listen_address,
         load_credentials(config.store.tls.as_ref(), reload_signals)?,
-        config.staging.quota.0,
     )?;
     let node = ComputeNode::start(config)?;
     supervise_node(node, &monitor, config_path, config_signals)

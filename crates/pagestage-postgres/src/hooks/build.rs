@@ -7,20 +7,21 @@
 use std::ffi::{CStr, c_void};
 
 use pagestage::{Build, BuildOptions, BuildReport, Persistence, PublishMode};
-use pagestage_proto::{MAX_BUILD_NAME_BYTES, RelationNumber, Visibility};
+use pagestage_proto::{MAX_BUILD_NAME_BYTES, PAGE_SIZE, RelationNumber, Visibility};
+use pagestage_sizing::{Demand, Estimate};
 use pgrx::pg_sys::{Datum, IndexBuildResult, IndexInfo, RelFileLocator, Relation};
 use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
+use crate::hooks::build_admission::{self, AdmittedBuild};
 use crate::hooks::builder::dispatch;
 use crate::hooks::catch_up::{self, Stage};
 use crate::hooks::{abort_watch, service};
-use crate::shared::build_table::{BuildEntry, EntryGuard};
+use crate::shared::build_table::SlotGuard;
 use crate::shared::interrupt::{BuildEvent, WaitEvent};
 use crate::shared::participant::{BuilderGuard, is_participant};
 use crate::shared::{node, relation, settings};
 use crate::storage::{tablespace, transaction, unfinished, unpatched_redo};
-use crate::wal::admission;
 use crate::wal::record::{self, Publication};
 
 /// A build of this process. A resource owner holds it, so that any abort releases it.
@@ -30,13 +31,13 @@ pub(super) struct StagedBuild {
     build: Option<Build>,
     owner: pg_sys::ResourceOwner,
     _builder: BuilderGuard,
-    entry: EntryGuard<'static>,
+    slot: SlotGuard<'static>,
 }
 
 impl StagedBuild {
     /// Returns the build for its publish or its abort.
     fn take_build(&mut self) -> Option<Build> {
-        self.entry.mark_ending();
+        self.slot.mark_ending();
         if let Some(build) = &self.build {
             abort_watch::stop_watching(build);
         }
@@ -101,7 +102,12 @@ unsafe extern "C-unwind" fn build_index(
         if !result.is_null() {
             return result;
         }
-        let staged = begin_build(index, (*index).rd_locator, settings::get_publish_mode());
+        let locator = (*index).rd_locator;
+        if !can_stage(locator) {
+            return build_pages();
+        }
+        let demand = build_admission::estimate_demand(table, index, info);
+        let staged = begin_build(index, locator, settings::get_publish_mode(), demand);
         if staged.is_null() {
             return build_pages();
         }
@@ -119,25 +125,35 @@ unsafe extern "C-unwind" fn build_index(
 /// Returns whether the table is so small that WAL costs less than a publish (journal/postgres-misses.md).
 #[pg_guard]
 unsafe extern "C-unwind" fn is_small_build(table: Relation, index: Relation) -> bool {
-    // SAFETY: both relations are open. The lock on the table protects its TOAST table.
+    // SAFETY: both relations are open.
     unsafe {
         let is_logged = (*(*index).rd_rel).relpersistence as u8 == pg_sys::RELPERSISTENCE_PERMANENT;
-        if !is_logged || !tablespace::is_owned((*index).rd_locator.spcOid) {
-            return false;
-        }
-        let count_blocks = |relation| {
-            pg_sys::RelationGetNumberOfBlocksInFork(relation, pg_sys::ForkNumber::MAIN_FORKNUM)
-        };
-        let mut block_count = count_blocks(table);
-        let toast_oid = (*(*table).rd_rel).reltoastrelid;
-        if toast_oid != pg_sys::Oid::INVALID {
-            let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
-            let toast_table = pg_sys::relation_open(toast_oid, lock_mode);
-            block_count = block_count.saturating_add(count_blocks(toast_table));
-            pg_sys::relation_close(toast_table, lock_mode);
-        }
-        block_count < settings::MIN_STAGED_TABLE_BLOCKS.get().unsigned_abs()
+        is_logged
+            && tablespace::is_owned((*index).rd_locator.spcOid)
+            && relation::count_table_blocks(table)
+                < settings::MIN_STAGED_TABLE_BLOCKS
+                    .get()
+                    .unsigned_abs()
+                    .into()
     }
+}
+
+/// Returns whether a build can replace the relation `locator`.
+#[pg_guard]
+unsafe extern "C-unwind" fn can_stage(locator: RelFileLocator) -> bool {
+    let number = relation::get_number(locator);
+    // Redo of a truncation would empty an index that is rebuilt in the same storage without WAL.
+    // Such an index belongs to an empty table, so logging it costs a page or two.
+    if !tablespace::is_owned(locator.spcOid)
+        || !settings::STAGING.get()
+        || transaction::has_truncated(number)
+    {
+        return false;
+    }
+    let existing = node::get_manager()
+        .and_then(|manager| relation::resolve_number(&manager, number))
+        .or_raise();
+    existing.persistence == Persistence::Permanent && existing.fork_sizes[0] == Some(0)
 }
 
 /// Lets other nodes read the whole index once it is exposed, as after a publish (P1).
@@ -148,12 +164,24 @@ unsafe extern "C-unwind" fn flush_index(index: Relation) {
 }
 
 /// Stages the copy of an index from another tablespace to `locator`.
+#[pg_guard]
 pub unsafe extern "C-unwind" fn begin_index_copy(
     index: Relation,
     locator: RelFileLocator,
 ) -> *mut c_void {
     // SAFETY: forwards the server's arguments.
-    unsafe { begin_build(index, locator, settings::get_publish_mode()).cast() }
+    unsafe {
+        if !can_stage(locator) {
+            return std::ptr::null_mut();
+        }
+        let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
+        let block_count = pg_sys::RelationGetNumberOfBlocksInFork(index, fork);
+        let demand = Demand {
+            index: Estimate::exact(u64::from(block_count) * PAGE_SIZE as u64),
+            ..Demand::default()
+        };
+        begin_build(index, locator, settings::get_publish_mode(), demand).cast()
+    }
 }
 
 pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
@@ -164,7 +192,13 @@ pub unsafe extern "C-unwind" fn finish_index_copy(staged: *mut c_void) {
 /// Begins a build that has no local pages, because a builder uploads them (B4).
 pub(super) unsafe fn begin_remote_build(index: Relation) -> *mut StagedBuild {
     // SAFETY: `index` is open.
-    unsafe { begin_build(index, (*index).rd_locator, PublishMode::Streamed) }
+    unsafe {
+        let locator = (*index).rd_locator;
+        match can_stage(locator) {
+            true => begin_build(index, locator, PublishMode::Streamed, Demand::default()),
+            false => std::ptr::null_mut(),
+        }
+    }
 }
 
 /// Aborts and frees `staged`, while its transaction continues.
@@ -176,16 +210,18 @@ pub(super) unsafe fn cancel_build(staged: *mut StagedBuild) {
     }
 }
 
-/// Returns null if the build of `index` in the empty relation `locator` is not staged.
+/// Waits for a slot and for `demand`. Returns null if the build of `index` in `locator`, for which
+/// [`can_stage`] is true, must be logged instead.
 #[pg_guard]
 #[allow(improper_ctypes_definitions, reason = "only Rust calls it")]
 unsafe extern "C-unwind" fn begin_build(
     index: Relation,
     locator: RelFileLocator,
     publish_mode: PublishMode,
+    demand: Demand,
 ) -> *mut StagedBuild {
     // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
-    // entry, because `stage_index` acquires no resource.
+    // entry, because `stage_index` keeps no resource.
     unsafe {
         let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
         let name =
@@ -199,7 +235,7 @@ unsafe extern "C-unwind" fn begin_build(
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::ResourceOwnerEnlarge(owner);
         let Some(staged) =
-            stage_index(locator, (*index).rd_id, &name, owner, publish_mode).or_raise()
+            stage_index(locator, (*index).rd_id, &name, demand, owner, publish_mode).or_raise()
         else {
             return std::ptr::null_mut();
         };
@@ -214,23 +250,12 @@ fn stage_index(
     locator: RelFileLocator,
     index_oid: pg_sys::Oid,
     index_name: &str,
+    demand: Demand,
     owner: pg_sys::ResourceOwner,
     publish_mode: PublishMode,
 ) -> Result<Option<StagedBuild>> {
     let number = relation::get_number(locator);
-    // Redo of a truncation would empty an index that is rebuilt in the same storage without WAL.
-    // Such an index belongs to an empty table, so logging it costs a page or two.
-    if !tablespace::is_owned(locator.spcOid)
-        || !settings::STAGING.get()
-        || transaction::has_truncated(number)
-    {
-        return Ok(None);
-    }
     let manager = node::get_manager()?;
-    let existing = relation::resolve_number(&manager, number)?;
-    if existing.persistence != Persistence::Permanent || existing.fork_sizes[0] != Some(0) {
-        return Ok(None);
-    }
     let options = BuildOptions {
         replace: true,
         visibility: Visibility::Provisional,
@@ -238,23 +263,20 @@ fn stage_index(
         ..BuildOptions::default()
     };
     catch_up::release_files();
-    admission::wait_for_headroom(&manager)?;
-    let build = manager.begin_build(number, options)?;
-    build.set_name(index_name)?;
-    let entry = BuildEntry {
-        generation: build.relation().generation,
-        begin_lsn: manager.get_last_lsn()?,
-        builder_pid: std::process::id(),
-        index_oid,
-        is_ending: false,
+    let Some(AdmittedBuild { build, slot }) =
+        build_admission::admit_build(&manager, number, index_name, options, demand)?
+    else {
+        return Ok(None);
     };
-    let entry = node::get_node().builds.insert_entry(number, entry)?;
+    build.set_name(index_name)?;
+    let generation = build.relation().generation;
+    slot.set_build(number, generation, manager.get_last_lsn()?, index_oid);
     Ok(Some(StagedBuild {
         number,
         build: Some(build),
         owner,
         _builder: BuilderGuard::new(),
-        entry,
+        slot,
     }))
 }
 

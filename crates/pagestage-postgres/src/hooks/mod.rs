@@ -2,6 +2,7 @@
 
 mod abort_watch;
 pub mod build;
+mod build_admission;
 pub mod builder;
 pub mod catch_up;
 pub mod commit_wait;

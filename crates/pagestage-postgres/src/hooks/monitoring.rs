@@ -27,8 +27,7 @@ impl Endpoints {
         let start_monitor = || {
             let address = settings::get_monitoring_address().map_err(io::Error::other)?;
             let tls = (node.config.store.tls.as_ref().map(TlsCredentials::load)).transpose();
-            let quota_bytes = node.config.staging.quota.0;
-            Monitor::start_for_compute_node(address, tls.map_err(io::Error::other)?, quota_bytes)
+            Monitor::start_for_compute_node(address, tls.map_err(io::Error::other)?)
         };
         let monitor = start_monitor().inspect_err(|error| {
             warning!("pagestage: could not serve pagestage.monitoring_address: {error}")

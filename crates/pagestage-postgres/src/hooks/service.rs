@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use pagestage::Service;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::archive::ServerPaths;
@@ -200,9 +201,12 @@ fn check_run(node: &Node, client: &mut StoreClient) -> Result<()> {
 }
 
 fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<Result<()>>>) {
+    let mut applied_quota = None;
+    apply_staging_quota(node, &service, &mut applied_quota);
     node.enter_phase(Phase::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
         reload_config_if_requested();
+        apply_staging_quota(node, &service, &mut applied_quota);
         // The node's configuration has the values of the postmaster's start, also after a reset.
         let (pacing, rate_cap) = settings::get_rates();
         let mut finished = threads.extract_if(.., |thread| thread.is_finished());
@@ -217,6 +221,17 @@ fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<
     if let Err(error) = service.shutdown() {
         // The shutdown checkpoint has already made every write durable.
         log!("pagestage: could not stop the service cleanly: {error}");
+    }
+}
+
+fn apply_staging_quota(node: &Node, service: &Service, applied_quota: &mut Option<ByteSize>) {
+    let max_quota = node.config.staging.quota;
+    let quota = settings::get_staging_quota().unwrap_or(max_quota);
+    if applied_quota.replace(quota) != Some(quota) {
+        service.set_staging_quota(quota);
+        if quota > max_quota {
+            log!("pagestage: pagestage.staging_quota is limited to {max_quota} until a restart");
+        }
     }
 }
 

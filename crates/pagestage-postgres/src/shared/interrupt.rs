@@ -44,6 +44,8 @@ unsafe extern "C" {
 /// The extension's own wait events.
 #[derive(Clone, Copy)]
 pub enum BuildEvent {
+    Slot,
+    Space,
     Publish,
 }
 
@@ -51,6 +53,8 @@ impl BuildEvent {
     /// Registers the name at the first call in the server. It can raise an error.
     pub fn get_number(self) -> u32 {
         let name = match self {
+            Self::Slot => c"PagestageBuildSlot",
+            Self::Space => c"PagestageStagingSpace",
             Self::Publish => c"PagestagePublish",
         };
         // SAFETY: the argument is a C string.

@@ -105,6 +105,30 @@ pub fn get_block_count(
     Ok(block_count)
 }
 
+/// Returns the size of the main forks of `table` and of its TOAST table.
+///
+/// # Safety
+///
+/// `table` must be open. Its lock protects its TOAST table.
+pub unsafe fn count_table_blocks(table: pg_sys::Relation) -> u64 {
+    // SAFETY: the caller's guarantee.
+    unsafe {
+        let count_blocks = |relation| {
+            let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
+            u64::from(pg_sys::RelationGetNumberOfBlocksInFork(relation, fork))
+        };
+        let mut block_count = count_blocks(table);
+        let toast_oid = (*(*table).rd_rel).reltoastrelid;
+        if toast_oid != Oid::INVALID {
+            let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+            let toast_table = pg_sys::relation_open(toast_oid, lock_mode);
+            block_count += count_blocks(toast_table);
+            pg_sys::relation_close(toast_table, lock_mode);
+        }
+        block_count
+    }
+}
+
 /// Yields the dirty shared buffers of the store's tablespace. It takes no lock, so a tag can be
 /// stale or inconsistent.
 pub fn iterate_dirty_buffers() -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::BufferTag)> {

@@ -1,7 +1,9 @@
 //! The `pagestage.*` configuration parameters.
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -85,7 +87,7 @@ static MAX_RELATIONS: IntegerSetting = IntegerSetting::new(131_072);
 static CACHE_ENTRIES: IntegerSetting = IntegerSetting::new(10_000);
 static MAX_BUILDS: IntegerSetting = IntegerSetting::new(64);
 static SEGMENT_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
-static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(256 * 1024);
+static STAGING_QUOTA_MIB: IntegerSetting = IntegerSetting::new(0);
 static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
 static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
 static OVERLAY_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
@@ -94,6 +96,12 @@ static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
 static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
 static MAX_UNARCHIVED_WAL_MIB: IntegerSetting = IntegerSetting::new(16 * 1024);
+
+/// Page hashes take a thousandth of the staged data, and so at most a sixteenth of the memory.
+const MAX_QUOTA_PER_MEMORY: u64 = 64;
+/// A small disk can be enlarged while the server runs.
+const MIN_DISK_QUOTA: ByteSize = ByteSize::gib(256);
+const MAX_DISK_QUOTA: ByteSize = ByteSize::tib(64);
 
 /// Pages in one round trip of 2 ms at 500 MB/s.
 const DEFAULT_IO_CONCURRENCY: &CStr = c"128";
@@ -203,8 +211,6 @@ fn define_integer_settings() {
         c"Maximum number of concurrent staged builds.");
     define_integer(c"pagestage.segment_size", &SEGMENT_BLOCKS, 1, GucFlags::UNIT_BLOCKS,
         c"Size of a staged segment file.");
-    define_integer(c"pagestage.staging_quota", &STAGING_QUOTA_MIB, 1, GucFlags::UNIT_MB,
-        c"Limit on staged builds and on unlogged and temporary relations.");
     define_integer(c"pagestage.staging_min_free_space", &MIN_FREE_SPACE_MIB, 0, GucFlags::UNIT_MB,
         c"Space that staging leaves free on each file system.");
     define_integer(c"pagestage.page_cache_size", &PAGE_CACHE_SIZE_MIB, 0, GucFlags::UNIT_MB,
@@ -222,6 +228,8 @@ fn define_reloaded_settings() {
     };
     define_limit(c"pagestage.publish_rate_cap", &PUBLISH_RATE_CAP_KIB, GucFlags::UNIT_KB,
         c"Limit per second on each publish; 0 for none.");
+    define_limit(c"pagestage.staging_quota", &STAGING_QUOTA_MIB, GucFlags::UNIT_MB,
+        c"Limit on staged builds and on unlogged and temporary relations; 0 for the size of the disks.");
     define_limit(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
         c"Microseconds that background work may add to queries' page reads before it is slowed.");
     define_limit(c"pagestage.max_unarchived_wal_size", &MAX_UNARCHIVED_WAL_MIB, GucFlags::UNIT_MB,
@@ -257,6 +265,32 @@ pub fn get_rates() -> (PacingConfig, Option<ByteSize>) {
     };
     let rate_cap = ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB));
     (pacing, (rate_cap.0 > 0).then_some(rate_cap))
+}
+
+/// Returns `None` if only the disks limit staging.
+pub fn get_staging_quota() -> Option<ByteSize> {
+    Some(ByteSize::mib(STAGING_QUOTA_MIB.get().unsigned_abs().into())).filter(|quota| quota.0 > 0)
+}
+
+/// Returns the size of the staging disks, unless its page hashes would take too much of the memory.
+fn compute_disk_quota(config: &NodeConfig) -> ByteSize {
+    // The service creates a missing directory, and reports any error.
+    let sizes_by_device =
+        BTreeMap::from_iter(config.get_staging_directories().iter().filter_map(|path| {
+            path.ancestors().find_map(|path| {
+                let usage = rustix::fs::statvfs(path).ok()?;
+                Some((
+                    path.metadata().ok()?.dev(),
+                    usage.f_blocks.saturating_mul(usage.f_frsize),
+                ))
+            })
+        }));
+    let disk_bytes = sizes_by_device.into_values().fold(0, u64::saturating_add);
+    // SAFETY: has no preconditions.
+    let page_count = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }.max(0) as u64;
+    let memory_bytes = page_count * rustix::param::page_size() as u64;
+    ByteSize(disk_bytes.min(memory_bytes * MAX_QUOTA_PER_MEMORY))
+        .clamp(MIN_DISK_QUOTA, MAX_DISK_QUOTA)
 }
 
 /// With `minimal`, the WAL lacks the contents of new local relations, which a restore needs (P6).
@@ -338,7 +372,6 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     }
     config.staging.segment_size =
         ByteSize(u64::from(get_integer(&SEGMENT_BLOCKS)) * PAGE_SIZE as u64);
-    config.staging.quota = ByteSize::mib(get_integer(&STAGING_QUOTA_MIB).into());
     config.staging.min_free_space = ByteSize::mib(get_integer(&MIN_FREE_SPACE_MIB).into());
     config.page_cache.max_size = ByteSize::mib(get_integer(&PAGE_CACHE_SIZE_MIB).into());
     // This server never reads the WAL and the base copies back while it runs.
@@ -358,6 +391,8 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
             detail: format!("{path:?} is not an absolute path"),
         });
     }
+    // The shared memory has page hashes for this size, and the service applies the setting below it.
+    config.staging.quota = compute_disk_quota(&config).max(get_staging_quota().unwrap_or_default());
     get_monitoring_address()?;
     config.validate()?;
     Ok(config)

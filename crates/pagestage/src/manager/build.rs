@@ -8,7 +8,7 @@ use pagestage_proto::{BuildId, BuildProgress, MAX_BUILD_NAME_BYTES, RelationId, 
 use super::StorageManager;
 use crate::mailbox::{Request, Response};
 use crate::state::State;
-use crate::{BuildOptions, BuildReport, Error, HostError, Result};
+use crate::{BuildOptions, BuildReport, Error, HostError, Result, StagingReport};
 
 impl StorageManager {
     /// Starts a build of a new generation of `number`, with an empty main fork.
@@ -39,6 +39,14 @@ impl StorageManager {
             relation,
             drop_request,
         )))
+    }
+
+    /// Tells a host whether a build can fit, and whose builds it would have to wait for.
+    pub fn measure_staging_space(&self) -> Result<StagingReport> {
+        match self.inner.call_service(Request::MeasureStaging)? {
+            Response::Staging(report) => Ok(report),
+            other => Err(other.into_protocol_error()),
+        }
     }
 
     /// Returns the progress of this node's running builds.

@@ -67,6 +67,11 @@ impl BuildRecord {
         }
     }
 
+    /// Returns whether the deletion of the files has yet to be requested.
+    pub fn has_files(&self) -> bool {
+        !self.are_files_released
+    }
+
     fn is_publishing(&self) -> bool {
         matches!(self.publisher, PublisherState::Running)
     }

@@ -114,6 +114,10 @@ impl NodeDirectories {
             .collect()
     }
 
+    pub(super) fn list_devices(&self) -> Vec<u64> {
+        Vec::from_iter(self.staging.iter().map(|directory| directory.device))
+    }
+
     /// Deletes every segment file. It works from the directory listing, so it does not matter
     /// which files an interrupted deletion has left (S7).
     pub fn remove_segments(&self) -> Result<()> {

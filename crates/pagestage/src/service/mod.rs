@@ -2,6 +2,7 @@
 
 mod builds;
 mod caller;
+mod capacity;
 mod cleanup;
 mod context;
 mod deletion;
@@ -180,6 +181,13 @@ impl Service {
             self.core.apply_control_to_all_builds(control);
         }
         Ok(())
+    }
+
+    /// Replaces `staging.quota` of the running node, up to the value that has sized its shared
+    /// memory. Relations keep the space that they have been granted or have declared.
+    pub fn set_staging_quota(&self, quota: ByteSize) {
+        let quota = quota.min(self.core.node.config.staging.quota);
+        (self.core.registry.lock().space).set_quota(&self.core.node, quota.0);
     }
 
     /// Registers the node's [`crate::Statistics`] and the progress of its builds.

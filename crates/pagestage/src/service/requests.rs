@@ -146,6 +146,7 @@ fn execute_request<'scope>(
             Ok(Response::Done)
         }
         Request::ListBuilds => Ok(Response::Builds(core.list_builds())),
+        Request::MeasureStaging => core.measure_staging().map(Response::Staging),
         Request::AwaitCleanup(relation) => Ok(Response::IsStaged(!core.await_cleanup(relation))),
     }
 }

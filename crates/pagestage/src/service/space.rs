@@ -32,6 +32,10 @@ pub(super) struct StagingSpace {
     accounts: HashMap<RelationId, Account>,
     /// Sum of [`Account::get_usage`].
     usage: Usage,
+    /// The current value of `staging.quota`.
+    quota_bytes: u64,
+    /// The builds, and the relations that are being deleted.
+    transient_relations: HashSet<RelationId>,
     /// Includes every relation with granted blocks that are not allocated yet.
     allocating_relations: HashSet<RelationId>,
     /// Counts the builds that have declared a size.
@@ -102,7 +106,11 @@ impl StagedFiles {
 
 impl StagingSpace {
     pub fn new(node: &Node) -> Self {
+        let quota_bytes = node.config.staging.quota.0;
+        (node.statistics).set_gauge(Statistic::StagingQuotaBytes, quota_bytes);
         Self {
+            quota_bytes,
+            transient_relations: HashSet::new(),
             accounts: HashMap::new(),
             usage: Usage::new(node.segments.directories.len()),
             allocating_relations: HashSet::new(),
@@ -116,6 +124,33 @@ impl StagingSpace {
         }
     }
 
+    pub fn set_quota(&mut self, node: &Node, quota_bytes: u64) {
+        self.quota_bytes = quota_bytes;
+        (node.statistics).set_gauge(Statistic::StagingQuotaBytes, quota_bytes);
+    }
+
+    pub fn get_charged_bytes(&self, node: &Node, relation: RelationId) -> u64 {
+        (self.accounts.get(&relation))
+            .map_or(0, |account| account.get_usage(node).get_charged_bytes())
+    }
+
+    /// Returns the space of builds and of deleted relations, and what the quota leaves without them.
+    pub fn measure_transient_space(&self, node: &Node) -> (u64, u64) {
+        let relations = self.transient_relations.iter();
+        let transient_bytes: u64 = relations
+            .map(|&relation| self.get_charged_bytes(node, relation))
+            .sum();
+        let lasting_bytes = self.usage.get_charged_bytes() - transient_bytes;
+        (
+            transient_bytes,
+            self.quota_bytes.saturating_sub(lasting_bytes),
+        )
+    }
+
+    pub fn release_declaration(&mut self, node: &Node, relation: RelationId) {
+        self.update_account(node, relation, |account| account.declared_bytes = 0);
+    }
+
     /// Fails unless the quota, the page table nodes and each file system cover the change of one
     /// account from `old` to `new`.
     fn check_available(
@@ -125,8 +160,9 @@ impl StagingSpace {
         file_systems: &[FileSystem],
     ) -> Result<()> {
         let requested_bytes = (new.get_charged_bytes()).saturating_sub(old.get_charged_bytes());
-        let quota_bytes = node.config.staging.quota.0;
-        let available_bytes = quota_bytes.saturating_sub(self.usage.get_charged_bytes());
+        let available_bytes = self
+            .quota_bytes
+            .saturating_sub(self.usage.get_charged_bytes());
         if requested_bytes > available_bytes {
             return Err(Error::QuotaExceeded {
                 requested_bytes,
@@ -197,6 +233,9 @@ impl StagingSpace {
             deleted_bytes: vec![0; node.segments.directories.len()],
             tree_nodes: Vec::new(),
         };
+        if account.is_build {
+            self.transient_relations.insert(relation);
+        }
         self.accounts.insert(relation, account);
         let declared_bytes = declared_bytes.unwrap_or(0);
         self.declaration_count += u64::from(declared_bytes > 0);
@@ -436,6 +475,7 @@ impl StagingSpace {
     /// Hands `relation`, whose fence has been drained, to the deletion thread.
     pub fn queue_deletion(&mut self, node: &Node, relation: RelationId) {
         self.deletion_queue.push_back(relation);
+        self.transient_relations.insert(relation);
         self.pending_deletion_count += 1;
         self.publish_gauges(node);
     }
@@ -491,6 +531,7 @@ impl StagingSpace {
         // A paced deletion can outlast the age at which the kernel flushes the remaining files.
         self.last_writeback_times.remove(&relation);
         self.allocating_relations.remove(&relation);
+        self.transient_relations.remove(&relation);
         let no_usage = Usage::new(node.segments.directories.len());
         self.usage = (self.usage).replace_part(&account.get_usage(node), &no_usage);
         self.pending_deletion_count -= 1;

@@ -25,46 +25,44 @@ pub fn check_interrupts(
     statement: &str,
     is_waiting: &str,
 ) -> Result<()> {
-    let wait_for_exit = |session: &mut Session, pid: i32| {
-        let condition = format!("NOT EXISTS (SELECT FROM pg_stat_get_activity({pid}))");
-        wait_until(session, &condition)
+    // The Rust client can report the end of a connection instead of its last error.
+    let start_client = |options: &str| {
+        create_command("psql")
+            .arg("--host")
+            .arg(testbed.server.get_directory())
+            .args(["--username=postgres", "--set=VERBOSITY=sqlstate"])
+            .args(["--command", statement])
+            .env("PGOPTIONS", options)
+            .env("PGAPPNAME", "interrupted")
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
     };
-    for (function, expected) in [
-        ("pg_cancel_backend", SqlState::QUERY_CANCELED),
-        ("pg_terminate_backend", SqlState::ADMIN_SHUTDOWN),
+    let backend = "pg_stat_activity WHERE application_name = 'interrupted' AND leader_pid IS NULL";
+    let has_exited = format!("NOT EXISTS (SELECT FROM {backend})");
+    for (options, function, expected) in [
+        ("", Some("pg_cancel_backend"), "ERROR:  57014"),
+        ("", Some("pg_terminate_backend"), "FATAL:  57P01"),
+        ("-c statement_timeout=3s", None, "ERROR:  57014"),
+        ("-c transaction_timeout=3s", None, "FATAL:  25P04"),
     ] {
-        let script = BackgroundScript::start(testbed, statement)?;
-        let pid = script.pid;
-        wait_until(session, is_waiting)?;
-        session.run_statement(&format!("SELECT {function}({pid})"))?;
-        assert_eq!(script.join_error()?, expected, "{function}");
-        wait_for_exit(session, pid)?;
-    }
-    for (setting, expected) in [
-        ("statement_timeout", "57014"),
-        ("transaction_timeout", "25P04"),
-    ] {
-        let script = format!("SET {setting} = '3s'; {statement}");
-        let script = BackgroundScript::start(testbed, &script)?;
-        let pid = script.pid;
-        assert_eq!(script.join_error()?.code(), expected, "{setting}");
-        wait_for_exit(session, pid)?;
+        let mut client = start_client(options)?;
+        if let Some(function) = function {
+            wait_until(session, is_waiting)?;
+            session.run_statement(&format!("SELECT {function}(pid) FROM {backend}"))?;
+        }
+        retry_until_ok(|| client.try_wait()?.context("expected the statement to end"))?;
+        let errors = String::from_utf8(client.wait_with_output()?.stderr)?;
+        let first_error = errors.lines().find(|line| !line.starts_with("WARNING"));
+        assert_eq!(first_error, Some(expected), "{options} {function:?}");
+        wait_until(session, &has_exited)?;
     }
 
-    let mut client = create_command("psql")
-        .arg("--host")
-        .arg(testbed.server.get_directory())
-        .args(["--username=postgres", "--command", statement])
-        .env("PGOPTIONS", "-c client_connection_check_interval=100ms")
-        .env("PGAPPNAME", "killed")
-        .stdout(Stdio::null())
-        .spawn()?;
-    let result = wait_until(session, is_waiting).and_then(|()| {
-        session.query_value("SELECT pid FROM pg_stat_activity WHERE application_name = 'killed' AND leader_pid IS NULL")
-    });
+    let mut client = start_client("-c client_connection_check_interval=100ms")?;
+    let result = wait_until(session, is_waiting);
     client.kill()?;
     client.wait()?;
-    wait_for_exit(session, result?)?;
+    result.and_then(|()| wait_until(session, &has_exited))?;
     assert_eq!(testbed.server.count_resets(), 0);
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Tests of the extension in a real server on a real store cluster. Run `postgres/run-tests`.
 
+mod admissions;
 mod archives;
 mod attaches;
 mod backups;

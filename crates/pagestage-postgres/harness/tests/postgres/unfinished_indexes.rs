@@ -1,6 +1,6 @@
 //! Other sessions read an index while it is built concurrently, and after that build has failed.
 
-use pagestage_fault::Action;
+use pagestage_fault::{Action, Rule};
 use pagestage_postgres_harness::TIMEOUT;
 
 use super::*;
@@ -36,15 +36,20 @@ fn read_at_each_step_of_a_build_answers_and_leaves_no_stale_buffer() -> Result<(
     let steps = [
         ("postgres.build.staged", false),
         // The root is still a page of zeros.
-        ("manager.write.file_written", true),
+        ("manager.write.state_read", true),
         ("postgres.build.pages_written", true),
         ("manager.finish.before_flush", true),
     ];
     for setting in ["off", "on"] {
         for (point, has_pages) in steps {
-            let pause = testbed.arm_point(point, Action::Pause)?;
+            let mut builder = testbed.connect()?;
+            let rule = Rule {
+                pid: Some(builder.query_value::<i32>("SELECT pg_backend_pid()")? as u32),
+                ..Rule::once(Action::Pause)
+            };
+            let pause = testbed.server.enable_faults()?.arm_point(point, rule)?;
             let script = format!("SET pagestage.parallel_gist_build = {setting}; {BUILD}");
-            let build = BackgroundScript::start(&testbed, &script)?;
+            let build = BackgroundScript::start_in(builder, &script)?;
             pause.wait_for_hit(TIMEOUT)?;
             let block_count = read_index(&mut session)?;
             assert_eq!(block_count > 0, has_pages, "{point}");

@@ -13,8 +13,8 @@ use super::{messages, specification};
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::catch_up::{self, Stage};
 use crate::hooks::{build, views};
-use crate::shared::node;
 use crate::shared::settings::{self, BuildLocation};
+use crate::shared::{node, relation};
 use crate::storage::unfinished;
 
 const POOL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,7 +82,7 @@ unsafe fn dispatch_build(
         if location == BuildLocation::Local
             || !specification::is_eligible(table, index, info)
             || location == BuildLocation::Auto
-                && specification::count_table_blocks(table) < min_block_count
+                && relation::count_table_blocks(table) < min_block_count
         {
             return Ok(Outcome::BuildLocally);
         }

@@ -43,30 +43,6 @@ pub unsafe fn is_eligible(table: Relation, index: Relation, info: *mut IndexInfo
     }
 }
 
-/// Returns the block count of `table` and its TOAST table.
-///
-/// # Safety
-///
-/// `table` must be open.
-pub unsafe fn count_table_blocks(table: Relation) -> u64 {
-    // SAFETY: the lock on the table protects its TOAST table.
-    unsafe {
-        let count_blocks = |relation| {
-            let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
-            u64::from(pg_sys::RelationGetNumberOfBlocksInFork(relation, fork))
-        };
-        let toast_oid = (*(*table).rd_rel).reltoastrelid;
-        if toast_oid == pg_sys::Oid::INVALID {
-            return count_blocks(table);
-        }
-        let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
-        let toast_table = pg_sys::relation_open(toast_oid, lock_mode);
-        let block_count = count_blocks(table) + count_blocks(toast_table);
-        pg_sys::relation_close(toast_table, lock_mode);
-        block_count
-    }
-}
-
 /// The caller sets `wal_position`.
 ///
 /// # Safety
@@ -91,7 +67,7 @@ pub unsafe fn describe_job(table: Relation, index: Relation, build: BuildId) -> 
             toast_table_oid: (*(*table).rd_rel).reltoastrelid.to_u32(),
             index_oid: (*index).rd_id.to_u32(),
             wal_position: 0,
-            table_bytes: count_table_blocks(table) * PAGE_SIZE as u64,
+            table_bytes: relation::count_table_blocks(table) * PAGE_SIZE as u64,
             shared_buffer_bytes: pg_sys::NBuffers as u64 * PAGE_SIZE as u64,
             primary_worker_count: worker_count as u32,
             server_settings: SERVER_SETTINGS.map(read_setting).into(),

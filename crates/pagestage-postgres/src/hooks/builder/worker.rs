@@ -22,7 +22,6 @@ use super::{replay, session_settings, versions};
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::catch_up::remote::{RowInserter, convert_snapshot};
 use crate::hooks::gist;
-use crate::shared::build_table::BuildEntry;
 use crate::shared::participant::BuilderGuard;
 use crate::shared::{node, read_only, relation, settings};
 
@@ -133,15 +132,11 @@ unsafe fn begin_job(link: &Link) -> Result<Option<String>> {
     .relation;
     standby.begin_local_build(relation)?;
     link.relation.get_or_init(|| relation);
-    let entry = BuildEntry {
-        generation: relation.generation,
-        begin_lsn: Lsn(0),
-        builder_pid: std::process::id(),
-        index_oid: job.index_oid.into(),
-        is_ending: false,
-    };
+    let builds = &node::get_node().builds;
+    let slot = (builds.claim_slot(std::process::id(), 0)).expect("a standby has no other build");
+    slot.set_build(number, relation.generation, Lsn(0), job.index_oid.into());
     // Both make this process and its workers skip the WAL, until the server ends.
-    std::mem::forget(node::get_node().builds.insert_entry(number, entry)?);
+    std::mem::forget(slot);
     std::mem::forget(BuilderGuard::new());
     pagestage_fault::hit("postgres.job.replay_paused");
     Ok(None)
