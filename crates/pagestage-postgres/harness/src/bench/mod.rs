@@ -5,6 +5,7 @@ mod deployment;
 pub mod night;
 mod operations;
 pub mod pages;
+mod partitions;
 mod phases;
 mod rebuild;
 mod report;
@@ -45,6 +46,8 @@ pub struct BenchOptions {
     standby_network: Option<String>,
     #[command(flatten)]
     dataset: DatasetOptions,
+    #[command(flatten)]
+    partitions: partitions::PartitionOptions,
     #[arg(long, default_value = "128MB")]
     shared_buffers: String,
     /// A line for postgresql.conf. Can be repeated.

@@ -4,12 +4,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 
-use super::{BenchOptions, Figures};
+use super::partitions::PartitionOptions;
+use super::{BenchOptions, Figures, format_value};
 use crate::{Pgbench, Server, Session};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(4);
-const PARTITION_COUNT: u32 = 200;
-const ROWS_PER_PARTITION: u32 = 2000;
 const WIDE_ROW_COUNT: u32 = 60_000;
 const WIDE_DIMENSION_COUNT: u32 = 1536;
 const REDO_ROW_COUNT: u32 = 2_000_000;
@@ -32,7 +31,7 @@ pub enum Operation {
     Scans,
     /// A scan of vectors that are stored in a TOAST table.
     Toast,
-    /// CREATE INDEX and REINDEX on 200 small partitions.
+    /// CREATE INDEX and REINDEX on many small partitions.
     Partitions,
     /// Crash recovery after scattered updates.
     Redo,
@@ -49,7 +48,7 @@ impl Operation {
             Self::Load => run.measure_load(server, options.dataset.places)?,
             Self::Scans => run.measure_scans(options.dataset.places)?,
             Self::Toast => run.measure_toast()?,
-            Self::Partitions => run.measure_partitions()?,
+            Self::Partitions => run.measure_partitions(&options.partitions)?,
             Self::Redo => run.measure_redo(server)?,
         }
         run.session.run_script("DROP TABLE events; CHECKPOINT")?;
@@ -190,30 +189,31 @@ impl Run {
         self.time_query("scan", query, sum_up_to(WIDE_ROW_COUNT))
     }
 
-    fn measure_partitions(&mut self) -> Result<()> {
-        let row_count = PARTITION_COUNT * ROWS_PER_PARTITION;
-        let mut statements = "CREATE TABLE events (id int) PARTITION BY HASH (id);".to_owned();
-        for index in 0..PARTITION_COUNT {
-            statements += &format!(
-                "CREATE TABLE events_{index} PARTITION OF events
-                 FOR VALUES WITH (MODULUS {PARTITION_COUNT}, REMAINDER {index});"
-            );
-        }
+    fn measure_partitions(&mut self, options: &PartitionOptions) -> Result<()> {
+        let (statements, row_count) = options.format_creation();
         self.time_statement("CREATE TABLE", &statements)?;
         self.session.run_script(&format!(
-            "INSERT INTO events SELECT generate_series(1, {row_count}); VACUUM events"
+            "CREATE EXTENSION IF NOT EXISTS vector;
+             INSERT INTO events SELECT generate_series(1, {row_count})"
         ))?;
-        self.time_statement("CREATE INDEX", "CREATE INDEX events_id ON events (id)")?;
-        self.time_statement("REINDEX", "REINDEX INDEX events_id")?;
-        self.time_statement(
-            "REINDEX CONCURRENTLY",
-            "REINDEX INDEX CONCURRENTLY events_id",
-        )?;
-        self.session.run_statement("SET enable_seqscan = off")?;
-        self.check_query(
-            "SELECT sum(id) FROM events WHERE id > 0",
-            sum_up_to(row_count),
-        )
+        self.time_statement("first VACUUM", "VACUUM events")?;
+        for &method in &options.partition_methods {
+            let (name, definition) = (format_value(method), method.get_definition());
+            let creation = format!("CREATE INDEX events_{name} ON events USING {definition}");
+            self.time_statement(&format!("{name} CREATE INDEX"), &creation)?;
+            for option in ["", " CONCURRENTLY"] {
+                self.time_statement(
+                    &format!("{name} REINDEX{option}"),
+                    &format!("REINDEX INDEX{option} events_{name}"),
+                )?;
+            }
+            self.session.run_statement("SET enable_seqscan = off")?;
+            let query = "SELECT sum(id) FROM events WHERE id > 0";
+            self.check_query(query, sum_up_to(row_count))?;
+            // One transaction locks every partition and its indexes.
+            (self.session).run_statement(&format!("DROP INDEX events_{name}"))?;
+        }
+        Ok(())
     }
 
     fn measure_redo(&mut self, server: &mut Server) -> Result<()> {
