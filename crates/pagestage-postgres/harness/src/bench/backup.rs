@@ -14,6 +14,8 @@ use crate::backup::{BackupAgent, Repository, get_server_time};
 use crate::{DATABASE, Pgbench, Server, Testbed, retry_until_ok, run_command};
 
 const TABLE_COUNT: u64 = 16;
+/// The indexes of each table. Each has all its columns, and so about its size.
+const INDEX_KEYS: [&str; 4] = ["id", "name", "weight", "id DESC"];
 const PGBENCH_SCALE: u32 = 20;
 /// The size of a row of the tables `events_N`, with its line pointer.
 const ROW_BYTES: u64 = 200;
@@ -22,7 +24,8 @@ const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTINGS: &str = "
     autovacuum = off
     checkpoint_timeout = 30s
-    maintenance_work_mem = 1GB
+    maintenance_work_mem = 512MB
+    max_parallel_maintenance_workers = 0
     max_connections = 200
     max_wal_size = 2GB
     pagestage.page_cache_size = 1GB
@@ -34,7 +37,7 @@ const STORE_SETTINGS: &str = "database.retention = '5s'";
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
-    /// Size of the tables, in MB.
+    /// Size of the tables and their indexes, in MB.
     #[arg(long, default_value_t = 20_000)]
     megabytes: u64,
     /// Transactions per second of pgbench.
@@ -117,16 +120,22 @@ fn count_changed_bytes(testbed: &Testbed, lsns: Range<Lsn>) -> Result<(u64, u64)
 
 fn load_tables(testbed: &Testbed, megabytes: u64) -> Result<()> {
     Pgbench::create_tables(&testbed.server, PGBENCH_SCALE)?;
-    let row_count = megabytes * 1_000_000 / ROW_BYTES / TABLE_COUNT;
+    let row_count = megabytes * 1_000_000 / ROW_BYTES / TABLE_COUNT / (1 + INDEX_KEYS.len() as u64);
     run_on_all(0..TABLE_COUNT, |index| {
-        testbed.connect()?.run_statement(&format!(
+        let mut session = testbed.connect()?;
+        session.run_statement(&format!(
             "CREATE TABLE events_{index} AS SELECT id, md5((id + {index} * {row_count})::text) AS name, random() AS weight,
              rpad('category ' || id % 50, 118, ' of events') AS description FROM generate_series(1, {row_count}::bigint) AS id"
-        ))
+        ))?;
+        INDEX_KEYS.iter().try_for_each(|key| {
+            session.run_statement(&format!(
+                "CREATE INDEX ON events_{index} ({key}) INCLUDE (id, name, weight, description)"
+            ))
+        })
     })?;
     testbed
         .connect()?
-        .run_script("CREATE INDEX events_name ON events_0 (name) INCLUDE (description); CHECKPOINT")
+        .run_script("CHECKPOINT; CREATE INDEX events_name ON events_0 (name) INCLUDE (description)")
 }
 
 /// Returns the rate of the newest publish, in MB of pages per second.
@@ -159,7 +168,8 @@ pub fn run_backup_bench(options: &BackupOptions) -> Result<()> {
     let mut testbed = Testbed::create_with_store(SETTINGS, false, STORE_SETTINGS)?;
     testbed.start_server()?;
     eprintln!("Loading the tables");
-    load_tables(&testbed, options.megabytes)?;
+    let ((), interval) = record_interval(|| load_tables(&testbed, options.megabytes))?;
+    print_figure("load, s", count_seconds(&interval));
     print_figure(
         "publish of an index on the idle store, MB/s",
         retry_until_ok(|| get_publish_rate(&testbed))?,
@@ -234,6 +244,10 @@ pub fn run_backup_bench(options: &BackupOptions) -> Result<()> {
         wait_for_agent()
     };
     let (lag, rebuild_interval) = record_interval(|| measure_lag(address, rebuild_index))?;
+    print_figure(
+        "rebuild and its backup, s",
+        count_seconds(&rebuild_interval),
+    );
     print_figure("highest lag during a rebuild, s", lag);
     let traffic = pgbench.stop()?;
     for (name, interval) in [
