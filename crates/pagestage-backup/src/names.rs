@@ -73,7 +73,8 @@ pub struct Point {
     pub observed_time: Timestamp,
     /// The end of PostgreSQL's WAL, or 0.
     pub wal_end: u64,
-    /// The highest time of the segment's marks, or else that of the last earlier mark.
+    /// The highest time of a mark up to here, without those of earlier segments from before a correction of
+    /// the server's clock.
     pub mark_time: Timestamp,
 }
 

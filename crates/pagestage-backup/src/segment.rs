@@ -140,8 +140,8 @@ impl Archive<'_> {
                 origin_lsn: tip.point.origin_lsn,
                 observed_time,
                 wal_end: scan.get_wal_end(),
-                mark_time: (marks.iter().map(|mark| mark.time).max())
-                    .unwrap_or(Timestamp(scan.get_last_time())),
+                mark_time: (marks.iter().map(|mark| mark.time))
+                    .fold(Timestamp(scan.get_last_time()), Timestamp::max),
             },
         };
         let manifest = SegmentManifest {

@@ -23,6 +23,10 @@ const POSTGRES_EPOCH_MICROSECONDS: i64 = 946_684_800_000_000;
 /// The headers, the time and the longest name of a restore point fit in this.
 const DECODED_BYTES: usize = 128;
 
+/// Concurrent commits take their times in another order than their positions. A time that is further
+/// behind its predecessor shows a correction of the clock.
+const MAX_REORDER_MICROSECONDS: u64 = 60_000_000;
+
 /// A commit, an abort, a `PREPARE TRANSACTION` or a restore point.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TimedRecord {
@@ -47,9 +51,15 @@ impl MarkScan {
         self.wal_end
     }
 
-    /// Returns the time of the last timed record, or 0.
+    /// Returns the highest time of a record since the clock was last set back, or 0.
     pub fn get_last_time(&self) -> u64 {
         self.last_time
+    }
+
+    fn add_time(&mut self, time: u64) {
+        if !(time..time.saturating_add(MAX_REORDER_MICROSECONDS)).contains(&self.last_time) {
+            self.last_time = time;
+        }
     }
 
     /// Passes the records that the next write of the WAL completes to `consume`. It ignores a page that is
@@ -87,7 +97,7 @@ impl MarkScan {
             if range.end <= PAGE_SIZE {
                 let end = position + range.end.next_multiple_of(RECORD_ALIGNMENT) as u64;
                 if let Some(record) = decode_record(&self.partial_record, end) {
-                    self.last_time = record.unix_microseconds;
+                    self.add_time(record.unix_microseconds);
                     consume(record);
                 }
                 self.partial_record.clear();
@@ -140,7 +150,7 @@ mod tests {
 
     const FIRST_POSITION: u64 = 1 << 24;
 
-    /// Each element of `writes` is the WAL after a write, which ends after a record or a page.
+    /// A write ends after a record or a page.
     #[derive(Default)]
     struct Wal {
         bytes: Vec<u8>,
@@ -226,6 +236,16 @@ mod tests {
             page[..end - start].copy_from_slice(&self.bytes[start..end]);
             (FIRST_POSITION + start as u64, page)
         }
+    }
+
+    #[test]
+    fn last_time_outlasts_reordered_commits_but_not_a_correction_of_the_clock() {
+        let mut scan = MarkScan::default();
+        let last_times = [20, 10, 30, 40 + MAX_REORDER_MICROSECONDS, 40].map(|time| {
+            scan.add_time(time);
+            scan.get_last_time()
+        });
+        assert_eq!(last_times, [20, 20, 30, 40 + MAX_REORDER_MICROSECONDS, 40]);
     }
 
     proptest! {
