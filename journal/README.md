@@ -82,6 +82,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Building indexes on other machines](builders.md)
 - [An independent test of the insertion log, the parallel GiST build and the layout codec](rebuild-review.md)
 - [Admitting a build by an estimate of its size](build-admission.md)
+- [The fixed cost of a small build](small-builds.md)
 
 ## Testing
 

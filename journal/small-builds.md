@@ -1,52 +1,31 @@
-# Where a 1 MiB build spends its time
+# The fixed cost of a small build
 
-## Problem
+## The problem
 
-A 1 MiB index must be no slower staged than logged. It took 14.3, 14.2, 13.8, 16.1 ms against 13.8, 12.9,
-12.6, 13.1 ms. The guess was fsync, but the times on tmpfs were almost the same as on the disk: 11.0 against
-11.2 ms in one later pair of runs.
+`REINDEX` of 2,000 small partitions took 6 to 11 times the time of stock PostgreSQL. The target was 1.5 times, also with a round trip of 1 ms to the store.
 
-## Trace
+## What each index waits for
 
-System call tracepoints of one build, on tmpfs on a shared, loaded machine:
+The counts are from 40 partitions of 360 kB with a B-tree each, by `pg_stat_wal.wal_sync` and `committed_builds`. The waits for the store are read from the code: one for each commit that writes, and two for a staged build.
 
-| Step | ms | Also in logged mode |
-|---|---|---|
-| A new process fills 128 frames of the pool | 2.0 | yes |
-| Allocation of the segment, flush to it, first read from it | 0.9, 0.45, 0.5 | no |
-| First batch, 256 KiB: from its send to its acknowledgement | 3.2 | yes |
-| Meanwhile, the log writer copies and encodes the second batch, 768 KiB | 2.0 | yes |
-| Second batch: from its send to its acknowledgement | 3.2 | yes |
-| Report to the builder and the coordinator | 1.2 | partly |
-| Lookup and read from another client | 0.8 | yes |
+| For each index | WAL syncs: before | after | Staged builds: before | after | Waits for the store: before | after |
+|---|---|---|---|---|---|---|
+| `REINDEX` | 4 | 2 | 1 | 0 | 3 | 1 |
+| `REINDEX CONCURRENTLY` | 8 | 6 | 1 | 0 | 7 | 5 |
 
-A batch is copied and checksummed by about ten threads in turn, and with two batches they barely overlap.
+**The indexes of a table below 2 MB are logged.** The limit was 256 kB. A staged build below `publish.min_upload_size`, which is 2 MB, sends its pages through the log anyway.
+It saves only their WAL, and waits for its begin record and for its commit record. The rule is the same for every access method.
 
-## Options
+**Only the intent of a creation is flushed.** A drop or an exposure takes effect after the commit, whose flush covers the intent's record.
+The flush was there so that a crash could not leave an intent file whose transaction ID is assigned again. A start removes each intent without a commit before any session connects, and a recovery now skips IDs as well.
 
-Publish time in ms on that machine, as the 10th percentile of 80 builds; lists are separate runs.
+## What was not done
 
-| Option | Publish |
-|---|---|
-| Batches of up to 1 MiB | 7.3 to 13.0 in seven runs |
-| The same, and the allocator returns no memory | 6.1, 10.4, 8.3, 8.7 |
-| Upload as one extent; as four | 18.6; 19 |
-| Batches of 256 KiB | 12.2, 11.9, 6.1 |
-| Batches of 128 KiB | 7.0, 11.3, 6.8 |
-| Batches of 64 KiB | 11.6, 10.0, 6.1 |
+**Inner commits still wait for the store.** Without that wait, a plain `REINDEX` would wait once for the whole statement. It was tried [earlier](postgres-misses.md#the-fixed-cost-of-a-build),
+and [removed](bugs/abandoned-commits.md), because other sessions saw a commit that a failover could lose (W2). An index expression or an event trigger can write in such a transaction, too.
+So each index costs at least one round trip and one sync in the store, or five if it is concurrent. Stock PostgreSQL rebuilds a tiny index in about 2 ms, so the target is out of reach at 1 ms.
+A session that accepts the risk can set `synchronous_commit = local` for the statement, and several sessions overlap their waits.
 
-The allocator's first run looked like a halving, and was noise. These runs rule out extents and little else, so
-the choice followed the trace: batches start at 128 KiB, and grow to an eighth of the unacknowledged bytes,
-up to 1 MiB as before. Total time on an idle machine with a disk, in alternating runs of `measure-staging tiny-index`:
+**The creation's flush remains.** The store must get the intent before the relation, and the WAL is shipped once it is written. A write without a sync would do, but the server exports none.
 
-| | Staged | Logged |
-|---|---|---|
-| 1 MiB batches | 13.6, 12.6, 11.8 | 10.8, 12.2, 10.7 |
-| Growing batches | 12.2, 11.8, 11.2 | 11.5, 11.7, 11.3 |
-
-The gain is 0.8 ms, much less than the trace suggested and within the range of the old runs. Logged mode gained
-nothing. Staging is between 1% faster and 6% slower, so the target is not reliably met.
-
-Both modes send the same bytes, and staging adds a copy to a file and back. Two ways to remove the rest were
-reasoned about and not built. Sending pages during the flush would hide about 0.5 ms, and change the finish
-protocol. Compressing build pages in the log with lz4 would cost about as much time as it saves.
+**The first `VACUUM` of a large table is unchanged.** It dirties every page, so [the log's throughput](postgres-misses.md#the-log-under-a-first-vacuum) limits it, and no fixed cost.

@@ -71,7 +71,9 @@ pub static IS_BUILDER: GucSetting<bool> = GucSetting::<bool>::new(false);
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(true);
-pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(32);
+/// Equal to `publish.min_upload_size`, below which a staged build also goes through the log, but waits
+/// for the store twice (journal/small-builds.md).
+pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(256);
 pub static READAHEAD_DEPTH: IntegerSetting = IntegerSetting::new(32);
 static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);

@@ -266,14 +266,18 @@ pub fn register_resource_manager() {
     unsafe { pg_sys::RegisterCustomRmgr(RESOURCE_MANAGER_ID, &resource_manager) };
 }
 
-/// Makes `intents` durable.
+/// Makes `intents` durable: that of a creation now, and others with their transaction's commit.
 pub fn log_intents(intents: &[Intent]) -> Result<()> {
     // A checkpoint between the record and the files would neither sync nor redo the files.
     let _delay = CheckpointDelay::start();
-    // The record comes first, because a transaction ID that is not in the WAL is assigned again
-    // after a crash, and another transaction's outcome would then decide.
     let lines: Vec<_> = intents.iter().map(Intent::to_string).collect();
-    write_record(INTENTS_RECORD, &lines.join("\n"));
+    let end = insert_record(INTENTS_RECORD, &lines.join("\n"), true);
+    // The store gets a new relation at once, so it must get the intent first (W1). Other intents
+    // take effect only after the commit, which flushes them. A start removes one without a commit.
+    if intents.iter().any(|intent| intent.kind.is_creation()) {
+        // SAFETY: the position is the end of a record.
+        unsafe { pg_sys::XLogFlush(end) };
+    }
     intents.iter().try_for_each(Intent::create_file)
 }
 
