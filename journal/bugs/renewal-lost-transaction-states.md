@@ -33,8 +33,7 @@ The server writes each entry of these logs once, to a page of zeros, and a recor
 
 A renewal holds the pages of these logs that the WAL has written since the previous copy, which is less than the size of that WAL.
 
-**Limits.** Damage that turns another status into a commit is not noticed, nor is damage that changes a timestamp to another one. Only the base copy is repaired:
-a running server that reads an older page of `pg_xact` or `pg_multixact` [acts on it](older-commit-log-prunes-rows.md).
+**Limits.** Damage that turns another status into a commit is not noticed, nor is damage that changes a timestamp to another one. [Another check](older-commit-log-prunes-rows.md) keeps the running server from using an older page.
 
 **Tests.** `older_commit_log_loses_no_commit`, `damaged_state_file_of_a_prepared_transaction_keeps_the_previous_copy`, `older_multixact_file_loses_no_update`,
 `older_commit_timestamp_file_loses_no_timestamp`, `commit_timestamps_disappear_only_with_their_setting`, and the property tests in `renewal/transactions.rs` and `renewal/entries.rs`.

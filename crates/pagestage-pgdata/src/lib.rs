@@ -21,6 +21,7 @@ mod snapshot;
 pub mod stamps;
 pub mod start;
 pub mod state_file;
+pub mod status_counts;
 mod tablespace_mapping;
 mod timeline_owner;
 mod unarchived_wal;

@@ -190,6 +190,17 @@ pub enum Error {
         recorded_lsn: u64,
         lsn_path: std::path::PathBuf,
     },
+    #[error(
+        "page {page_number} in file {path:?} is outdated: it lacks entries that the server has written; \
+         the file is an older copy, or its disk has lost a write; put the current file back, or use \
+         `pagestage postgres restore`; to give up those transactions instead, stop the server and \
+         remove the file {:?}",
+        pagestage_pgdata::status_counts::SAVED_PATH
+    )]
+    StatusPageOutdated {
+        path: std::path::PathBuf,
+        page_number: u32,
+    },
     #[error("the configuration needs {0:?}, which is missing or unreadable")]
     ConfigurationMissing(std::path::PathBuf),
     #[error(
@@ -253,7 +264,8 @@ impl Error {
             Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_))
-            | Self::PageOutdated { .. } => ERRCODE_DATA_CORRUPTED,
+            | Self::PageOutdated { .. }
+            | Self::StatusPageOutdated { .. } => ERRCODE_DATA_CORRUPTED,
             Self::DataDirectory(_) | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
             Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,
             Self::RelationNotFound(_) => ERRCODE_UNDEFINED_FILE,

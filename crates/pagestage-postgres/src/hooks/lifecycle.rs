@@ -15,7 +15,9 @@ use crate::recovery::startup::{self, RUNNING_FILE, recover_relations};
 use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
 use crate::storage::resolve::Occasion;
-use crate::storage::{disks, local_pages, recovery_guard, resolve, tablespace, unlogged};
+use crate::storage::{
+    disks, local_pages, recovery_guard, resolve, status_pages, tablespace, unlogged,
+};
 use crate::wal::scan::WalSummary;
 use crate::wal::{consumers, intent, record};
 use crate::{standby, wal};
@@ -123,7 +125,7 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
     local_pages::sync_directory()?;
-    disks::advance_stamps()?;
+    status_pages::save_counts(disks::advance_stamps)?;
     // The service, which has the pages of the deferred relations, exits at this flag.
     if is_shutdown && !unlogged::has_deferred_relations() {
         node.set_flag(Flag::ShutdownCheckpointComplete);
@@ -165,9 +167,11 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
     if read_only::is_standby() && !is_single_user {
         standby::startup::begin_standby(control_file).or_raise();
         local_pages::prepare_directory();
+        status_pages::check_files().or_raise();
     } else if !is_single_user {
         startup::begin_primary(control_file).or_raise();
         local_pages::prepare_directory();
+        status_pages::check_files().or_raise();
         if standby::check_required_settings(control_file).is_err() {
             node::get_node().set_flag(Flag::SettingsLowered);
         }

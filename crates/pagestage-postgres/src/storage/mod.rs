@@ -11,6 +11,7 @@ pub mod readahead;
 pub mod recovery_guard;
 pub mod removal;
 pub mod resolve;
+pub mod status_pages;
 pub mod tablespace;
 pub mod transaction;
 pub mod unfinished;

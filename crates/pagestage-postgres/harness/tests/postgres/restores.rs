@@ -7,6 +7,7 @@ pub mod lost_writes;
 mod occupied_directories;
 mod older_disks;
 mod outdated_files;
+mod outdated_status_logs;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

@@ -200,26 +200,3 @@ fn changes_that_bypass_the_recorded_lsns_are_accepted() -> Result<()> {
     }
     Ok(())
 }
-
-/// A known issue: see `journal/bugs/older-commit-log-prunes-rows.md`.
-#[test]
-#[should_panic(expected = "the restored table lacks a commit")]
-fn known_issue_older_commit_log_lets_vacuum_remove_committed_rows() {
-    let count_restored_rows = || -> Result<i64> {
-        let (mut testbed, mut session) = start_with_items("")?;
-        session.run_statement("CHECKPOINT")?;
-        let path = testbed.server.get_data_directory().join("pg_xact/0000");
-        let older_contents = fs::read(&path)?;
-        session.run_statement(&format_insert("items", 0, 0))?;
-        replace_file(&mut testbed.server, &path, &older_contents)?;
-        (testbed.connect()?).run_script("VACUUM items; CREATE ROLE flushed")?;
-        testbed.destroy_and_restore()?;
-        testbed.connect()?.count_rows("items")
-    };
-    let row_count = count_restored_rows().unwrap();
-    assert_eq!(
-        row_count,
-        ITEM_COUNT + 1,
-        "the restored table lacks a commit"
-    );
-}
