@@ -52,9 +52,18 @@ Segments need no such write, because two overlapping segments are both true.
 - `object_store` repeats requests, but not the read of a listing's body. One truncated response failed a restore. A listing now continues after its last object.
 - Ranges had a directory for each generation, and [SeaweedFS lost a part of their listing](bugs/restore-missed-listed-range.md).
 
+## Measurements
+
+[The benchmark](../docs/reference/benchmarks.md#continuous-backups) has the figures of one run at 23.7 GB.
+
+- Sharing prefixes made 36.2 MB of page writes 25.7 MB in the repository, manifests included. The last version of each page alone had 24.9 MB, so keeping every LSN restorable cost 3%. The lossy design was therefore never built.
+- The first snapshot raised the p99 latency from 6.8 to 46.6 ms. It read 2.3 GB of pages per second as background work, and synced 500 MB/s to the disk that the Raft logs use. Which of the two matters was not separated. A repository on another disk is the next experiment.
+- The first attempt had 20 GB of tables and no covering indexes. It reached its limit of 400 s after the snapshot, which took 13.5 s for 4.3 GB, and after a lag of 3.2 s under traffic. The benchmark did not yet time its load.
+
 ## Limits
 
 - A restore starts over after an interruption, and keeps the location of each page that has changed since its snapshot in memory.
 - A snapshot copies a whole range of 4 MiB for one changed page. It also copies a range once more if the store has rewritten its cold pages after the range's last copy, while the relation was being written.
+- The agent archives a build before any later record, so the lag grows for as long as that copy takes.
 - An override begins a new history with a full snapshot, even if it has lost nothing.
 - A killed agent can leave a temporary file, whose name has a `#`, in a directory repository. Pruning does not see it.
