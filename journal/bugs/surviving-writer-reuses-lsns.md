@@ -17,6 +17,9 @@ The first version gave an override the same gap as a restart. An existing test t
 
 An override that loses nothing still resets no primary, and the path of an append gained one comparison.
 
+The full CI then found two more effects. A gap fences a replaced writer by itself, so the mutation that disables the epoch check went undetected; it now omits the gap too.
+And a restore released its lease before it wrote the control page, so a fenced primary could attach meanwhile. A release now means that the writer has stopped, and the restore holds its lease to the end.
+
 **Options that lost.**
 
 | Option | Why not |

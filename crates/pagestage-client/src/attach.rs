@@ -81,7 +81,8 @@ impl StoreClient {
         }
     }
 
-    /// Lets the next writer start at once. The node of `writer` must have stopped answering.
+    /// Lets the next writer start at once. The node of `writer` must have stopped answering
+    /// and appending, because the next epoch then continues its LSNs (R14).
     pub fn release_read_lease(&mut self, writer: WriterEpoch) -> Result<(), ClientError> {
         let request = Request::ReleaseReadLease(writer);
         call_expecting!(self, Route::Leader(writer.database), request, Response::Done => ())

@@ -287,9 +287,10 @@ fn restore_files(
     let store = attachment.hold_lease(client, |client| -> Result<_> {
         let store = StoreState::read(client, snapshot, DatabaseHistory::default())?;
         restore.execute_stage(client, Stage::Attached, (snapshot, &store), fence)?;
+        // The release of the lease tells the store that this writer appends nothing more (R14).
+        restore.execute_stage(client, Stage::Prepared, (snapshot, &store), fence)?;
         Ok(store)
     })?;
-    restore.execute_stage(client, Stage::Prepared, (snapshot, &store), fence)?;
     Ok(restore.create_report(snapshot, &store))
 }
 
