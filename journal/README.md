@@ -39,6 +39,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 
 ## The store
 
+- [Dropping a database](database-drop.md)
 - [One blocking transport for clients and servers](blocking-transport.md)
 - [A replica's catalog and logged pages](database-catalog.md)
 - [Rewriting cold pages as extents](cold-pages.md)

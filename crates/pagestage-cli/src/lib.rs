@@ -7,6 +7,7 @@ mod backup;
 mod build;
 mod cluster;
 mod cluster_directory;
+mod database;
 mod interrupt;
 mod node;
 mod output;
@@ -60,6 +61,9 @@ enum Command {
     /// Import, watch and control builds
     #[command(subcommand)]
     Build(build::BuildCommand),
+    /// List and drop the store's databases
+    #[command(subcommand)]
+    Database(database::DatabaseCommand),
     /// List, export, verify and drop relations
     #[command(subcommand)]
     Relation(relation::RelationCommand),
@@ -128,6 +132,7 @@ fn run_command(command: Command, json_output: bool) -> Result<ExitCode> {
         Command::Fault(command) => return pagestage_audit::run_command(command, json_output),
         Command::Cluster(command) => cluster::run_command(command)?,
         Command::Build(command) => build::run_command(command, json_output)?,
+        Command::Database(command) => database::run_command(command)?,
         Command::Relation(command) => relation::run_command(command, json_output)?,
         Command::Postgres(command) => postgres::run_command(command)?,
         Command::Backup(command @ backup::BackupCommand::Run(_)) => {
@@ -164,6 +169,8 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
         EXIT_RELATION_NOT_FOUND
     } else if error.is::<UsageError>() {
         EXIT_USAGE
+    } else if error.is::<database::WriterRunning>() {
+        EXIT_WRITER_ACTIVE
     } else if error.is::<Interrupted>() {
         EXIT_INTERRUPTED
     } else if let Some(ComputeError::Storage(pagestage::Error::Store(StoreError::WriterActive {

@@ -10,6 +10,7 @@ mod call;
 mod changes;
 mod client;
 mod config;
+mod database;
 mod error;
 mod extent_cache;
 mod job;

@@ -61,6 +61,15 @@ impl History {
         self.forks.last().map_or(0, |fork| fork.commit_index)
     }
 
+    /// Returns whether both histories descend from one creation of their group.
+    pub(crate) fn has_same_creation(&self, other: &Self) -> bool {
+        let get_creation = |history: &Self| {
+            let is_creation = |fork: &&Fork| Self::from_creation(fork.id).forks == [**fork];
+            history.forks.first().filter(is_creation).copied()
+        };
+        get_creation(self) == get_creation(other)
+    }
+
     /// Returns true also for equal histories.
     pub fn is_descendant_of(&self, ancestor: &Self) -> bool {
         self.forks.starts_with(&ancestor.forks)

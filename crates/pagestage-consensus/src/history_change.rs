@@ -164,7 +164,11 @@ impl<E: Environment> Replica<E> {
 
     /// Handles the admission by a leader of `history`, which answers the probe of `probe_tick`.
     pub(crate) fn handle_foreign_admission(&mut self, history: History, probe_tick: u64) {
-        if self.history_progress.last_participation_tick < Some(probe_tick) {
+        // Only the metadata tells whether the files of another creation are deleted or set aside (R16).
+        if self.history_progress.last_participation_tick < Some(probe_tick)
+            && (history.has_same_creation(self.get_history())
+                || self.is_empty_node(self.config.node_id))
+        {
             self.request_history_change(history, Entrance::Isolated);
         }
     }

@@ -46,7 +46,9 @@ pub use history_change::Entrance;
 pub use hosting::{ReplicaChange, list_founders};
 pub use membership::Target;
 pub use message::{GroupMessage, LeaderReport};
-pub use metadata::{ClusterState, FoundingId, MetadataCommand, Placement, REPLICA_COUNT};
+pub use metadata::{
+    ClusterState, DropRecord, FoundingId, MetadataCommand, Placement, REPLICA_COUNT,
+};
 pub use placement::{DiskUsage, Health, Planner};
 pub use ready::EntryFetch;
 pub use recovery::{

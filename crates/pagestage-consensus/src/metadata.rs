@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
     ClusterMap, DatabaseId, DecodeError, HistoryId, StoreAddress, StoreError, StoreMember,
-    StoreNodeId, ZoneMap, decode,
+    StoreNodeId, UsedNumbers, ZoneMap, decode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,19 @@ pub enum MetadataCommand {
         voters: Vec<StoreNodeId>,
         founding_id: FoundingId,
     },
+    /// Removes the placement of a database whose log is sealed (R16), unless a later creation has it.
+    DropDatabase {
+        database: DatabaseId,
+        record: DropRecord,
+    },
+}
+
+/// What remains of the last dropped database of a number (R16).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropRecord {
+    /// The history of the sealed log. That of each later creation is greater.
+    pub history: HistoryId,
+    pub used_numbers: UsedNumbers,
 }
 
 /// The nodes that should hold a group. Its leader changes the Raft configuration to match.
@@ -86,11 +99,13 @@ pub struct ClusterState {
     pub former_addresses: BTreeMap<StoreNodeId, String>,
     /// The history of the last applied entry (R13).
     history: HistoryId,
-    /// The value of `history` at the creation of each database. Format version 3 has none.
+    /// The first history of each database. Format version 3 has none.
     creation_histories: BTreeMap<DatabaseId, HistoryId>,
     founding_id: FoundingId,
     /// The Raft term of the entry at `applied_index`. Format version 3 has none.
     applied_term: u64,
+    /// Format version 3 has none.
+    pub drop_records: BTreeMap<DatabaseId, DropRecord>,
 }
 
 fn decode_version_3(body: &[u8]) -> Result<ClusterState, DecodeError> {
@@ -238,6 +253,17 @@ impl ClusterState {
                 incarnations,
                 reachable_nodes,
             } => self.place_database(database, incarnations, &reachable_nodes)?,
+            MetadataCommand::DropDatabase { database, record } => {
+                if record.history >= self.get_first_history(database).get_id()
+                    && self
+                        .placements
+                        .remove(&GroupId::Database(database))
+                        .is_some()
+                {
+                    self.creation_histories.remove(&database);
+                    self.drop_records.insert(database, record);
+                }
+            }
             MetadataCommand::SetReplicas {
                 group,
                 expected,
@@ -327,7 +353,9 @@ impl ClusterState {
         }
         let replicas = choose_replicas(self, |node| reachable_nodes.contains(&node));
         incarnations.retain(|node, _| replicas.contains(node));
-        self.creation_histories.insert(database, self.history);
+        let successor =
+            (self.drop_records.get(&database)).map(|record| HistoryId(record.history.0 + 1));
+        (self.creation_histories).insert(database, self.history.max(successor.unwrap_or_default()));
         self.placements.insert(
             group,
             Placement {
@@ -356,11 +384,17 @@ impl ClusterState {
         )
     }
 
-    /// Returns whether a replica of `database` in `history` is of a creation that an override has lost.
+    /// Returns whether a replica of `database` in `history` is of a creation that was dropped, or that an
+    /// override has lost.
     pub fn has_lost_creation(&self, database: DatabaseId, history: &History) -> bool {
-        self.history != HistoryId::ORIGINAL
+        (self.history != HistoryId::ORIGINAL || self.drop_records.contains_key(&database))
             && !(self.placements.contains_key(&GroupId::Database(database))
                 && history.is_descendant_of(&self.get_first_history(database)))
+    }
+
+    /// Returns whether a drop covers the replicas of `database` in `history`.
+    pub fn is_dropped(&self, database: DatabaseId, history: HistoryId) -> bool {
+        (self.drop_records.get(&database)).is_some_and(|record| history <= record.history)
     }
 
     pub fn build_zone_map(&self) -> ZoneMap {

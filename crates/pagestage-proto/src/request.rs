@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::{
     BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, Change,
-    ChangeCursor, DatabaseHistory, DatabaseId, Digest, Epoch, ExtentDescriptor, ExtentId, Fork,
-    ForkSizes, Generation, HistoryId, JobRequest, JobResponse, LogIdentity, LogPosition, Lsn,
-    Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId, RelationNumber, StoreError,
-    StoreNodeId, Visibility, WriterEpoch, WriterId, WrittenPage,
+    ChangeCursor, DatabaseHistory, DatabaseId, DatabaseStatus, Digest, Epoch, ExtentDescriptor,
+    ExtentId, Fork, ForkSizes, Generation, HistoryId, JobRequest, JobResponse, LogIdentity,
+    LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId,
+    RelationNumber, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId, WrittenPage,
 };
 
 /// Most blocks in one read request.
@@ -313,6 +313,14 @@ pub enum Request {
     SkipLsns { writer: WriterEpoch, last_lsn: Lsn },
     /// Answers [`Response::Job`].
     Job(DatabaseId, JobRequest),
+    /// Linearizable; answers [`Response::DatabaseStatus`].
+    GetDatabaseStatus { database: DatabaseId },
+    /// Deletes the database, unless it has a live writer or an epoch after `expected_epoch` (R16).
+    /// Answers [`Response::Done`] once the metadata has the drop.
+    DropDatabase {
+        database: DatabaseId,
+        expected_epoch: Epoch,
+    },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -363,6 +371,7 @@ pub enum Response {
     },
     Lsns(Vec<Lsn>),
     Job(JobResponse),
+    DatabaseStatus(DatabaseStatus),
 }
 
 /// What a server sends for each [`Request`].

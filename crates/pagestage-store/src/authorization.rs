@@ -97,6 +97,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
         | Request::ListBuilds { database }
         | Request::WaitForLsn { database, .. }
         | Request::GetHistory { database }
+        | Request::GetDatabaseStatus { database }
         | Request::AcquireReaderLease { database, .. }
         | Request::TakeOverLeadership { database, .. } => ReadPublic(*database),
         Request::GetBuildStatus { build } => ReadPublic(build.database),
@@ -110,6 +111,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
             JobRequest::Poll { .. } | JobRequest::UpdateAsBuilder { .. } => RunJobs(*database),
             JobRequest::CheckAssignment { .. } => Replicate,
         },
+        Request::DropDatabase { .. } => Administer,
         Request::Admin(request) => match request {
             AdminRequest::GetNodeStatus | AdminRequest::GetCurrentClusterMap => ReadStatus,
             AdminRequest::AddNode(_)

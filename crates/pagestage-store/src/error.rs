@@ -104,3 +104,8 @@ pub(crate) fn build_unavailable_error(detail: impl ToString) -> StoreError {
         detail: detail.to_string(),
     }
 }
+
+/// It is retryable, because the node may have missed a later creation with that number (R16).
+pub(crate) fn build_drop_error(database: pagestage_proto::DatabaseId) -> StoreError {
+    build_unavailable_error(format!("database {database} is being dropped"))
+}

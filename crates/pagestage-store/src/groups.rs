@@ -20,7 +20,7 @@ use crate::consensus::{Context, Group, open_machine};
 use crate::data_directory::{remove_directory, set_aside};
 use crate::database::Database;
 use crate::database_replica::DatabaseReplica;
-use crate::error::build_unavailable_error;
+use crate::error::{build_drop_error, build_unavailable_error};
 use crate::liveness::Liveness;
 use crate::metadata::Metadata;
 use crate::peer_activity::PeerActivities;
@@ -221,13 +221,26 @@ impl Groups {
         database: DatabaseId,
         deadline: Instant,
     ) -> Result<Arc<DatabaseReplica>, StoreError> {
+        let replica = self.find_replica(database, deadline)?;
+        match replica.database.is_sealed() {
+            true => Err(build_drop_error(database)),
+            false => Ok(replica),
+        }
+    }
+
+    /// Like [`Self::route_request`], and also returns a replica whose log is sealed.
+    pub(crate) fn find_replica(
+        &self,
+        database: DatabaseId,
+        deadline: Instant,
+    ) -> Result<Arc<DatabaseReplica>, StoreError> {
         if let Some(replica) = self.get_database(database) {
             // Such a replica is removed shortly.
             if (self.metadata.get_state()).has_lost_creation(database, &replica.group.history)
                 && self.get_metadata_group().is_serving()
             {
                 return Err(build_unavailable_error(format!(
-                    "an override has lost the creation of this node's replica of database {database}"
+                    "this node's replica of database {database} was dropped, or an override has lost its creation"
                 )));
             }
             return Ok(replica);
@@ -366,9 +379,15 @@ impl Groups {
         if self.has_current_metadata.load(Ordering::Relaxed) {
             for replica in self.list_databases() {
                 if state.has_lost_creation(replica.id, &replica.group.history) {
-                    self.remove_replica(&replica, Disposal::SetAside);
+                    let disposal =
+                        match state.is_dropped(replica.id, replica.group.history.get_id()) {
+                            true => Disposal::Delete,
+                            false => Disposal::SetAside,
+                        };
+                    self.remove_replica(&replica, disposal);
                 }
             }
+            self.delete_dropped_files(&state);
         }
         let probed_databases = std::mem::take(&mut *self.probed_databases.lock());
         for (database, placement) in state.iterate_databases() {
@@ -522,6 +541,18 @@ impl Groups {
             });
             if has_moved
                 && !placement.replicas.contains(&self.config.node_id)
+                && self.get_database(id).is_none()
+                && !self.closed_replicas.lock().contains_key(&id)
+            {
+                self.delete_replica_files(id);
+            }
+        }
+    }
+
+    /// Deletes the files of dropped replicas that recovery did not find because the log was lost.
+    fn delete_dropped_files(&self, state: &ClusterState) {
+        for &id in state.drop_records.keys() {
+            if state.get_replicas(GroupId::Database(id)).is_empty()
                 && self.get_database(id).is_none()
                 && !self.closed_replicas.lock().contains_key(&id)
             {

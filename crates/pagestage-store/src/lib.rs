@@ -21,6 +21,7 @@ mod config;
 mod consensus;
 mod data_directory;
 pub mod database;
+mod database_drop;
 mod database_replica;
 mod disk;
 mod error;

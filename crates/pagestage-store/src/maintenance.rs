@@ -332,6 +332,9 @@ fn has_leaders(groups: &Groups, owner: Option<GroupId>) -> bool {
             .all(|group| leaders.contains_key(group))
 }
 
+/// How long one round waits for the metadata to record a drop.
+const DROP_TIMEOUT: Duration = Duration::from_secs(1);
+
 fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     let groups = &service.groups;
     if let Err(error) = replica.database.check_health() {
@@ -341,6 +344,13 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
             .report_failure(format!("database {}: {error}", replica.id));
     }
     let now = Instant::now();
+    if replica.database.is_sealed() {
+        if replica.group.check_leadership().is_ok() {
+            // The next round repeats it.
+            let _ = groups.complete_drop(replica, now + DROP_TIMEOUT);
+        }
+        return;
+    }
     // A full store keeps no history beyond the retention period (R12).
     let lease_limit_bytes =
         match service.is_quorum_low_on_space(replica.id) || service.bulk.is_store_full() {

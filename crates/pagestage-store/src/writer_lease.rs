@@ -11,8 +11,8 @@ use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, READ_LEASE_WAIT,
-    Response, StoreError, WriterEpoch, WriterId,
+    BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, LiveWriter,
+    READ_LEASE_WAIT, Response, StoreError, WriterEpoch, WriterId,
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -83,6 +83,19 @@ impl DatabaseReplica {
 
     fn is_writer_silent(&self, epoch: Epoch, duration: Duration) -> Result<bool, StoreError> {
         Ok(self.lock_lease(epoch)?.renewal_time.elapsed() >= duration)
+    }
+
+    /// Returns, on the leader, the writer whose lease is live.
+    pub(crate) fn find_live_writer(&self) -> Result<Option<LiveWriter>, StoreError> {
+        let Some(current) = self.database.get_writer().filter(|writer| writer.is_open) else {
+            return Ok(None);
+        };
+        let lease = self.lock_lease(current.epoch)?;
+        let silence = lease.renewal_time.elapsed();
+        Ok((silence < self.lease_duration).then_some(LiveWriter {
+            id: current.writer,
+            silence_ms: (lease.read_lease.holder).map(|_| silence.as_millis() as u64),
+        }))
     }
 
     fn get_open_epoch(&self) -> Option<Epoch> {

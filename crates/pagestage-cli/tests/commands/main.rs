@@ -5,6 +5,7 @@ mod builder_pool;
 mod builds;
 mod cluster;
 mod configuration;
+mod databases;
 mod demo;
 mod exports;
 mod formats;

@@ -75,6 +75,9 @@ pub trait ClusterView: Send + Sync {
     /// Fails unless a quorum confirms the history of the node's replica of `database` (R13).
     fn confirm_history(&self, database: DatabaseId) -> Result<(), StoreError>;
 
+    /// Returns whether the metadata has the drop of the build's database. That is final (R16).
+    fn is_dropped(&self, build: BuildId) -> bool;
+
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 

@@ -1,7 +1,7 @@
 //! Reconciles the node's extents with logged outcomes, and frees space at a steady rate (R5).
 //!
-//! A copy is deleted only on positive evidence that no later event can reverse: its build is
-//! reclaimable, the committed manifest does not list it, or it has moved and its holders confirm a
+//! A copy is deleted only on positive evidence that no later event can reverse: its database is
+//! dropped, its build is reclaimable, the committed manifest does not list it, or it has moved and its holders confirm a
 //! full set of copies (see [`super::surplus`]). A replica that has missed an override gives evidence
 //! of a lost history, so only that of a majority's history counts (R13).
 
@@ -61,6 +61,10 @@ pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
         for (build, answer) in dispositions {
             // This also scans the build's files after a restart, before a read has to wait for it.
             node.storage.retry_scans(build);
+            if node.cluster.is_dropped(build) {
+                node.storage.try_remove_build(build);
+                continue;
+            }
             let Some((history, disposition)) = answer else {
                 continue;
             };

@@ -19,6 +19,7 @@ use super::images::ImageBatch;
 use super::page_index::PageVersion;
 use super::relation::{Relation, find_extent_index};
 use super::state::{EndedBuild, State, WriterInfo};
+use crate::error::build_drop_error;
 
 /// Why a log record was rejected.
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +60,8 @@ impl State {
         match command {
             Command::Noop => {}
             Command::StartHistory(id) => self.start_history(id),
+            _ if self.is_sealed() => return Err(build_drop_error(self.database)),
+            Command::ContinueNumbers(used) => self.continue_numbers(used),
             Command::IdentifyLog(id) => self.identify_log(id),
             Command::SkipLsns { writer, last_lsn } => return self.skip_lsns(writer, last_lsn),
             Command::Attach {
@@ -140,6 +143,8 @@ impl State {
                 .ok_or_else(|| StoreError::InvalidRequest {
                     detail: format!("database {} has used all its epochs or LSNs", self.database),
                 })?;
+            // The skip of a new history may end among the epochs of a dropped predecessor (R16).
+            epoch = epoch.max(Epoch(self.expired_generation.epoch().0.saturating_add(1)));
             self.end_epoch();
             self.rejection = None;
             self.writer = Some(WriterInfo {

@@ -2,8 +2,8 @@
 
 use pagestage_proto::{
     AppendRequest, BuildHistory, BuildId, DatabaseId, Epoch, ExtentDescriptor, Generation,
-    HistoryId, LogId, LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, WriterEpoch,
-    WriterId,
+    HistoryId, LogId, LogPosition, Lsn, Manifest, Record, StoreError, StoreNodeId, UsedNumbers,
+    WriterEpoch, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,8 @@ pub enum Command {
         /// They decide how many LSNs the epoch skips (R14).
         conditions: AttachConditions,
     },
+    /// Precedes the first attach of a database whose number was dropped before (R16).
+    ContinueNumbers(UsedNumbers),
 }
 
 /// A compare-and-set of one extent's holders.

@@ -38,7 +38,7 @@ pub(super) struct Rewrites {
 }
 
 impl Rewrites {
-    fn get_last_generation(&self) -> Generation {
+    pub fn get_last_generation(&self) -> Generation {
         Generation::new(Epoch(0), self.last_number)
     }
 

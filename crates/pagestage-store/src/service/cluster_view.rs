@@ -42,6 +42,12 @@ impl ClusterView for Groups {
         (self.route_request(database, deadline)?.group).confirm_history(deadline)
     }
 
+    fn is_dropped(&self, build: BuildId) -> bool {
+        self.get_metadata_group().is_serving()
+            && (self.metadata.get_state().drop_records.get(&build.database))
+                .is_some_and(|record| record.used_numbers.includes_generation(build.generation))
+    }
+
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
         let led_replicas = self
             .list_databases()

@@ -14,7 +14,7 @@ use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malform
 use crate::NodeError;
 use crate::authorization::{AnyRequest, authorize_request, get_provisional_permission};
 use crate::bulk::ClusterView;
-use crate::database::Command;
+use crate::database::{Command, SEALING_WRITER};
 use crate::error::build_unavailable_error;
 
 /// Time to commit a manifest, which can be several megabytes.
@@ -31,6 +31,8 @@ fn is_urgent(request: &Request) -> bool {
         Request::GetClusterMap
             | Request::Admin(_)
             | Request::ListBuilds { .. }
+            | Request::GetDatabaseStatus { .. }
+            | Request::DropDatabase { .. }
             | Request::GetBuildStatus { .. }
             | Request::ControlBuild { .. }
             | Request::Heartbeat { .. }
@@ -147,6 +149,12 @@ impl Service {
         match request {
             Request::GetClusterMap => self.get_cluster_map(),
             Request::Attach {
+                writer: SEALING_WRITER,
+                ..
+            } => Err(StoreError::InvalidRequest {
+                detail: format!("writer {SEALING_WRITER} is reserved"),
+            }),
+            Request::Attach {
                 database,
                 writer,
                 token,
@@ -156,10 +164,20 @@ impl Service {
                 self.groups.place_database(database, deadline)?;
                 let replica = find_replica(database)?;
                 if replica.database.get_writer().is_none() {
-                    self.groups.remove_database_founders(&replica, deadline)?;
+                    self.groups.prepare_first_attach(&replica, deadline)?;
                 }
                 replica.attach_writer(writer, token, force, expected_epoch, deadline)
             }
+            Request::GetDatabaseStatus { database } => {
+                (self.groups.get_database_status(database, deadline)).map(Response::DatabaseStatus)
+            }
+            Request::DropDatabase {
+                database,
+                expected_epoch,
+            } => (self
+                .groups
+                .drop_database(database, expected_epoch, deadline))
+            .map(|()| Response::Done),
             Request::GetEpoch { database } => find_replica(database)?
                 .get_epoch(deadline)
                 .map(Response::Epoch),

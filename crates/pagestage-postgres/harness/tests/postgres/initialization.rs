@@ -277,3 +277,37 @@ fn local_database_shows_the_statistics_during_an_outage() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn dropped_database_is_initialized_again_and_refuses_its_former_server() -> Result<()> {
+    let mut testbed = start_initialized()?;
+    testbed.connect()?.run_script(SCHEMA)?;
+    let mut drop_command = create_command("pagestage");
+    drop_command
+        .args(["database", "drop", "--database=0", "--cluster"])
+        .arg(testbed.cluster.get_directory());
+    assert_fails_with(run_command(&mut drop_command), "has a running writer");
+    testbed.server.stop()?;
+    run_command(&mut drop_command)?;
+    assert_fails_with(testbed.server.start(), "FATAL:  pagestage: ");
+
+    let mut server = Server::new(testbed.directory.get_path().join("second"))?;
+    run_command(&mut testbed.create_init_command(&server))?;
+    testbed.server.clear_log()?;
+    assert_fails_with(testbed.server.start(), "FATAL:  pagestage: ");
+    server.append_settings("archive_mode = on\narchive_command = 'true'")?;
+    server.start()?;
+    let mut session = server.connect()?;
+    session.run_script(&format!("{SCHEMA}; SELECT pg_switch_wal()"))?;
+    wait_until(&mut session, "archived_count > 0 FROM pg_stat_archiver")?;
+    let mut standby = Server::new(testbed.directory.get_path().join("standby"))?;
+    run_command(testbed.create_restore_command(&standby).arg("--standby"))?;
+    standby.start()?;
+    assert_eq!(
+        standby
+            .wait_for_replay(&mut session)?
+            .count_rows("places")?,
+        2000
+    );
+    Ok(())
+}

@@ -392,3 +392,20 @@ fn time_separates_the_commits_of_concurrent_sessions() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn copy_is_dropped_and_restored_again_with_the_same_number() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    session.run_statement("CREATE INDEX items_name ON items (name)")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    let mut copy = restore_copy(&testbed, &repository, 1, &[])?;
+    copy.connect()?.run_statement("DELETE FROM items")?;
+    copy.stop()?;
+    copy.delete_files()?;
+    let mut command = pagestage_postgres_harness::create_command("pagestage");
+    command.args(["database", "drop", "--database=1", "--cluster"]);
+    run_command(command.arg(testbed.cluster.get_directory()))?;
+    let copy = restore_copy(&testbed, &repository, 1, &[])?;
+    check_items(&copy, &session.query_text(CHECKSUM)?)
+}

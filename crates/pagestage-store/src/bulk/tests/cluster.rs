@@ -92,6 +92,10 @@ struct NodeView {
 }
 
 impl ClusterView for NodeView {
+    fn is_dropped(&self, _: BuildId) -> bool {
+        false
+    }
+
     fn get_cluster_map(&self) -> ClusterMap {
         self.log.lock().map.clone()
     }
