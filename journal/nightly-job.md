@@ -42,6 +42,11 @@ A concurrent build ends by waiting for all older snapshots in its database. Post
 One long build of an expression index therefore stalls each other job slot at the end of its next index. Starting those builds last or first does not help, because the stall lasts as long either way.
 A build that waits for another build uses no CPU and no staging space, so it gives its slot to the next index. At most 16 wait per server, since each holds a connection.
 
+## Keeping the builders busy
+
+With `auto` alone, the job could not know whether a further session would find a builder or exceed the server's limit. So it reads the view `pagestage_builders` twice a second, and sends each statement with `local` or `builder`.
+The server picks the builder, so the job counts slots instead of naming them. A statement with `builder` waits for ever if the pool is empty, so the job cancels it after 10 s without a builder, and the index returns to the queue.
+
 ## The client library
 
 libpq would have given its conventions for free, but every store host would then need it, and the crate would need `unsafe`. `tokio-postgres` has the protocol, SCRAM and cancellation, but reads no environment, no password file and no `sslrootcert`.

@@ -25,9 +25,10 @@ pub(crate) struct Index {
     pub(crate) name: String,
     pub(crate) table_name: String,
     pub(crate) bytes: u64,
+    /// With its TOAST table.
     pub(crate) table_bytes: u64,
-    /// Whether both the index and its table are logged and in the store.
-    pub(crate) is_in_store: bool,
+    /// Whether a builder can build it. The server would build any other itself, beyond its job limit.
+    pub(crate) suits_builder: bool,
     pub(crate) obstacle: Option<Obstacle>,
 }
 
@@ -79,8 +80,11 @@ const LIST_INDEXES: &str = "
     locked AS MATERIALIZED (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock')
     SELECT i.oid, t.oid, i.oid::regclass::text, t.oid::regclass::text,
            CASE WHEN i.oid IN (TABLE locked) THEN 8192::int8 * i.relpages ELSE pg_relation_size(i.oid) END,
-           CASE WHEN t.oid IN (TABLE locked) THEN 8192::int8 * t.relpages ELSE pg_relation_size(t.oid) END,
-           i.relpersistence = 'p' AND (
+           CASE WHEN t.oid IN (TABLE locked) THEN 8192::int8 * t.relpages
+                ELSE pg_relation_size(t.oid) + coalesce(pg_relation_size(t.reltoastrelid), 0) END,
+           i.relpersistence = 'p'
+           AND i.relam IN (SELECT oid FROM pg_am WHERE amname IN ('btree', 'hash', 'gist', 'spgist', 'gin', 'ivfflat', 'hnsw'))
+           AND (
                SELECT count(*) = 2 FROM (VALUES (i.reltablespace), (t.reltablespace)) AS used(oid)
                JOIN pg_database ON datname = current_database()
                JOIN pg_tablespace ON pg_tablespace.oid = coalesce(nullif(used.oid, 0), dattablespace)
@@ -112,7 +116,7 @@ pub(crate) async fn list_indexes(
             table_name: row.get(3),
             bytes: get_size(4),
             table_bytes: get_size(5),
-            is_in_store: row.get(6),
+            suits_builder: row.get(6),
             obstacle: match (row.get(7), row.get(8), row.get(9)) {
                 (false, _, _) => Some(Obstacle::Invalid),
                 (_, true, _) => Some(Obstacle::ExclusionConstraint),

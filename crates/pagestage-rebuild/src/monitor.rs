@@ -11,7 +11,7 @@ use crate::catalog::{DatabaseIdentity, Index, Instance, list_indexes, read_insta
 use crate::error::{Error, Result};
 use crate::job::{DatabaseContext, Event, compute_retry_delay};
 use crate::records::{RecordId, Records};
-use crate::schedule::Pool;
+use crate::schedule::{Location, Pool};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that takes longer for a poll counts as lost, as one that is paused must.
@@ -36,6 +36,15 @@ pub(crate) struct BuilderAccess {
     /// The qualified name of the view `pagestage_builders`.
     view: String,
     pub(crate) min_table_bytes: u64,
+    /// The server's `pagestage.build_location` is `auto`, and not `builder`.
+    allows_local_builds: bool,
+}
+
+impl BuilderAccess {
+    /// Returns the `pagestage.build_location` for a build at `location`, or `None` to keep the server's.
+    pub(crate) fn select_setting(&self, location: Location) -> Option<Location> {
+        (location == Location::Builder || self.allows_local_builds).then_some(location)
+    }
 }
 
 pub(crate) struct Observation {
@@ -121,15 +130,18 @@ async fn plan_database(context: &DatabaseContext) -> Result<(Client, Plan)> {
 async fn find_builder_access(client: &Client) -> Result<Option<BuilderAccess>> {
     let query = "
         SELECT pg_class.oid::regclass::text,
-               pg_size_bytes(coalesce(current_setting('pagestage.min_builder_table_size', true), '0'))
-        FROM pg_extension JOIN pg_class ON relnamespace = extnamespace AND relowner = extowner
+               CASE location WHEN 'auto' THEN pg_size_bytes(current_setting('pagestage.min_builder_table_size'))
+                             ELSE 0 END,
+               location = 'auto'
+        FROM pg_extension JOIN pg_class ON relnamespace = extnamespace AND relowner = extowner,
+             current_setting('pagestage.build_location', true) AS location
         WHERE extname = 'pagestage' AND relname = 'pagestage_builders'
-          AND has_table_privilege(pg_class.oid, 'SELECT')
-          AND current_setting('pagestage.build_location', true) = 'auto'";
+          AND has_table_privilege(pg_class.oid, 'SELECT') AND location IN ('auto', 'builder')";
     let row = client.query_opt(query, &[]).await?;
     Ok(row.map(|row| BuilderAccess {
         view: row.get(0),
         min_table_bytes: row.get::<_, i64>(1) as u64,
+        allows_local_builds: row.get(2),
     }))
 }
 

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
+use tokio_postgres::error::SqlState;
 
 use super::{DatabaseContext, Event, compute_retry_delay};
 use crate::attempt::{Attempt, Outcome, finish_database};
@@ -190,7 +191,8 @@ impl Database {
                 .instance
                 .expect("only a planned database has candidates"),
             index: self.entries[&candidate.index].index.clone(),
-            location: self.builders.as_ref().map(|_| location),
+            location: (self.builders.as_ref())
+                .and_then(|builders| builders.select_setting(location)),
             is_cancelled,
         };
         let build = RunningBuild {
@@ -269,7 +271,7 @@ impl Database {
                 index: index.oid,
                 table: index.table,
                 can_use_builder: (self.builders.as_ref()).is_some_and(|builders| {
-                    index.is_in_store && index.table_bytes >= builders.min_table_bytes
+                    index.suits_builder && index.table_bytes >= builders.min_table_bytes
                 }),
             }));
             let report = IndexReport {
@@ -338,7 +340,8 @@ impl Database {
         };
         build.pid = Some(pid);
         entry.report.attempt_count += 1;
-        entry.report.location = self.builders.as_ref().map(|_| build.location);
+        entry.report.location =
+            (self.builders.as_ref()).and_then(|builders| builders.select_setting(build.location));
         self.dirty_tables.insert(entry.index.table);
         self.locked_tables.remove(&entry.index.table);
         let suffix = match build.location {
@@ -353,7 +356,7 @@ impl Database {
     }
 
     fn record_end(&mut self, index: u32, outcome: Outcome) -> bool {
-        let (Some(build), Some(entry)) =
+        let (Some(mut build), Some(entry)) =
             (self.running.remove(&index), self.entries.get_mut(&index))
         else {
             return false;
@@ -393,6 +396,11 @@ impl Database {
                 // The monitor limits the time without a connection.
                 let is_lost = matches!(error, Error::Connect { .. }) && error.is_transient();
                 entry.failure_count += u32::from(!is_lost);
+                // The server reports this if each builder has other versions than its own.
+                if matches!(&error, Error::Postgres(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE))
+                {
+                    build.candidate.can_use_builder = false;
+                }
                 delay = compute_retry_delay(entry.failure_count);
                 if !error.is_transient() || entry.failure_count > self.context.options.retry_count {
                     report.outcome = IndexOutcome::Failed;

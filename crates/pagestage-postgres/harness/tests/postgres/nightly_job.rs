@@ -1,5 +1,6 @@
 //! `pagestage postgres rebuild` against running servers.
 
+mod builders;
 mod connections;
 
 use std::collections::{BTreeMap, BTreeSet};
