@@ -12,6 +12,7 @@ With the manual's former steps, a plain `CREATE INDEX` on a table in the store w
 | **Put `template0`, `template1` and `postgres` into the store** | A database inherits its template's tablespace, and dumps name none for `pg_default`. No code runs afterwards. |
 
 `ALTER DATABASE SET TABLESPACE` copies files and is refused, so `init` creates a copy of `template0` in the store and creates the three databases again from it, with their OIDs. Each statement is conditional, so a killed `init` can be repeated.
+The first version let a half-made server start, and the repetition would then have dropped whatever a user had put into `postgres`. A line in `postgresql.conf` now fails every start but that of `init`.
 
 The tablespace is in place, inside the data directory. Its directory holds no logged page, and standbys and backups on one machine no longer need a mapping.
 The first standby of such a server ended with a PANIC, because recovery refuses a directory in `pg_tblspc` unless `allow_in_place_tablespaces` is on. `init` now writes that setting.

@@ -36,6 +36,11 @@ const REPLACE_SCRIPT: &str = include_str!("init/replace.sql");
 const IN_PLACE_SETTING: &str =
     "allow_in_place_tablespaces = on   # a standby or a backup does not start without it\n";
 
+/// Fails any start but that of this command. A repetition would otherwise drop what a user has put into
+/// `postgres` meanwhile.
+const INCOMPLETE_SETTING: &str =
+    "shared_preload_libraries = '\"pagestage postgres init is incomplete; repeat it\"'\n";
+
 /// It only names the private socket.
 const PORT: &str = "5432";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -103,11 +108,11 @@ pub fn initialize_server(arguments: InitArguments) -> Result<Report> {
             );
             print_message("Running initdb");
             server.run_initdb(&arguments.initdb_options)?;
+            server.append_settings(&settings)?;
             state_file::replace_file(&progress_path, settings.as_bytes())?;
         }
     }
-    (server.append_settings(&settings))
-        .and_then(|()| server.move_databases(&interrupt))
+    (server.move_databases(&interrupt))
         .context("the server is incomplete; repeat the command to continue")?;
     state_file::remove_file(&progress_path)?;
     let text = format!(
@@ -154,11 +159,6 @@ impl NewServer {
     }
 
     fn append_settings(&self, settings: &str) -> Result<()> {
-        let path = self.data_directory.join("postgresql.conf");
-        let contents = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
-        if String::from_utf8_lossy(&contents).contains(settings) {
-            return Ok(());
-        }
         let configured = run_program(
             self.create_command("postgres")
                 .args(["-C", "shared_preload_libraries"]),
@@ -167,13 +167,17 @@ impl NewServer {
             (configured.split(',').map(str::trim)).filter(|name| !["", "pagestage"].contains(name));
         let libraries = Vec::from_iter(std::iter::once("pagestage").chain(others)).join(", ");
         let lines = format!(
-            "\n{}{settings}{IN_PLACE_SETTING}",
+            "\n{}{settings}{IN_PLACE_SETTING}{INCOMPLETE_SETTING}",
             format_setting("shared_preload_libraries", &libraries)
         );
-        Ok(state_file::replace_file(
-            &path,
-            &[&contents, lines.as_bytes()].concat(),
-        )?)
+        self.edit_settings(|contents| contents + &lines)
+    }
+
+    fn edit_settings(&self, edit: impl FnOnce(String) -> String) -> Result<()> {
+        let path = self.data_directory.join("postgresql.conf");
+        let contents =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        Ok(state_file::replace_file(&path, edit(contents).as_bytes())?)
     }
 
     fn move_databases(&self, interrupt: &InterruptFlag) -> Result<()> {
@@ -192,12 +196,20 @@ impl NewServer {
         };
         let hba_path = run.directory.join("pg_hba.conf");
         fs::write(&hba_path, "local all all trust\n")?;
-        run.run_server(&[format!("--hba_file={}", hba_path.display())], || {
-            if run_program(run.create_psql_command("pagestage_init").arg("--command=")).is_err() {
-                run.run_script("template1", PREPARE_SCRIPT)?;
-            }
-            run.run_script("pagestage_init", REPLACE_SCRIPT)
-        })?;
+        run.run_server(
+            &[
+                format!("--hba_file={}", hba_path.display()),
+                "--shared_preload_libraries=pagestage".to_owned(),
+            ],
+            || {
+                if run_program(run.create_psql_command("pagestage_init").arg("--command=")).is_err()
+                {
+                    run.run_script("template1", PREPARE_SCRIPT)?;
+                }
+                run.run_script("pagestage_init", REPLACE_SCRIPT)
+            },
+        )?;
+        self.edit_settings(|contents| contents.replace(INCOMPLETE_SETTING, ""))?;
         // The store has the rules of the last run, which a restore must not get.
         run.run_server(&[], || Ok(()))
     }

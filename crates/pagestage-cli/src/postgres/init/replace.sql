@@ -1,8 +1,9 @@
 -- Replaces the databases of initdb with copies of the current one, with the same OIDs and properties.
+-- The OID 1663 is that of pg_default.
 SET allow_system_table_mods = on;
 SELECT format('ALTER DATABASE %I IS_TEMPLATE false', datname)
-FROM pg_database WHERE datistemplate AND dattablespace = 1663 \gexec
-SELECT format('DROP DATABASE %I', datname) FROM pg_database WHERE dattablespace = 1663 \gexec
+FROM pg_database WHERE oid IN (1, 4) AND datistemplate AND dattablespace = 1663 \gexec
+SELECT format('DROP DATABASE %I', datname) FROM pg_database WHERE oid IN (1, 4, 5) AND dattablespace = 1663 \gexec
 SELECT format('CREATE DATABASE %I TEMPLATE pagestage_init OID %s', name, id)
 FROM (VALUES ('template1', 1), ('template0', 4), ('postgres', 5)) AS databases(name, id)
 WHERE name NOT IN (SELECT datname FROM pg_database) \gexec

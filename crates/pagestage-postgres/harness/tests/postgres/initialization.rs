@@ -244,6 +244,13 @@ fn killed_init_is_completed_by_its_repetition() -> Result<()> {
         process.wait()?;
         hit?;
     }
+    let mut command = create_command("pg_ctl");
+    run_command(
+        command
+            .args(["stop", "-mi", "-D"])
+            .arg(testbed.server.get_data_directory()),
+    )?;
+    assert_fails_with(testbed.server.start(), "init is incomplete");
     run_command(&mut testbed.create_init_command(&testbed.server))?;
     testbed.server.start()?;
     let databases = "pg_database JOIN pg_tablespace ON pg_tablespace.oid = dattablespace AND spcname = 'pagestage'";
