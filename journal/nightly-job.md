@@ -45,7 +45,7 @@ A build that waits for another build uses no CPU and no staging space, so it giv
 ## Keeping the builders busy
 
 With `auto` alone, the job could not know whether a further session would find a builder or exceed the server's limit. So it reads the view `pagestage_builders` twice a second, and sends each statement with `local` or `builder`.
-The server picks the builder, so the job counts slots instead of naming them. A statement with `builder` waits for ever if the pool is empty, so the job cancels it after 10 s without a builder, and the index returns to the queue.
+The server picks the builder, so the job counts slots instead of naming them. The first version keyed the slots by name, which the slots of one builder share, and so used one slot of each builder. A statement with `builder` waits for ever if the pool is empty, so the job cancels it after 10 s without a builder, and the index returns to the queue.
 
 ## The client library
 

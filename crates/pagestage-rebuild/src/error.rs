@@ -17,8 +17,8 @@ pub enum Error {
     Postgres(#[from] tokio_postgres::Error),
     #[error("the server has not answered within {} s", .0.as_secs())]
     Timeout(std::time::Duration),
-    #[error("another server process has taken over the database")]
-    ServerReplaced,
+    #[error("the job has lost the server that ran the statement")]
+    ServerLost,
     #[error("the address now leads to another database")]
     DatabaseChanged,
     #[error("the job has cancelled the statement")]
@@ -31,7 +31,7 @@ impl Error {
             Self::Parameter(_) | Self::DatabaseChanged => false,
             Self::Connect { is_transient, .. } => *is_transient,
             Self::Postgres(error) => error.code().is_none_or(is_transient_state),
-            Self::Timeout(_) | Self::ServerReplaced | Self::Cancelled => true,
+            Self::Timeout(_) | Self::ServerLost | Self::Cancelled => true,
         }
     }
 }

@@ -183,7 +183,11 @@ async fn read_observation(
     });
     let mut pool = Pool::new();
     if let Some(BuilderAccess { view, .. }) = builders {
-        let rows = (client.query(&format!("SELECT name, is_free FROM {view}"), &[])).await?;
+        // The slots of one builder share its name.
+        let query = format!(
+            "SELECT name || '/' || row_number() OVER (PARTITION BY name), is_free FROM {view}"
+        );
+        let rows = client.query(&query, &[]).await?;
         pool.extend(rows.iter().map(|row| (row.get(0), row.get(1))));
     }
     Ok(Observation {

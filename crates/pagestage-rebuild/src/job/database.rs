@@ -328,7 +328,7 @@ impl Database {
     fn abort_attempts(&mut self) {
         for index in Vec::from_iter(self.running.keys().copied()) {
             self.running[&index].task.abort();
-            self.record_end(index, Outcome::Failed(Error::ServerReplaced));
+            self.record_end(index, Outcome::Failed(Error::ServerLost));
         }
     }
 

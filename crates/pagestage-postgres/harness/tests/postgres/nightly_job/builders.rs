@@ -53,8 +53,10 @@ fn builders_take_the_largest_indexes_beside_the_local_jobs() -> Result<()> {
 
 #[test]
 fn server_builds_the_indexes_after_the_last_builder_is_lost() -> Result<()> {
-    let (testbed, mut builder, _pause, job) = start_paused_run()?;
-    builder.stop()?;
+    let (testbed, mut builder, pause, job) = start_paused_run()?;
+    send_signal(builder.get_pid()?, Signal::SIGTERM)?;
+    drop(pause);
+    builder.wait_for_exit()?;
     let result = job.wait_for_exit(0)?;
     assert_eq!(
         result.list_values("location"),
