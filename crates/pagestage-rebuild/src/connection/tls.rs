@@ -10,6 +10,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signatur
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
@@ -80,8 +81,11 @@ impl TlsSettings {
                     .ok_or_else(|| build_file_error(&path, "the certificate needs sslkey"))?;
                 let key = PrivateKeyDer::from_pem_file(&key_path)
                     .map_err(|error| build_file_error(&key_path, error))?;
-                (builder.with_client_auth_cert(read_certificates(&path)?, key))
-                    .map_err(|error| build_file_error(&path, error))?
+                let key = aws_lc_rs::sign::any_supported_type(&key)
+                    .map_err(|error| build_file_error(&key_path, error))?;
+                // `with_client_auth_cert` would refuse a certificate of version 1, which servers accept.
+                let identity = CertifiedKey::new(read_certificates(&path)?, key);
+                builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)))
             }
         };
         Ok(Self {
