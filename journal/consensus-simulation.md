@@ -27,7 +27,7 @@ Seventeen bugs were seeded, fourteen of them from the two models. Each cell is t
 | `AdmitWithoutQuorum` | 0 | 0 | 2 | 63 |
 | `AdmitInLeaderTerm` | 0 | 0 | 0 | 1 |
 
-`RequireLearnerPosition` is a stall, and is found within 100 schedules. `AdmitAtCommitIndex`, `CampaignAheadOfMajority`, `IgnoreRemovedCandidate`, `TrustEmptyFormerVoter` and `KeepRecordUnderOtherLeader` were not found.
+`RequireLearnerPosition` is a stall, and is found within 100 schedules. `AdmitAtCommitIndex`, `CampaignAheadOfMajority`, `IgnoreRemovedCandidate`, `TrustEmptyFormerVoter` and `KeepRecordUnderOtherLeader` were not found in 10,000 schedules. The last three were not tried with focused schedules.
 
 More kinds of faults were a wrong guess: they diluted the others, and one bug disappeared. Two things helped. The checker reports a state from which a loss is possible, such as a released majority without a committed entry, instead of waiting for the loss.
 And 30% of the schedules restore a node's backup directly after its vote or acknowledgement, and restart it within 20 ms.
@@ -37,6 +37,9 @@ The plan was to delete both models. Each has bugs that the simulator has not fou
 ## What it found
 
 No schedule lost an entry without an override of an old disk. It found [four stalls](bugs/stalls-from-the-simulator.md), which are fixed, and [a removed node that keeps leading](bugs/removed-node-keeps-leading.md).
+
+The committed version then ran seeds 0 to 199,999: 600 simulated hours, 1.8 billion events, 11.4 million faults, 2.1 million damaged disks, 385,000 overrides and 1.8 million elections. One schedule [stalled](bugs/overlapping-overrides-stall.md), and one lost a group as described below.
+Eight threads on a heavily loaded machine took 830 s. An earlier version took 11 ms of CPU time per schedule, and a sample of this one 16 ms, so a million need about four core-hours. That run has not been made. The profile is flat: no function has more than 6%.
 
 Three other stalls were errors of the simulated operator, or limits of the design:
 

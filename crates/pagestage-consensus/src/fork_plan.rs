@@ -229,6 +229,26 @@ mod tests {
         assert_eq!(find_source(&[forked_log, continued_log]), Some(1));
     }
 
+    /// A known issue: see `journal/bugs/overlapping-overrides-stall.md`.
+    #[test]
+    #[should_panic(expected = "no fork is planned")]
+    fn known_issue_a_configuration_that_only_another_history_knows_prevents_a_fork() {
+        // Nodes 0 and 1 are in a fork, and need three of four votes. Only node 3 knows that it has left.
+        let mut summaries = [true, true, false, false].map(|is_forked| {
+            let mut summary = build_summary(FORK_INDEX, Quarantine::Released, is_forked);
+            summary.log.configuration.voters.push(LEARNER);
+            summary.log.configuration.learners.clear();
+            summary.is_overridden = true;
+            summary
+        });
+        summaries[3].log.configuration.voters.pop();
+        summaries[3].log.configuration.index += 1;
+        assert!(
+            find_source(&summaries.map(Some)).is_some(),
+            "no fork is planned"
+        );
+    }
+
     #[test]
     fn each_restarted_participant_needs_its_own_override() {
         let overridden = Some(build_overridden_summary(2, false));
