@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    MAX_READ_PACING_DELAY, Request, Response, ResponseResult, StoreError, StoreNodeId,
+    READ_PROGRESS_INTERVAL, Request, Response, ResponseResult, StoreError, StoreNodeId,
 };
 use pagestage_transport::TransportError;
 
@@ -162,7 +162,7 @@ impl<'a> Call<'a> {
             }
             _ => HEDGE_DELAY_PER_BLOCK * block_count,
         };
-        let pacing_delay = MAX_READ_PACING_DELAY * self.pool.is_paced.into();
+        let pacing_delay = 2 * READ_PROGRESS_INTERVAL * self.pool.is_paced.into();
         self.next_hedge_time = Instant::now() + HEDGE_DELAY + expected_duration + pacing_delay;
     }
 
@@ -255,11 +255,11 @@ impl<'a> Call<'a> {
                 deadline,
                 ..
             } = self.attempts[index];
-            let received_bytes = self.pool.count_received_bytes(ticket.node);
+            let progress = self.pool.get_progress(ticket.node);
             let result = match self.pool.poll_response(ticket).transpose() {
                 Some(result) => result,
                 // A node whose response is arriving is not silent.
-                None if self.pool.count_received_bytes(ticket.node) != received_bytes => {
+                None if self.pool.get_progress(ticket.node) != progress => {
                     self.postpone_hedge();
                     self.hedge_slow_response(start_time);
                     self.attempts[index].deadline = Instant::now() + self.attempt_timeout;

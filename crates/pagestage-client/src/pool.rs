@@ -62,6 +62,8 @@ struct NodeConnection {
     leaderless_times: Option<(Instant, Instant)>,
     /// The value of the last [`Request::SetReadPacing`].
     is_paced: bool,
+    /// The number of [`Response::InProgress`] that have arrived.
+    progress_count: usize,
 }
 
 struct Prefetch {
@@ -154,6 +156,7 @@ impl ConnectionPool {
                     last_request_time: now,
                     leaderless_times: None,
                     is_paced: false,
+                    progress_count: 0,
                 },
             );
         }
@@ -204,6 +207,10 @@ impl ConnectionPool {
                 self.failure_times.insert(ticket.node, Instant::now());
             }
             self.failed_redirects.remove(&ticket.node);
+            if matches!(response, Ok(Response::InProgress)) {
+                entry.progress_count += 1;
+                continue;
+            }
             let answered = entry.pending.pop_front().ok_or(TransportError::Closed)?;
             if let Ok(Response::ClusterMap(map)) = &response {
                 self.routing.update_map(map);
@@ -228,10 +235,16 @@ impl ConnectionPool {
         Ok(None)
     }
 
-    /// Returns how much of `node`'s next response has arrived.
-    pub(crate) fn count_received_bytes(&self, node: StoreNodeId) -> usize {
-        let entry = self.connections.get(&node);
-        entry.map_or(0, |entry| entry.connection.count_buffered_input_bytes())
+    /// Returns a value that changes while `node`'s next response arrives, or while the node reports
+    /// that a background read waits. A foreground read behind the latter must go to another node.
+    pub(crate) fn get_progress(&self, node: StoreNodeId) -> (usize, usize) {
+        self.connections.get(&node).map_or((0, 0), |entry| {
+            let progress_count = entry.progress_count * usize::from(self.is_paced);
+            (
+                entry.connection.count_buffered_input_bytes(),
+                progress_count,
+            )
+        })
     }
 
     /// Waits until one of `nodes` may have a response, or until `deadline`.

@@ -16,16 +16,10 @@ use crate::files::write_private_file;
 pub(crate) const CLIENT_FILE_NAME: &str = "client.toml";
 
 /// Keys of the `pacing` table that store nodes also accept in the `bulk` table, as in earlier releases.
-const RENAMED_KEYS: [&str; 5] = [
-    "adaptive_rate",
-    "min_rate",
-    "max_rate",
-    "latency_ratio",
-    "latency_slack",
-];
+const RENAMED_KEYS: [&str; 2] = ["min_rate", "max_rate"];
 
-/// Tables and keys of earlier releases that the `pacing` table replaces.
-const REMOVED_KEYS: [(&str, &str); 9] = [
+/// Tables and keys of earlier releases that the scheduler has no use for.
+const REMOVED_KEYS: [(&str, &str); 15] = [
     ("staging", "writeback_rate"),
     ("staging", "deletion_rate"),
     ("upload", "worker_nice"),
@@ -35,6 +29,12 @@ const REMOVED_KEYS: [(&str, &str); 9] = [
     ("database", "scrub_rate"),
     ("bulk", "reclaim_rate"),
     ("bulk", "scrub_rate"),
+    ("bulk", "adaptive_rate"),
+    ("bulk", "latency_ratio"),
+    ("bulk", "latency_slack"),
+    ("pacing", "adaptive_rate"),
+    ("pacing", "latency_ratio"),
+    ("pacing", "latency_slack"),
 ];
 
 /// Reads `client.toml` in `cluster_directory`. The file's owner is trusted, since it chooses the nodes.

@@ -113,8 +113,8 @@ pub enum BulkRequest {
 pub enum BulkResponse {
     Done,
     CreditGranted {
-        /// The node's rate in bytes per second, if it has a limit. The sender spaces its chunks by it.
-        rate: Option<u64>,
+        /// Whether the node serves foreground requests. The sender then bounds its bytes in flight.
+        has_foreground_load: bool,
     },
     /// No credit became available within the node's wait. The client may ask again at once.
     Throttled,

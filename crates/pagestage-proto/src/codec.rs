@@ -26,6 +26,12 @@ pub fn try_encode_to<T: Serialize + ?Sized>(value: &T, output: impl std::io::Wri
     postcard::to_io(value, output).is_ok()
 }
 
+/// Returns the length of the encoding of `value`, without copying its bytes.
+pub fn compute_encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("protocol types serialize without error")
+}
+
 /// Returns the encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut output = Vec::new();

@@ -22,8 +22,8 @@ use crate::{
 /// Most blocks in one read request.
 pub const MAX_READ_BLOCKS: u32 = 256;
 
-/// Longest wait of a node between two responses on a connection whose reads are paced.
-pub const MAX_READ_PACING_DELAY: Duration = Duration::from_millis(500);
+/// Time between two [`Response::InProgress`] while a background read waits.
+pub const READ_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long after it has sent a confirmed [`Request::Heartbeat`] a compute node may answer from its
 /// own state. It is not a setting, because all nodes must agree on it.
@@ -246,7 +246,7 @@ pub enum Request {
     /// [`StoreError::StoreFull`] if the backlog frees too little or is too large.
     AdmitBacklog(Backlog),
     /// Sets whether the later reads of this connection are background work (R6); answers
-    /// [`Response::Done`]. The node then waits up to [`MAX_READ_PACING_DELAY`] after each MiB.
+    /// [`Response::Done`]. Their responses can follow any number of [`Response::InProgress`].
     SetReadPacing(bool),
     /// Any replica answers [`Response::Lsn`] with its applied LSN once that exceeds `after`. After
     /// `timeout_ms` the leader answers all the same, and a follower with [`StoreError::NotLeader`].
@@ -372,6 +372,8 @@ pub enum Response {
     Lsns(Vec<Lsn>),
     Job(JobResponse),
     DatabaseStatus(DatabaseStatus),
+    /// Answers no request: the node is alive, and a background read waits for its turn (R6).
+    InProgress,
 }
 
 /// What a server sends for each [`Request`].

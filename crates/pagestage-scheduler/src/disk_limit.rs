@@ -1,7 +1,7 @@
 //! Keeps the rate below the limit of a throttled disk.
 //!
 //! Such a disk adds no latency below its limit, and above it stalls all requests until its token
-//! bucket has refilled. The feedback loop alone would return to that stall several times per second.
+//! bucket has refilled. It does so however short its queue is, so no window prevents that.
 //! The bucket is equally full at the end of each stall, so the bytes between two give the limit.
 
 use std::ops::Range;
@@ -21,9 +21,6 @@ const RAMP_TIME: Duration = Duration::from_secs(60);
 const UNCONFIRMED_RAMP_TIME: Duration = Duration::from_secs(8);
 const CONFIRMATION_TOLERANCE: f64 = 0.3;
 
-/// Throughput below this fraction of the rate indicates an outage, and not a limit.
-const MIN_LIMIT_FRACTION: f64 = 0.125;
-
 /// It reads no clock.
 #[derive(Debug, Default)]
 pub(crate) struct DiskLimit {
@@ -36,8 +33,9 @@ pub(crate) struct DiskLimit {
 }
 
 impl DiskLimit {
-    /// Records a write of `byte_count` bytes that took `span`, and was admitted at `rate`.
-    pub fn record_write(&mut self, span: Range<Instant>, byte_count: usize, rate: f64) {
+    /// Records a write of `byte_count` bytes that took `span`. Throughput below `min_rate`
+    /// indicates an outage, and not a limit.
+    pub fn record_write(&mut self, span: Range<Instant>, byte_count: usize, min_rate: f64) {
         if let Some((_, written_bytes)) = &mut self.last_stall {
             *written_bytes += byte_count as u64;
         }
@@ -47,7 +45,7 @@ impl DiskLimit {
             && let Some((last_end, written_bytes)) = self.last_stall.replace((span.end, 0))
             && span.end - last_end <= MAX_STALL_INTERVAL
             && let limit = written_bytes as f64 / (span.end - last_end).as_secs_f64()
-            && limit >= MIN_LIMIT_FRACTION * rate
+            && limit >= min_rate
         {
             let agrees = |(last, _): (f64, _)| (limit / last - 1.0).abs() < CONFIRMATION_TOLERANCE;
             let ramp_time = match self.limit.is_some_and(agrees) {
@@ -71,12 +69,12 @@ impl DiskLimit {
 mod tests {
     use super::*;
 
-    /// Each write has 10 MB, and is admitted at 200 MB/s.
+    /// Each write has 10 MB, and the least limit is 25 MB/s.
     fn record_writes(spans_millis: &[(u64, u64)]) -> DiskLimit {
         let (mut limit, start) = (DiskLimit::default(), Instant::now());
         let to_time = |millis| start + Duration::from_millis(millis);
         for (start, end) in spans_millis {
-            limit.record_write(to_time(*start)..to_time(*end), 10_000_000, 200e6);
+            limit.record_write(to_time(*start)..to_time(*end), 10_000_000, 25e6);
         }
         limit
     }

@@ -1,29 +1,31 @@
-//! Schedules the background work of one node, so that its foreground latency stays in bounds (R6).
+//! Isolates the foreground requests of one node from its background work (R6).
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `work` | The kinds of background work, and their costs |
-//! | `latency` | Histograms of foreground latency |
-//! | `controller` | The feedback loop, which turns those latencies into one rate |
-//! | `disk_limit` | Caps that rate on a throttled disk |
-//! | `queue` | Shares that rate fairly |
-//! | `scheduler` | Combines both, and spaces the chunks of large transfers |
+//! | `load` | Detects whether there are foreground requests to protect |
+//! | `queue` | Shares a rate or a number of slots fairly |
+//! | `link`, `link_window`, `socket_state` | Bound the background bytes on the network |
+//! | `disk_limit` | Caps the rate on a throttled disk |
+//! | `scheduler` | Combines them |
 //! | `priority`, `truncation` | Keep single steps from delaying a request |
 //!
-//! docs/internals/pacing.md describes the behavior, and journal/one-scheduler.md the measurements.
+//! docs/internals/pacing.md describes the behavior, and journal/isolation.md the measurements.
 
 mod config;
-mod controller;
 mod disk_limit;
-mod latency;
+mod link;
+mod link_window;
+mod load;
 mod priority;
 mod queue;
 mod scheduler;
+mod socket_state;
 mod truncation;
 mod work;
 
 pub use config::PacingConfig;
-pub use latency::{LatencyHistograms, RequestKind, create_histograms, record_latency};
+pub use link::LinkPermit;
 pub use priority::{lower_thread_priority, yield_cpu_if_due};
 pub use queue::{Credit, SlotLimits};
 pub use scheduler::{CHUNK_BYTES, Scheduler, TICK_INTERVAL};

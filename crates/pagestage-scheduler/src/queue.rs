@@ -45,7 +45,6 @@ pub struct Credit<'a> {
 pub(crate) struct Usage {
     /// Whether there was any work that is not deferrable.
     pub is_active: bool,
-    /// Excludes [`Work::Deletion`].
     pub cost_bytes: u64,
 }
 
@@ -55,13 +54,17 @@ pub(crate) struct Rates {
     pub total: Option<f64>,
     /// Limits each deferrable [`Work`], after multiplication by its factor.
     pub deferrable: Option<f64>,
-    /// The same for [`Work::Scrub`], which would otherwise keep an idle disk busy.
+    /// Limits each [`Work::LoggedPages`].
+    pub logged_pages: Option<f64>,
+    /// Like `deferrable` for [`Work::Scrub`], which would otherwise keep an idle disk busy.
     pub scrub: Option<f64>,
 }
 
 #[derive(Debug, Default)]
 struct Share {
     virtual_time: u64,
+    /// That of the last grant.
+    priority: u8,
     /// Waiters and credits.
     claim_count: usize,
     slot_count: usize,
@@ -113,12 +116,13 @@ impl State {
         now + Duration::from_secs_f64((-self.balance_bytes).max(0.0) / rate)
     }
 
-    /// Returns the time before which the own rate of deferrable `work` permits no grant.
+    /// Returns the time before which the own rate of `work` permits no grant.
     fn compute_deferral_end(&self, work: Work) -> Option<Instant> {
         let rate = match work {
-            Work::Scrub(_) => self.rates.scrub,
-            _ => self.rates.deferrable,
-        }? * work.get_deferred_rate_factor()?;
+            Work::LoggedPages(_) => self.rates.logged_pages?,
+            Work::Scrub(_) => self.rates.scrub? * work.get_deferred_rate_factor()?,
+            _ => self.rates.deferrable? * work.get_deferred_rate_factor()?,
+        };
         let (grant_time, cost_bytes) = self.shares.get(&work)?.last_grant?;
         Some(grant_time + Duration::from_secs_f64(cost_bytes as f64 / rate))
     }
@@ -130,13 +134,11 @@ impl State {
         self.virtual_time = self.virtual_time.max(share.virtual_time);
         share.virtual_time = self.virtual_time + cost_bytes / u64::from(claim.priority.max(1));
         share.last_grant = Some((now, cost_bytes));
+        share.priority = claim.priority;
         share.slot_count += slot_count;
         self.slot_count += slot_count;
         self.balance_bytes -= cost_bytes as f64;
-        // A rate that deletion sustains can be far too high for the next upload.
-        if claim.work != Work::Deletion {
-            self.usage.cost_bytes += cost_bytes;
-        }
+        self.usage.cost_bytes += cost_bytes;
         self.usage.is_active |= !claim.work.is_deferrable();
     }
 }
@@ -192,6 +194,11 @@ impl FairQueue {
         (state.waiters).retain(|(_, other)| !Arc::ptr_eq(other, &condvar));
         state.wake_next_waiter();
         is_granted.then(|| Credit { queue: self, claim })
+    }
+
+    /// Returns the priority of the last grant to `work`, or 0 if that has been forgotten.
+    pub fn get_priority(&self, work: Work) -> u8 {
+        (self.0.lock().shares.get(&work)).map_or(0, |share| share.priority)
     }
 
     pub fn get_rates(&self) -> Rates {
@@ -300,6 +307,7 @@ mod tests {
                 total,
                 deferrable,
                 scrub,
+                logged_pages: None,
             });
             assert!(works.map(is_granted)[0]);
             queue.take_usage();

@@ -18,7 +18,7 @@ pub enum Work {
     /// Frees space that is needed soon.
     Deletion,
     /// Frees cached files whose space nothing waits for. A virtual machine can stall seconds after it
-    /// has freed much page cache, which is too late for the feedback loop.
+    /// has freed much page cache.
     DeferredDeletion,
     /// Frees disk space of a store node that nothing waits for.
     Reclamation,

@@ -1,10 +1,9 @@
 //! Prometheus metrics of the Raft groups and of request handling.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use pagestage_proto::admin::{NodeStatus, ReplicaRole, ReplicaStatus};
-use pagestage_scheduler::{LatencyHistograms, RequestKind, create_histograms, record_latency};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -103,8 +102,8 @@ pub(crate) struct Metrics {
     pub(crate) refused_connections: Counter,
     pub(crate) rewritten_pages: Counter,
     pub(crate) corrupt_images: Gauge,
-    /// The input of the scheduler, which empties them (R6).
-    pub(crate) foreground_latencies: Arc<LatencyHistograms>,
+    /// The input of the scheduler, which resets it (R6).
+    pub(crate) foreground_request_counter: Arc<AtomicU32>,
     status_gauges: [Gauge; STATUS_GAUGES.len()],
 }
 
@@ -123,15 +122,15 @@ impl Default for Metrics {
             refused_connections: Counter::default(),
             rewritten_pages: Counter::default(),
             corrupt_images: Gauge::default(),
-            foreground_latencies: Arc::new(create_histograms()),
+            foreground_request_counter: Arc::default(),
             status_gauges: Default::default(),
         }
     }
 }
 
 impl Metrics {
-    pub(crate) fn record_foreground_latency(&self, kind: RequestKind, latency: Duration) {
-        record_latency(&self.foreground_latencies, kind, latency);
+    pub(crate) fn count_foreground_request(&self) {
+        self.foreground_request_counter.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {

@@ -2,6 +2,8 @@
 //!
 //! A frame is the body's length and its CRC-32C, both as little-endian `u32`, then the body.
 
+use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{decode, encode_into};
@@ -90,6 +92,11 @@ impl Connection {
     /// receive window has been closed for that long (`TCP_USER_TIMEOUT`).
     pub fn set_user_timeout(&self, timeout: Duration) -> Result<(), TransportError> {
         Ok(SockRef::from(&*self.stream.socket).set_tcp_user_timeout(Some(timeout))?)
+    }
+
+    /// Returns the socket, to query its state. Its bytes belong to the connection.
+    pub fn get_socket(&self) -> &Arc<TcpStream> {
+        &self.stream.socket
     }
 
     /// Queues `message` without sending it. The caller bounds the queue.

@@ -58,10 +58,6 @@ struct SnapshotSelector {
     /// Read the relation as it was at this LSN [default: the latest]
     #[arg(long)]
     lsn: Option<Lsn>,
-    /// Slow down when the reads delay queries
-    // It is off because it makes the scan slower. Use it beside queries. See journal/foreground-bound.md.
-    #[arg(long)]
-    paced: bool,
 }
 
 /// The error that makes the process exit with 3.
@@ -82,9 +78,7 @@ impl SnapshotSelector {
             relation,
         } = self.selector;
         let mut client = cluster.create_client()?;
-        if self.paced {
-            client.enable_read_pacing();
-        }
+        client.enable_read_pacing();
         let build_error = |detail| RelationNotFound {
             database,
             relation,

@@ -5,27 +5,45 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_scheduler::{CHUNK_BYTES, Scheduler, yield_cpu_if_due};
+use pagestage_scheduler::{CHUNK_BYTES, Scheduler, Work, yield_cpu_if_due};
 use pagestage_transport::{Connection, TransportError};
 
 use super::CANCELLATION_CHECK_INTERVAL;
 
-/// Sends `extent` in the chunks of `scheduler`.
+/// Longest wait of one chunk behind other work. It is well below [`super::RESPONSE_TIMEOUT`].
+const LINK_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Sends `extent` as `work`. While this node or the receiver has foreground load, each chunk waits
+/// for the link's window (I3).
 pub fn send_chunks(
     connection: &mut Connection,
-    extent: &[u8],
-    scheduler: &Scheduler,
-    receiver_rate: Option<u64>,
+    mut extent: &[u8],
+    (scheduler, work): (&Scheduler, Work),
+    has_receiver_load: bool,
     mut check_stall: impl FnMut(Duration) -> Result<(), TransportError>,
 ) -> Result<(), TransportError> {
-    scheduler.send_in_chunks(extent, receiver_rate, |mut chunk| {
+    while !extent.is_empty() {
+        yield_cpu_if_due();
+        let (mut chunk_bytes, mut permit) = (CHUNK_BYTES.min(extent.len()), None);
+        if has_receiver_load || scheduler.has_foreground_load() {
+            chunk_bytes = chunk_bytes.min(scheduler.get_link_chunk_bytes());
+            let socket = connection.get_socket();
+            // After the timeout the chunk is sent anyway, because the receiver would give up (I5).
+            permit = scheduler.acquire_link_permit(work, socket, chunk_bytes as u64, LINK_TIMEOUT);
+        }
+        let mut chunk = extent
+            .split_off(..chunk_bytes)
+            .expect("chunk_bytes is within extent");
+        ignore_timeout(connection.send_raw(&mut chunk, Instant::now()))?;
+        drop(permit);
+        check_stall(Duration::ZERO)?;
         let mut timer = StallTimer::new(chunk.len());
         while !chunk.is_empty() {
             ignore_timeout(connection.send_raw(&mut chunk, get_wait_deadline()))?;
             check_stall(timer.measure_stall(chunk.len()))?;
         }
-        Ok(())
-    })
+    }
+    Ok(())
 }
 
 /// Fills `extent` with what the peer sent through [`send_chunks`].

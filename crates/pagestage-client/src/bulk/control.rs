@@ -187,6 +187,22 @@ impl PublishControl {
         }
     }
 
+    /// Waits until `work` may compress `byte_count` bytes (I3), or the publish is cancelled.
+    pub(super) fn wait_for_cpu_slot(
+        &self,
+        work: Work,
+        byte_count: u64,
+    ) -> Result<Credit<'_>, UploadError> {
+        loop {
+            let timeout = CANCELLATION_CHECK_INTERVAL;
+            if let Some(slot) = self.scheduler.acquire_cpu_slot(work, byte_count, timeout) {
+                return Ok(slot);
+            }
+            self.check_not_cancelled()?;
+            self.record_wait(WaitReason::Queries);
+        }
+    }
+
     /// Fails if the publish is cancelled.
     pub fn check_not_cancelled(&self) -> Result<(), UploadError> {
         match self.state.lock().is_cancelled {

@@ -11,6 +11,7 @@ use pagestage_proto::bulk::{
 };
 use pagestage_proto::extent_format::ExtentIndex;
 use pagestage_proto::{ExtentId, StoreError, StoreNodeId, WaitReason};
+use pagestage_scheduler::Work;
 use pagestage_transport::{Connection, TransportError, wait_readable};
 
 use super::budget::TransferPermit;
@@ -42,8 +43,8 @@ struct PendingCopy<'a> {
     stage: CopyStage,
     /// Time spent polling for the next response. Time spent sending other copies does not count.
     wait_time: Duration,
-    /// The rate that the node reported with its credit.
-    node_rate: Option<u64>,
+    /// What the node reported with its credit.
+    has_foreground_load: bool,
 }
 
 enum CopyProgress {
@@ -179,7 +180,7 @@ impl<'a> Transfer<'a> {
                     connection,
                     stage: CopyStage::AwaitingCredit,
                     wait_time: Duration::ZERO,
-                    node_rate: None,
+                    has_foreground_load: false,
                 }),
                 Err(error) => self.handle_failure(&lease, error.into())?,
             }
@@ -217,8 +218,13 @@ impl<'a> Transfer<'a> {
             (_, None) => {}
             (_, Some(BulkResponse::InProgress)) => copy.wait_time = Duration::ZERO,
             (AwaitingCredit, Some(BulkResponse::Throttled)) => return Ok(CopyProgress::Throttled),
-            (AwaitingCredit, Some(BulkResponse::CreditGranted { rate })) => {
-                copy.node_rate = rate;
+            (
+                AwaitingCredit,
+                Some(BulkResponse::CreditGranted {
+                    has_foreground_load,
+                }),
+            ) => {
+                copy.has_foreground_load = has_foreground_load;
                 pagestage_fault::hit("upload.extent.granted");
                 self.put_copy(copy)?;
             }
@@ -272,8 +278,8 @@ impl<'a> Transfer<'a> {
             send_chunks(
                 &mut copy.connection,
                 self.extent,
-                &self.control.scheduler,
-                copy.node_rate,
+                (&self.control.scheduler, Work::Upload(self.id.build)),
+                copy.has_foreground_load,
                 |stall| self.check_send_stall(&copy.lease, stall),
             )?;
         }

@@ -236,10 +236,11 @@ impl Uploader {
             let mut writer =
                 encoder.begin_extent(ExtentId { build, sequence }, fork, blocks.clone());
             let permit = TransferPermit::acquire(&self.control)?;
+            let slot = (self.control).wait_for_cpu_slot(Work::Upload(build), page_bytes)?;
             let compression_time =
                 encode_pages(source, (fork, blocks), &mut page_buffer, &mut writer)
                     .map_err(UploadError::Source)?;
-            drop(permit);
+            drop((slot, permit));
             let (header, extent) = writer.finish();
             pagestage_fault::hit("upload.extent.encoded");
 

@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagestage::Service;
+use pagestage::{PacingConfig, Service};
 use pagestage_client::StoreClient;
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::{Snapshot, StoredControl};
@@ -208,10 +208,10 @@ fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<
         reload_config_if_requested();
         apply_staging_quota(node, &service, &mut applied_quota);
         // The node's configuration has the values of the postmaster's start, also after a reset.
-        let (pacing, rate_cap) = settings::get_rates();
+        let rate_cap = settings::get_rate_cap();
         let mut finished = threads.extract_if(.., |thread| thread.is_finished());
         let result = service
-            .set_rates(pacing, rate_cap)
+            .set_rates(PacingConfig::default(), rate_cap)
             .and(service.check_health())
             .map_err(Error::from);
         if let Err(error) = result.and_then(|()| finished.try_for_each(get_thread_result)) {

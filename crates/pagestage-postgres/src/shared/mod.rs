@@ -6,6 +6,7 @@ pub mod insertion_logs;
 pub mod interrupt;
 pub mod local_file;
 pub mod locks;
+pub mod maintenance;
 pub mod memory_reserve;
 pub mod mount_table;
 pub mod node;

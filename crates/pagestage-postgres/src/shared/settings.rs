@@ -5,9 +5,10 @@ use std::ffi::{CStr, CString};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage::{NodeConfig, PacingConfig, PublishMode, ReadOnlyConfig};
+use pagestage::{NodeConfig, PublishMode, ReadOnlyConfig};
 use pagestage_client::ClientConfig;
 use pagestage_client::bulk::get_descriptor_limit;
 use pagestage_pgdata::{layout, state_file};
@@ -94,8 +95,6 @@ static MIN_FREE_SPACE_MIB: IntegerSetting = IntegerSetting::new(1024);
 static PAGE_CACHE_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
 static OVERLAY_SIZE_MIB: IntegerSetting = IntegerSetting::new(32 * 1024);
 static LOG_CAPACITY_KIB: IntegerSetting = IntegerSetting::new(16 * 1024);
-/// Above the library's default, which slowed builds for no gain (journal/postgres-speed.md).
-static LATENCY_SLACK_MICROS: IntegerSetting = IntegerSetting::new(1000);
 static PUBLISH_RATE_CAP_KIB: IntegerSetting = IntegerSetting::new(0);
 static MAX_UNARCHIVED_WAL_MIB: IntegerSetting = IntegerSetting::new(16 * 1024);
 
@@ -232,8 +231,6 @@ fn define_reloaded_settings() {
         c"Limit per second on each publish; 0 for none.");
     define_limit(c"pagestage.staging_quota", &STAGING_QUOTA_MIB, GucFlags::UNIT_MB,
         c"Limit on staged builds and on unlogged and temporary relations; 0 for the size of the disks.");
-    define_limit(c"pagestage.latency_slack_us", &LATENCY_SLACK_MICROS, GucFlags::empty(),
-        c"Microseconds that background work may add to queries' page reads before it is slowed.");
     define_limit(c"pagestage.max_unarchived_wal_size", &MAX_UNARCHIVED_WAL_MIB, GucFlags::UNIT_MB,
         c"WAL that the store keeps only for the archive. Later segments wait in pg_wal alone.");
 }
@@ -258,15 +255,10 @@ pub fn get_builder_timeout() -> Duration {
     Duration::from_millis(BUILDER_TIMEOUT_MS.get().unsigned_abs().into())
 }
 
-/// Returns the current values of `pacing` and `publish.rate_cap`.
-pub fn get_rates() -> (PacingConfig, Option<ByteSize>) {
-    let get_integer = |setting: &IntegerSetting| u64::from(setting.get().unsigned_abs());
-    let pacing = PacingConfig {
-        latency_slack: Duration::from_micros(get_integer(&LATENCY_SLACK_MICROS)),
-        ..PacingConfig::default()
-    };
-    let rate_cap = ByteSize::kib(get_integer(&PUBLISH_RATE_CAP_KIB));
-    (pacing, (rate_cap.0 > 0).then_some(rate_cap))
+/// Returns the current value of `publish.rate_cap`.
+pub fn get_rate_cap() -> Option<ByteSize> {
+    let rate_cap = ByteSize::kib(PUBLISH_RATE_CAP_KIB.get().unsigned_abs().into());
+    (rate_cap.0 > 0).then_some(rate_cap)
 }
 
 /// Returns `None` if only the disks limit staging.
@@ -380,7 +372,7 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
     config.page_cache.min_relation_number = layout::HIDDEN_RELATION_COUNT;
     config.log.foreground_capacity = ByteSize::kib(get_integer(&LOG_CAPACITY_KIB).into())
         + ByteSize((wal_progress::HEADROOM_PAGE_COUNT * PAGE_SIZE) as u64);
-    (config.pacing, config.publish.rate_cap) = get_rates();
+    config.publish.rate_cap = get_rate_cap();
     // The service empties these directories, and a relative path is inside the data directory.
     if let Some(path) = config
         .staging

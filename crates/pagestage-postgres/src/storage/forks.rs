@@ -9,7 +9,7 @@ use pgrx::pg_sys::{self, WaitEventIO};
 
 use crate::error::Result;
 use crate::shared::interrupt::WaitEvent;
-use crate::shared::{node, participant, relation};
+use crate::shared::{maintenance, node, participant, relation};
 use crate::storage::{readahead, transaction, unfinished, unlogged};
 use crate::wal::admission;
 
@@ -74,6 +74,7 @@ fn resolve_fork(id: ForkId) -> Result<(StorageManager, RelationDescriptor)> {
 fn resolve_and_join(id: ForkId) -> Result<(StorageManager, RelationDescriptor)> {
     let (manager, descriptor) = resolve_fork(id)?;
     participant::join_as_worker(&manager)?;
+    manager.set_maintenance(maintenance::is_running());
     Ok((manager, descriptor))
 }
 

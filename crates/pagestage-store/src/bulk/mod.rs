@@ -87,7 +87,7 @@ pub trait ClusterView: Send + Sync {
     /// Returns a value that changes with a member's restart or zone, and with the node's leaderships.
     fn get_topology_version(&self) -> u64;
 
-    /// Passes the foreground latencies since the last call to [`Scheduler::advance`], and returns
+    /// Passes the counter of foreground requests to [`Scheduler::advance`], and returns
     /// its result.
     fn advance_scheduler(&self, scheduler: &Scheduler) -> u64;
 

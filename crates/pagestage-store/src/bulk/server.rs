@@ -199,8 +199,10 @@ impl Session<'_> {
 
     fn send_grant(&mut self) -> Result<(), RequestError> {
         if !pagestage_fault::is_triggered("bulk.credit.drop_reply") {
-            let rate = self.node.scheduler.get_rate().map(|rate| rate as u64);
-            self.send_result(Ok(BulkResponse::CreditGranted { rate }))?;
+            let has_foreground_load = self.node.scheduler.has_foreground_load();
+            self.send_result(Ok(BulkResponse::CreditGranted {
+                has_foreground_load,
+            }))?;
         }
         pagestage_fault::hit("bulk.credit.granted");
         Ok(())
@@ -254,7 +256,7 @@ impl Session<'_> {
             && let Some(source) = put.source
         {
             if try_fetch_extent(self.node, source, ExtentId { build, sequence }, extent)
-                && let Ok(index) = validate_upload(build, extent, put.verify_pages)
+                && let Ok(index) = validate_upload(self.node, build, extent, put.verify_pages)
                 && index.header.id.sequence == sequence
             {
                 return Ok((index, Some(put)));
@@ -277,7 +279,10 @@ impl Session<'_> {
             }
             check_timeout(stall, timeout)
         })?;
-        Ok((validate_upload(build, extent, verify_pages)?, put))
+        Ok((
+            validate_upload(self.node, build, extent, verify_pages)?,
+            put,
+        ))
     }
 
     /// Takes no credit: this node has granted one for the extent, and so has the recipient.
@@ -285,17 +290,17 @@ impl Session<'_> {
         let extent = self.node.relay.take_extent(id)?;
         pagestage_fault::check_io("bulk.relay.forward")?;
         self.node.metrics.relayed_bytes.inc_by(extent.len() as u64);
-        self.send_copy(&extent)
+        self.send_copy(&extent, Work::Upload(id.build))
     }
 
-    fn send_copy(&mut self, copy: &[u8]) -> Result<(), RequestError> {
+    fn send_copy(&mut self, copy: &[u8], work: Work) -> Result<(), RequestError> {
         let stored_bytes = copy.len() as u32;
         self.send_result(Ok(BulkResponse::ExtentFollows { stored_bytes }))?;
         Ok(send_chunks(
             &mut self.connection,
             copy,
-            &self.node.scheduler,
-            None,
+            (&self.node.scheduler, work),
+            false,
             |stall| check_timeout(stall, FETCH_TIMEOUT),
         )?)
     }
@@ -310,7 +315,7 @@ impl Session<'_> {
         let _credit = (node.scheduler).acquire(Work::Repair, stored_bytes.into(), RESPONSE_TIMEOUT);
         let mut copy = node.buffers.take_buffer(stored_bytes)?;
         node.storage.read_copy(&extent, &mut copy)?;
-        self.send_copy(&copy)
+        self.send_copy(&copy, Work::Repair)
     }
 }
 
@@ -385,10 +390,14 @@ fn acquire_write_credit(
 }
 
 fn validate_upload(
+    node: &BulkNode,
     build: BuildId,
     extent: &[u8],
     verify_pages: bool,
 ) -> Result<ExtentIndex, StoreError> {
+    // After the timeout it runs without a slot, because the sender would give up (I5).
+    let _slot =
+        (node.scheduler).acquire_cpu_slot(Work::Upload(build), extent.len() as u64, CREDIT_WAIT);
     let index = ExtentIndex::validate_in_steps(extent, verify_pages, yield_cpu_if_due).map_err(
         |error| match error {
             // After `Corrupt`, the writer would find its own copy intact and resend it indefinitely.

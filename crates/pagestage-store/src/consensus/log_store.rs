@@ -12,7 +12,6 @@ use pagestage_consensus::{LogPosition, LogWrite, Removal, StoredReplica};
 use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, PAGE_SIZE, decode, encode};
-use pagestage_scheduler::RequestKind;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize};
@@ -458,7 +457,7 @@ impl LogWriter {
         latency.write_start = None;
         latency.last_completion = Some(Instant::now());
         if std::mem::take(&mut self.has_foreground_entry) {
-            (self.metrics).record_foreground_latency(RequestKind::LogWrite, duration);
+            self.metrics.count_foreground_request();
         }
     }
 }

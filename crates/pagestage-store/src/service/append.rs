@@ -9,7 +9,6 @@ use pagestage_proto::{
     AppendRequest, AppendResponse, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, StoreError,
     encode_into,
 };
-use pagestage_scheduler::RequestKind;
 use pagestage_transport::{Connection, Identity, Waker, wait_readable};
 
 use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malformed};
@@ -169,8 +168,7 @@ impl Service {
             .append_seconds
             .observe(duration.as_secs_f64());
         if !completion.has_build_pages {
-            (self.groups.context.metrics)
-                .record_foreground_latency(RequestKind::LogFlush, duration);
+            self.groups.context.metrics.count_foreground_request();
         }
     }
 }

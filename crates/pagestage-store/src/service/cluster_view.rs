@@ -77,7 +77,7 @@ impl ClusterView for Groups {
     }
 
     fn advance_scheduler(&self, scheduler: &Scheduler) -> u64 {
-        scheduler.advance(&self.context.metrics.foreground_latencies)
+        scheduler.advance(&self.context.metrics.foreground_request_counter)
     }
 
     fn relocate_extents(

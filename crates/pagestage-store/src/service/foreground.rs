@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    BuildId, DatabaseId, LogId, MAX_READ_PACING_DELAY, Manifest, PAGE_SIZE, PageRange, ReadPoint,
-    Request, Response, ResponseResult, StoreError, WrittenPage,
+    BuildId, DatabaseId, LogId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult,
+    StoreError, WrittenPage,
 };
-use pagestage_scheduler::{RequestKind, Scheduler, Work};
 use pagestage_transport::{Connection, Identity, Peer, Permission, TransportError};
 
-use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malformed};
+use super::background_reads::ReadSession;
+use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, Service, refuse_malformed};
 use crate::NodeError;
 use crate::authorization::{AnyRequest, authorize_request, get_provisional_permission};
 use crate::bulk::ClusterView;
@@ -19,9 +19,6 @@ use crate::error::build_unavailable_error;
 
 /// Time to commit a manifest, which can be several megabytes.
 const PREPARE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A longer read is a scan, whose duration says little about the node's load.
-const MAX_POINT_READ_BLOCKS: u32 = 32;
 
 /// Returns whether `request` is served above `max_connections`: it is an operator's, or keeps a lease
 /// or a writer alive.
@@ -56,31 +53,10 @@ fn get_read_database(request: &Request) -> Option<DatabaseId> {
     }
 }
 
-/// Paced reads take credit in steps of this size. A single page would otherwise wait for a whole extent.
-const SCAN_STEP_BYTES: u64 = 1 << 20;
-
-/// Whether the reads of one connection are background work, and what they have not paid for (R6).
-#[derive(Default)]
-struct ReadPacing {
-    is_paced: bool,
-    /// That of the last paced read.
-    work: Option<Work>,
-    unpaid_bytes: u64,
-}
-
-impl ReadPacing {
-    fn wait_for_credit(&mut self, scheduler: &Scheduler) {
-        if let Some(work) = self.work.filter(|_| self.unpaid_bytes >= SCAN_STEP_BYTES) {
-            let byte_count = std::mem::take(&mut self.unpaid_bytes);
-            scheduler.acquire(work, byte_count, MAX_READ_PACING_DELAY);
-        }
-    }
-}
-
 impl Service {
     pub(super) fn serve_requests(
         &self,
-        mut connection: Connection,
+        connection: Connection,
         peer: &Peer,
     ) -> Result<(), NodeError> {
         let idle_timeout = if peer.is_reserved {
@@ -88,10 +64,10 @@ impl Service {
         } else {
             IDLE_TIMEOUT
         };
-        let mut pacing = ReadPacing::default();
+        let mut session = ReadSession::new(self, connection);
         loop {
             let mut request =
-                match refuse_malformed(connection.receive(Instant::now() + idle_timeout)) {
+                match refuse_malformed(session.connection.receive(Instant::now() + idle_timeout)) {
                     _ if self.is_stopping() => return Ok(()),
                     Err(TransportError::Timeout) if !peer.is_reserved => continue,
                     result => result?,
@@ -103,19 +79,26 @@ impl Service {
                     self.groups.config.max_connections
                 )));
             }
+            if let Ok(
+                Request::ReadPages { .. }
+                | Request::ReadExtent { .. }
+                | Request::ReadWrittenPages { .. },
+            ) = request
+            {
+                session.pay_for_reads()?;
+            }
             let is_refused = request.is_err();
             let read_database = request.as_ref().ok().and_then(get_read_database);
             let response = request
-                .and_then(|request| self.handle_request(request, &peer.identity, &mut pacing))
+                .and_then(|request| self.handle_request(request, &peer.identity, &mut session))
                 .map_err(|error| self.confirm_refusal(read_database, error));
             if pagestage_fault::is_triggered("store.request.reply") {
                 return Ok(());
             }
-            connection.send(&response, Instant::now() + SEND_TIMEOUT)?;
+            session.send_response(&response)?;
             if is_refused {
                 return Ok(());
             }
-            pacing.wait_for_credit(self.groups.context.directory.get_scheduler());
         }
     }
 
@@ -141,7 +124,7 @@ impl Service {
         &self,
         request: Request,
         identity: &Identity,
-        pacing: &mut ReadPacing,
+        session: &mut ReadSession<'_>,
     ) -> ResponseResult {
         authorize_request(identity, AnyRequest::Foreground(&request))?;
         let deadline = Instant::now() + REQUEST_TIMEOUT;
@@ -198,7 +181,7 @@ impl Service {
             Request::PrepareBuild { build, manifest } => {
                 self.prepare_build(build, manifest, deadline)
             }
-            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline, pacing),
+            Request::ReadPages { range, at } => self.read_pages(&range, at, deadline, session),
             Request::ReadExtent { extent, digest, .. }
                 if self.bulk.get_extent_digest(extent) != Some(digest) =>
             {
@@ -210,7 +193,7 @@ impl Service {
                 block_count,
                 ..
             } => self
-                .measure_read(extent.build, block_count, pacing, || {
+                .run_read(extent.build, block_count, session, || {
                     self.bulk
                         .read_extent_pages(extent, first_block, block_count)
                 })
@@ -295,7 +278,7 @@ impl Service {
                 Ok(Response::Changes { changes, cursor })
             }
             Request::ReadWrittenPages { database, pages } => {
-                self.read_written_pages(database, &pages, deadline, pacing)
+                self.read_written_pages(database, &pages, deadline, session)
             }
             Request::ListLastChanges { range, lsn } => {
                 let replica = find_replica(range.database)?;
@@ -321,7 +304,7 @@ impl Service {
                 .admit_backlog(&backlog, deadline)
                 .map(|()| Response::Done),
             Request::SetReadPacing(is_paced) => {
-                pacing.is_paced = is_paced;
+                session.is_background = is_paced;
                 Ok(Response::Done)
             }
             Request::WaitForLsn {
@@ -377,11 +360,11 @@ impl Service {
         range: &PageRange,
         at: ReadPoint,
         deadline: Instant,
-        pacing: &mut ReadPacing,
+        session: &mut ReadSession<'_>,
     ) -> ResponseResult {
         let replica = self.groups.route_request(range.database, deadline)?;
         let view = replica.open_view(at, deadline)?;
-        let runs = self.measure_read(range.get_build(), range.block_count, pacing, || {
+        let runs = self.run_read(range.get_build(), range.block_count, session, || {
             // Without a good local copy, the client gets the extent's holders instead.
             view.read_pages(range, |extent, first_block, block_count| {
                 // A copy from a lost history could have the same identifier (R14).
@@ -403,7 +386,7 @@ impl Service {
         database: DatabaseId,
         pages: &[WrittenPage],
         deadline: Instant,
-        pacing: &mut ReadPacing,
+        session: &mut ReadSession<'_>,
     ) -> ResponseResult {
         let lsn = pages.iter().map(|page| page.lsn).max().unwrap_or_default();
         let replica = self.groups.route_request(database, deadline)?;
@@ -414,33 +397,27 @@ impl Service {
             generation: Default::default(),
         };
         let read = || view.read_written_pages(pages);
-        let runs = self.measure_read(build, pages.len() as u32, pacing, read)?;
+        let runs = self.run_read(build, pages.len() as u32, session, read)?;
         Ok(Response::Pages { lsn, runs })
     }
 
-    /// Runs `read` and charges it as background work, or reports its duration to the scheduler (R6).
-    fn measure_read<T, E>(
+    /// Runs `read` as background work, or counts it as foreground load (R6).
+    fn run_read<T>(
         &self,
         build: BuildId,
         block_count: u32,
-        pacing: &mut ReadPacing,
-        read: impl FnOnce() -> Result<T, E>,
-    ) -> Result<T, E> {
-        let start = Instant::now();
+        session: &mut ReadSession<'_>,
+        read: impl FnOnce() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let slot = (session.is_background).then(|| session.begin_read(build, block_count));
+        let _slot = slot.transpose().map_err(build_unavailable_error)?;
+        let (metrics, start) = (&self.groups.context.metrics, Instant::now());
         let result = read()?;
-        let duration = start.elapsed();
-        if pacing.is_paced {
-            pacing.work = Some(Work::Scan(build));
-            pacing.unpaid_bytes += u64::from(block_count) * PAGE_SIZE as u64;
-        } else if block_count <= MAX_POINT_READ_BLOCKS {
-            (self.groups.context.metrics)
-                .record_foreground_latency(RequestKind::PageRead, duration);
+        metrics.read_seconds.observe(start.elapsed().as_secs_f64());
+        match session.is_background {
+            true => session.record_read(build, block_count),
+            false => metrics.count_foreground_request(),
         }
-        self.groups
-            .context
-            .metrics
-            .read_seconds
-            .observe(duration.as_secs_f64());
         Ok(result)
     }
 

@@ -2,6 +2,7 @@
 
 mod admin;
 mod append;
+mod background_reads;
 mod backlog;
 mod cluster_view;
 mod foreground;

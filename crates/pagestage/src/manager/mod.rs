@@ -16,7 +16,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pagestage_proto::{DatabaseId, Fork, Lsn, RelationId};
-use pagestage_scheduler::RequestKind;
 use pagestage_shmem::{ProcessHandle, Region};
 use parking_lot::Mutex;
 
@@ -76,6 +75,7 @@ struct Attachment {
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
     can_read_builds: AtomicBool,
+    is_maintenance: AtomicBool,
     interrupt: InterruptCheck,
     /// Set by [`ReadOnlyNode::attach`]. After a promotion, it has pages that the store lacks.
     read_only_memory: OnceLock<Arc<ReadOnlyMemory>>,
@@ -121,6 +121,7 @@ impl StorageManager {
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
             can_read_builds: AtomicBool::new(false),
+            is_maintenance: AtomicBool::new(false),
             interrupt,
             read_only_memory: OnceLock::new(),
             node,
@@ -176,13 +177,10 @@ impl StorageManager {
 
     /// Waits until the records up to `lsn`, a result of [`Self::get_last_lsn`], are durable.
     pub fn flush_log_to(&self, lsn: Lsn) -> Result<()> {
-        let timer =
-            (lsn > self.inner.node.log.get_durable_lsn()).then(|| self.inner.begin_request());
-        self.inner.wait_until_durable(lsn)?;
-        if let Some(timer) = timer.flatten() {
-            timer.record_latency(RequestKind::LogFlush);
+        if lsn > self.inner.node.log.get_durable_lsn() {
+            self.inner.count_request();
         }
-        Ok(())
+        self.inner.wait_until_durable(lsn)
     }
 
     /// Returns how many appended records the store has not yet acknowledged. A host can put off

@@ -1,24 +1,10 @@
-//! A process's part in pacing: a query reports its latency to the service's scheduler (R6).
+//! A process's part in pacing: its requests are either foreground load or background work (R6).
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use pagestage_proto::RelationId;
-use pagestage_scheduler::{LatencyHistograms, RequestKind, record_latency};
 
 use super::{Attachment, StorageManager};
-
-/// A foreground request in progress.
-pub(super) struct RequestTimer<'a> {
-    histograms: &'a LatencyHistograms,
-    start_time: Instant,
-}
-
-impl RequestTimer<'_> {
-    pub fn record_latency(self, kind: RequestKind) {
-        record_latency(self.histograms, kind, self.start_time.elapsed());
-    }
-}
 
 impl StorageManager {
     /// Returns whether this process builds `relation` while the node serves queries. A host should
@@ -27,14 +13,23 @@ impl StorageManager {
         self.inner.node.load.is_present.load(Relaxed) != 0
             && self.inner.joined_builds.lock().contains(&relation)
     }
+
+    /// Sets whether this attachment does maintenance that no query waits for, such as a vacuum. Its
+    /// reads from the store are then background work, as those of a builder always are.
+    pub fn set_maintenance(&self, is_maintenance: bool) {
+        self.inner.is_maintenance.store(is_maintenance, Relaxed);
+    }
 }
 
 impl Attachment {
-    /// Starts to time a foreground request, unless this process takes part in a build.
-    pub(super) fn begin_request(&self) -> Option<RequestTimer<'_>> {
-        (self.joined_builds.lock().is_empty()).then(|| RequestTimer {
-            histograms: &self.node.load.latencies,
-            start_time: Instant::now(),
-        })
+    pub(super) fn is_background(&self) -> bool {
+        self.is_maintenance.load(Relaxed) || !self.joined_builds.lock().is_empty()
+    }
+
+    /// Counts a request to the store as foreground load, unless it is background work.
+    pub(super) fn count_request(&self) {
+        if !self.is_background() {
+            self.node.load.request_counter.fetch_add(1, Relaxed);
+        }
     }
 }

@@ -8,7 +8,6 @@ use pagestage_proto::{
     MAX_READ_BLOCKS, PAGE_SIZE, Page, PageRange, ReadPoint, RelationId, RelationInfo,
     RelationNumber, StoreError, StoreNodeId,
 };
-use pagestage_scheduler::RequestKind;
 use parking_lot::MutexGuard;
 
 use super::prefetch::PrefetchBuffer;
@@ -32,7 +31,6 @@ pub(super) struct RemoteReader {
     was_unprefetched: bool,
     /// The shortest such read.
     min_latency: Option<Duration>,
-    is_paced: bool,
 }
 
 impl RemoteReader {
@@ -50,7 +48,6 @@ impl RemoteReader {
             prefetches: PrefetchBuffer::default(),
             was_unprefetched: false,
             min_latency: None,
-            is_paced: false,
         })
     }
 
@@ -184,11 +181,9 @@ impl Attachment {
     /// Returns the reader, with any cluster map or leader that the service has found since its
     /// last use. Without the latter, each process would wait for a paused leader itself.
     fn lock_remote(&self) -> MutexGuard<'_, RemoteReader> {
-        let is_building = !self.joined_builds.lock().is_empty();
+        let is_background = self.is_background();
         let mut remote = self.remote.lock();
-        // A builder's scan is background work of the store (R6).
-        let is_paced = is_building || remote.is_paced;
-        remote.client.set_read_pacing(is_paced);
+        remote.client.set_read_pacing(is_background);
         // Only a read-only node reads while no service runs.
         remote
             .client
@@ -223,8 +218,7 @@ impl Attachment {
         min_lsn: Lsn,
         pages: &mut [&mut Page],
     ) -> Result<()> {
-        // A longer read is part of a scan, whose duration says little about the load.
-        let timer = (pages.len() == 1).then(|| self.begin_request()).flatten();
+        self.count_request();
         self.wait_until_durable(min_lsn)?;
         self.add_statistic(Statistic::RemotePageReads, pages.len());
         let database = self.node.config.database;
@@ -248,10 +242,6 @@ impl Attachment {
                 }
                 Ok(()) => {
                     self.add_statistic(Statistic::UnprefetchedReads, was_unprefetched.into());
-                    // The wait for a prefetch includes those that were sent before it.
-                    if let Some(timer) = timer.filter(|_| was_unprefetched) {
-                        timer.record_latency(RequestKind::PageRead);
-                    }
                     return Ok(());
                 }
                 result => return Ok(result?),
@@ -291,11 +281,6 @@ impl Attachment {
         self.add_statistic(Statistic::RemotePageReads, pages.len());
         let at = ReadPoint::ProvisionalAt(lsn);
         self.retry_on_timeout(|remote| remote.read_with_prefetches(range, at, lsn, pages))
-    }
-
-    /// Makes this attachment's reads background work of the store (R6).
-    pub(super) fn enable_read_pacing(&self) {
-        self.remote.lock().is_paced = true;
     }
 
     pub(super) fn prefetch_at_lsn(&self, range: PageRange, lsn: Lsn) {

@@ -321,12 +321,6 @@ impl Core {
         self.update_all_builds(|record| record.abort(&self.node, reason));
     }
 
-    pub(super) fn has_writing_build(&self) -> bool {
-        let is_writing =
-            |record: &BuildRecord| !record.is_abort_logged && record.context.is_writing();
-        self.registry.lock().builds.values().any(is_writing)
-    }
-
     pub(super) fn apply_control_to_all_builds(&self, control: BuildControl) {
         let registry = self.registry.lock();
         (registry.builds.values()).for_each(|record| record.context.apply_control(control));

@@ -166,10 +166,6 @@ impl BuildContext {
         self.history.lock().create_history(total_bytes)
     }
 
-    pub(super) fn is_writing(&self) -> bool {
-        self.activity.lock().phase == BuildPhase::Writing
-    }
-
     pub fn set_phase(&self, phase: BuildPhase) {
         let (mut activity, _) = self.update_history();
         if activity.phase == BuildPhase::Writing {

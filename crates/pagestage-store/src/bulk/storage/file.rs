@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use pagestage_disk::DurableFile;
 use pagestage_fault::{Mutation, check_io, is_mutated};
 use pagestage_proto::BuildId;
-use pagestage_scheduler::{Scheduler, Truncation, truncate_step};
+use pagestage_scheduler::{Scheduler, Truncation, Work, truncate_step};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
@@ -138,7 +138,7 @@ impl FileAppender {
 
     fn write_and_sync(&self, extent: &[u8], scheduler: &Scheduler) -> io::Result<()> {
         check_io("bulk.extent.write")?;
-        scheduler.write_in_chunks(extent, |chunk, offset| {
+        scheduler.write_in_chunks(Work::Upload(self.id.build), extent, |chunk, offset| {
             self.file.write_all_at(chunk, self.length + offset)
         })?;
         check_io("bulk.extent.fsync")?;

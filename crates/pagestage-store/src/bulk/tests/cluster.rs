@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -14,9 +15,7 @@ use pagestage_client::bulk::{
 use pagestage_client::{ClientConfig, StoreClient};
 use pagestage_proto::extent_format::{EXTENT_ALIGNMENT, ExtentIndex};
 use pagestage_proto::*;
-use pagestage_scheduler::{
-    LatencyHistograms, PacingConfig, RequestKind, Scheduler, create_histograms, record_latency,
-};
+use pagestage_scheduler::{PacingConfig, Scheduler};
 use pagestage_transport::{Channel, Connection, Connector, Role, Server, ServerConfig};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -87,7 +86,7 @@ pub struct ScriptedLog {
 struct NodeView {
     id: StoreNodeId,
     has_replica: bool,
-    latencies: Arc<LatencyHistograms>,
+    request_counter: Arc<AtomicU32>,
     log: Arc<Mutex<ScriptedLog>>,
 }
 
@@ -141,7 +140,7 @@ impl ClusterView for NodeView {
     }
 
     fn advance_scheduler(&self, scheduler: &Scheduler) -> u64 {
-        scheduler.advance(&self.latencies)
+        scheduler.advance(&self.request_counter)
     }
 
     fn relocate_extents(
@@ -162,7 +161,7 @@ impl ClusterView for NodeView {
 
 struct TestNode {
     store: Arc<Mutex<Option<Arc<BulkStore>>>>,
-    latencies: Arc<LatencyHistograms>,
+    request_counter: Arc<AtomicU32>,
     _server: Server,
 }
 
@@ -220,11 +219,7 @@ impl TestCluster {
     /// Reports one foreground read to each node.
     pub fn record_reads(&self) {
         for node in &self.nodes {
-            record_latency(
-                &node.latencies,
-                RequestKind::PageRead,
-                Duration::from_millis(1),
-            );
+            node.request_counter.fetch_add(1, Ordering::Relaxed);
         }
     }
 
@@ -281,7 +276,7 @@ impl TestCluster {
         map.members.insert(index, member);
         TestNode {
             store,
-            latencies: Arc::new(create_histograms()),
+            request_counter: Arc::default(),
             _server: server,
         }
     }
@@ -290,7 +285,7 @@ impl TestCluster {
         let view = NodeView {
             id: StoreNodeId(index as u32),
             has_replica: index == 0,
-            latencies: self.nodes[index].latencies.clone(),
+            request_counter: self.nodes[index].request_counter.clone(),
             log: self.log.clone(),
         };
         *self.nodes[index].store.lock() = Some(BulkStore::open(

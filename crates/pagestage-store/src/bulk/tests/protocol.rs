@@ -51,7 +51,9 @@ fn request_credit(connection: &mut Connection, byte_count: u32) -> BulkResult {
 fn put_extent(connection: &mut Connection, extent: &[u8]) -> BulkResult {
     assert_eq!(
         request_credit(connection, extent.len() as u32)?,
-        BulkResponse::CreditGranted { rate: None }
+        BulkResponse::CreditGranted {
+            has_foreground_load: false
+        }
     );
     send_request(
         connection,
@@ -223,7 +225,9 @@ fn unused_credit_expires_and_frees_its_slot() {
     let mut idle_connection = cluster.connect(0);
     assert_eq!(
         request_credit(&mut idle_connection, 4096),
-        Ok(BulkResponse::CreditGranted { rate: None })
+        Ok(BulkResponse::CreditGranted {
+            has_foreground_load: false
+        })
     );
     assert!(cluster.has_copies(&cluster.upload_pages(64).get_extents(), 1));
     assert_ne!(cluster.get_store(0).node.metrics.expired_credits.get(), 0);

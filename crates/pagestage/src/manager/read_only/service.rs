@@ -141,7 +141,7 @@ impl ReadOnlyService {
                     .is_some_and(|signal| signal.is_set.load(SeqCst))
             };
             node.manager.set_interrupt_callback(is_stopping);
-            node.manager.inner.enable_read_pacing();
+            node.manager.set_maintenance(true);
             common_threads.spawn_thread("warming", &node, warm_builds)?;
         }
         let exit_watch = ExitWatch::start(node.memory.service_exit.clone()).map_err(|error| {

@@ -1,0 +1,99 @@
+//! Sizes the window of background bytes on a node's outgoing link (I3). It reads no clock.
+//!
+//! The window is what the link delivers in one round trip without a queue, plus the delay that a
+//! queue may add. A link that has capacity left delivers such a window early, so the measured rate
+//! and the window grow. On a full link the rate is constant, and so is the queue.
+
+use std::time::Duration;
+
+/// The queue may add this much, or half of the round trip if that is more.
+const MIN_QUEUE_DELAY: Duration = Duration::from_micros(500);
+
+/// Each window has these bytes in addition. Nodes that share a link would otherwise keep any
+/// difference between their rates.
+pub(crate) const BASE_WINDOW_BYTES: u64 = 64 << 10;
+
+/// A sample can lower the rate to this fraction, so that a pause of the sender does not close the window.
+const RATE_DECAY: f64 = 0.9;
+
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct LinkWindow {
+    /// In bytes per second.
+    rate: f64,
+}
+
+impl LinkWindow {
+    /// Records that the node has sent `byte_count` bytes in `duration`, which is not zero.
+    pub fn record_sample(&mut self, byte_count: u64, duration: Duration) {
+        self.rate = (byte_count as f64 / duration.as_secs_f64()).max(RATE_DECAY * self.rate);
+    }
+
+    /// Returns the window in bytes for peers whose shortest round trip is `round_trip`.
+    pub fn compute_size(&self, round_trip: Duration) -> u64 {
+        let delivery_time = round_trip + compute_queue_delay(round_trip);
+        BASE_WINDOW_BYTES + (self.rate * delivery_time.as_secs_f64()) as u64
+    }
+}
+
+fn compute_queue_delay(round_trip: Duration) -> Duration {
+    MIN_QUEUE_DELAY.max(round_trip / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::TICK_INTERVAL;
+
+    /// Runs senders that always have data over one link for `tick_count` ticks. Returns their rates in
+    /// the last tick, and the delay of its queue in seconds.
+    fn simulate_link(
+        windows: &mut [LinkWindow],
+        capacity: f64,
+        round_trip: Duration,
+        tick_count: usize,
+    ) -> (Vec<f64>, f64) {
+        let run_tick = |_| {
+            let get_size = |window: &LinkWindow| window.compute_size(round_trip) as f64;
+            let total_bytes: f64 = windows.iter().map(get_size).sum();
+            let delivery_seconds = round_trip.as_secs_f64().max(total_bytes / capacity);
+            let rates = windows.iter_mut().map(|window| {
+                let rate = get_size(window) / delivery_seconds;
+                window.record_sample((rate * TICK_INTERVAL.as_secs_f64()) as u64, TICK_INTERVAL);
+                rate
+            });
+            (rates.collect(), delivery_seconds - round_trip.as_secs_f64())
+        };
+        (0..tick_count)
+            .map(run_tick)
+            .reduce(|_, last| last)
+            .unwrap()
+    }
+
+    proptest! {
+        #[test]
+        fn senders_fill_the_link_fairly_with_a_bounded_queue_from_any_state(
+            initial_rates in prop::collection::vec(0.0..1e10, 1..8),
+            capacity in 1e7..3e9,
+            round_trip in (50..5000u64).prop_map(Duration::from_micros),
+        ) {
+            let mut windows = Vec::from_iter(initial_rates.into_iter().map(|rate| LinkWindow { rate }));
+            let (rates, queue_seconds) = simulate_link(&mut windows, capacity, round_trip, 2000);
+            let base_seconds = windows.len() as f64 * BASE_WINDOW_BYTES as f64 / capacity;
+            let expected_seconds = compute_queue_delay(round_trip).as_secs_f64() + base_seconds;
+            prop_assert!(queue_seconds <= 1.01 * expected_seconds, "{queue_seconds}");
+            let fair_rate = capacity / rates.len() as f64;
+            prop_assert!(rates.iter().all(|rate| *rate >= 0.95 * fair_rate), "{rates:?}");
+        }
+
+        #[test]
+        fn idle_sender_fills_the_link_within_half_a_second(
+            capacity in 1e7..3e9,
+            round_trip in (50..5000u64).prop_map(Duration::from_micros),
+        ) {
+            let (rates, _) = simulate_link(&mut [LinkWindow::default()], capacity, round_trip, 20);
+            prop_assert!(rates[0] >= 0.99 * capacity, "{rates:?}");
+        }
+    }
+}
