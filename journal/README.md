@@ -34,6 +34,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Credits that follow foreground latency](adaptive-credits.md)
 - [Keeping the nightly workload within the latency bound](foreground-bound.md)
 - [One scheduler for all background work](one-scheduler.md)
+- [Windows instead of a latency controller](isolation.md)
 - [What a store node does under overload](overload.md)
 - [The Raft log on its own device](log-device.md)
 

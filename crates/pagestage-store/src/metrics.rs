@@ -101,6 +101,7 @@ pub(crate) struct Metrics {
     pub(crate) expired_reader_leases: Counter,
     pub(crate) refused_connections: Counter,
     pub(crate) rewritten_pages: Counter,
+    pub(crate) background_read_pages: Counter,
     pub(crate) corrupt_images: Gauge,
     /// The input of the scheduler, which resets it (R6).
     pub(crate) foreground_request_counter: Arc<AtomicU32>,
@@ -121,6 +122,7 @@ impl Default for Metrics {
             expired_reader_leases: Counter::default(),
             refused_connections: Counter::default(),
             rewritten_pages: Counter::default(),
+            background_read_pages: Counter::default(),
             corrupt_images: Gauge::default(),
             foreground_request_counter: Arc::default(),
             status_gauges: Default::default(),
@@ -185,6 +187,11 @@ impl Metrics {
             "rewritten_pages",
             "Pages in the extents that this node has made of cold pages",
             metrics.rewritten_pages,
+        );
+        registry.register(
+            "background_read_pages",
+            "Pages that were read as background work",
+            metrics.background_read_pages,
         );
         registry.register(
             "corrupt_images",

@@ -73,6 +73,12 @@ fn errors_name_the_line() {
             "max_rate = 0",
             "pacing.max_rate must be",
         ),
+        (
+            Node::Store(0),
+            "pacing",
+            "latency_ratio = 2",
+            "pacing.latency_ratio no longer exists",
+        ),
         (Node::Store(0), "bulk", "max_rate = 'fast'", "fast"),
         (
             Node::Store(0),

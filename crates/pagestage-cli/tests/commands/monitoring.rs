@@ -80,41 +80,28 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
 }
 
 #[test]
-fn only_a_paced_scan_takes_credits() {
-    // A scan's smallest grant: a step of 1 MiB at half a byte each. A node's maintenance also takes credits.
-    const MIN_SCAN_COST_BYTES: u64 = 512 << 10;
+fn export_and_verify_are_background_work() {
+    const PAGE_COUNT: u64 = 2048;
     let cluster = TestCluster::start();
-    let pages = generate_pages(1, 2048);
+    let pages = generate_pages(1, PAGE_COUNT as _);
     cluster.import_pages(7, &pages);
-    // A restart resets the counters.
-    cluster.run_json("cluster down");
-    cluster.run_json("cluster up");
-    let count_granted_bytes = || -> u64 {
+    let count_background_pages = || -> u64 {
         let metrics = (0..3).map(|index| {
             fetch_metrics(cluster.get_monitoring_address(Node::Store(index))).unwrap()
         });
         let metrics = String::from_iter(metrics);
         let values = metrics
             .lines()
-            .filter_map(|line| line.strip_prefix("pagestage_bulk_granted_bytes_total "));
+            .filter_map(|line| line.strip_prefix("pagestage_store_background_read_pages_total "));
         values.map(|value| value.parse::<u64>().unwrap()).sum()
     };
+    assert_eq!(count_background_pages(), 0);
     let command = "relation export --database 0 --relation 7 --output -";
     assert!(cluster.run_command(command).assert_success().stdout == pages);
+    let exported_count = count_background_pages();
+    assert!(exported_count >= PAGE_COUNT, "{exported_count}");
     cluster.run_json("relation verify --database 0 --relation 7");
-    let granted_bytes = count_granted_bytes();
-    assert!(granted_bytes < MIN_SCAN_COST_BYTES, "{granted_bytes}");
-
-    assert!(
-        cluster
-            .run_command(&format!("{command} --paced"))
-            .assert_success()
-            .stdout
-            == pages
-    );
-    wait_until("a node has granted credit", || {
-        count_granted_bytes() >= granted_bytes + MIN_SCAN_COST_BYTES
-    });
+    assert!(count_background_pages() >= exported_count + PAGE_COUNT);
 }
 
 #[test]

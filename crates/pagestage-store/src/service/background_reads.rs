@@ -73,6 +73,8 @@ impl<'a> ReadSession<'a> {
         self.work = Some(Work::Scan(build));
         self.unpaid_bytes += count_bytes(block_count);
         self.has_pending_response = true;
+        let metrics = &self.service.groups.context.metrics;
+        metrics.background_read_pages.inc_by(block_count.into());
     }
 
     /// Sends `response`, through the link's window if it answers a background read (I3).

@@ -1,5 +1,6 @@
 //! Store clusters on loopback sockets, driven through the client.
 
+mod background_reads;
 mod compaction;
 mod corruption;
 mod empty_disks;

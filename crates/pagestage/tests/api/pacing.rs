@@ -83,7 +83,8 @@ fn only_the_reads_of_a_builder_take_credits() {
     assert!(!has_granted_credit());
 
     let _build = node.stage_build(NUMBER, 1);
-    scan_table();
+    // A read pays for its predecessor.
+    (0..2).for_each(|_| scan_table());
     wait_until(|| has_granted_credit().then_some(()).ok_or("no credit"));
 }
 

@@ -23,6 +23,7 @@ mod initialization;
 mod interrupts;
 mod late_errors;
 mod load;
+mod maintenance_reads;
 mod memory_limits;
 mod night;
 mod nightly_job;
