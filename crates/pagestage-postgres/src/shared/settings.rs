@@ -5,7 +5,6 @@ use std::ffi::{CStr, CString};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestage::{NodeConfig, PublishMode, ReadOnlyConfig};

@@ -48,7 +48,7 @@ pub fn log_published_pages(descriptor: &RelationDescriptor) -> Result<()> {
 
 /// Waits until `pagestage.publish_rate_cap` permits `byte_count` bytes since `start_time`.
 fn wait_for_rate_cap(start_time: Instant, byte_count: usize) -> Result<()> {
-    let Some(rate_cap) = settings::get_rates().1 else {
+    let Some(rate_cap) = settings::get_rate_cap() else {
         return Ok(());
     };
     let deadline = start_time + Duration::from_secs_f64(byte_count as f64 / rate_cap.0 as f64);
