@@ -16,7 +16,8 @@ pub const MAX_PREFETCH_COUNT: usize = 512;
 const MAX_PREFETCH_BLOCKS: u32 = 4096;
 
 /// Responses that the preferred node must owe beyond another's before that one gets a prefetch. A
-/// short scan thus opens no further connection.
+/// short scan thus opens no further connection. Background reads have no preference, because they
+/// have few requests in flight exactly when one node is their limit.
 const PREFERRED_NODE_BACKLOG: usize = 2;
 
 /// How long a node that failed is tried last.
@@ -379,7 +380,8 @@ impl ConnectionPool {
         let mut best: Option<(usize, StoreNodeId)> = None;
         for &node in candidates {
             let backlog = self.measure_backlog(node);
-            let cost = backlog + best.map_or(0, |_| PREFERRED_NODE_BACKLOG);
+            let has_penalty = best.is_some() && !self.is_paced;
+            let cost = backlog + PREFERRED_NODE_BACKLOG * usize::from(has_penalty);
             if backlog < MAX_PREFETCH_COUNT
                 && best.is_none_or(|(best_cost, _)| cost < best_cost)
                 && !self.is_suspect(node)

@@ -52,12 +52,12 @@ impl SocketState {
     /// Returns the bytes that are on the link, or will be without an action of the peer's program.
     /// A paused or lost peer thus takes no part of the window (I5).
     pub fn count_bytes_in_flight(&self) -> u64 {
-        let sendable_bytes = match self.has_timed_out {
+        let sendable_bytes = self.pending_bytes.min(self.peer_window_bytes);
+        // The peer may delay its acknowledgement of a single segment by 40 ms.
+        match self.has_timed_out || sendable_bytes <= self.segment_bytes {
             true => 0,
-            false => self.pending_bytes.min(self.peer_window_bytes),
-        };
-        // The peer may delay its acknowledgement of the last segment by 40 ms.
-        sendable_bytes.saturating_sub(self.segment_bytes)
+            false => sendable_bytes,
+        }
     }
 }
 
