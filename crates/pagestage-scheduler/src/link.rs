@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::TICK_INTERVAL;
 use crate::link_window::LinkWindow;
 use crate::socket_state::SocketState;
 
@@ -30,6 +31,15 @@ struct State {
 impl State {
     fn has_room(&self) -> bool {
         self.written_bytes + self.reserved_bytes < self.window.compute_size(self.round_trip)
+    }
+
+    /// Resizes the window once per tick.
+    fn end_sample_if_due(&mut self) {
+        let now = Instant::now();
+        if now - self.sample_start_time >= TICK_INTERVAL {
+            let duration = now - std::mem::replace(&mut self.sample_start_time, now);
+            (self.window).record_sample(std::mem::take(&mut self.sample_bytes), duration);
+        }
     }
 
     fn poll_sockets(&mut self) {
@@ -85,6 +95,7 @@ impl Link {
     ) -> LinkPermit<'_> {
         let deadline = Instant::now() + timeout;
         let mut state = self.0.lock();
+        state.end_sample_if_due();
         while !state.has_room() {
             state.poll_sockets();
             if state.has_room() || Instant::now() >= deadline {
@@ -106,14 +117,6 @@ impl Link {
     pub fn get_window_bytes(&self) -> u64 {
         let state = self.0.lock();
         state.window.compute_size(state.round_trip)
-    }
-
-    /// Resizes the window by the rate since the last call.
-    pub fn end_sample(&self) {
-        let (state, now) = (&mut *self.0.lock(), Instant::now());
-        let duration = now - std::mem::replace(&mut state.sample_start_time, now);
-        let byte_count = std::mem::take(&mut state.sample_bytes);
-        (state.window).record_sample(byte_count, duration.max(POLL_INTERVAL));
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::TICK_INTERVAL;
+
 /// The queue may add this much, or half of the round trip if that is more.
 const MIN_QUEUE_DELAY: Duration = Duration::from_micros(500);
 
@@ -13,7 +15,7 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_micros(500);
 /// difference between their rates.
 pub(crate) const BASE_WINDOW_BYTES: u64 = 64 << 10;
 
-/// A sample can lower the rate to this fraction, so that a pause of the sender does not close the window.
+/// Each tick can lower the rate to this fraction, so that a short pause does not close the window.
 const RATE_DECAY: f64 = 0.9;
 
 #[derive(Debug, Default, Clone, Copy)]
@@ -25,7 +27,8 @@ pub(crate) struct LinkWindow {
 impl LinkWindow {
     /// Records that the node has sent `byte_count` bytes in `duration`, which is not zero.
     pub fn record_sample(&mut self, byte_count: u64, duration: Duration) {
-        self.rate = (byte_count as f64 / duration.as_secs_f64()).max(RATE_DECAY * self.rate);
+        let decay = RATE_DECAY.powf(duration.div_duration_f64(TICK_INTERVAL));
+        self.rate = (byte_count as f64 / duration.as_secs_f64()).max(decay * self.rate);
     }
 
     /// Returns the window in bytes for peers whose shortest round trip is `round_trip`.
@@ -44,7 +47,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::TICK_INTERVAL;
 
     /// Runs senders that always have data over one link for `tick_count` ticks. Returns their rates in
     /// the last tick, and the delay of its queue in seconds.
@@ -69,6 +71,17 @@ mod tests {
             .map(run_tick)
             .reduce(|_, last| last)
             .unwrap()
+    }
+
+    #[test]
+    fn window_survives_a_short_pause_and_closes_after_a_long_one() {
+        let compute_size_after = |pause| {
+            let mut window = LinkWindow { rate: 1e9 };
+            window.record_sample(0, pause);
+            window.compute_size(Duration::from_millis(2)) - BASE_WINDOW_BYTES
+        };
+        assert!(compute_size_after(TICK_INTERVAL) > 2_000_000);
+        assert_eq!(compute_size_after(Duration::from_secs(10)), 0);
     }
 
     proptest! {

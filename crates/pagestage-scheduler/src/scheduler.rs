@@ -91,7 +91,6 @@ impl Scheduler {
         for queue in [&self.cpu_slots, &self.write_slots, &self.link_queue] {
             queue.take_usage();
         }
-        self.link.end_sample();
         let has_load = (self.load_detector.lock()).record_tick(request_counter.swap(0, Relaxed));
         self.has_foreground_load.store(has_load, Relaxed);
         let disk_rate = self.disk_limit.lock().advance(usage.is_active);
@@ -308,6 +307,15 @@ mod tests {
                 });
             }
         });
+    }
+
+    #[test]
+    fn window_is_shared_by_the_priority_of_the_credit() {
+        let (scheduler, timeout) = (create_scheduler(100), Duration::from_secs(60));
+        let _credit = scheduler.acquire_with_options(Work::Repair, 1, timeout, 3, None);
+        scheduler.advance(&100.into());
+        let get_priority = |work| scheduler.create_claim(work, 1, 1).priority.max(1);
+        assert_eq!([Work::Repair, Work::Writeback].map(get_priority), [3, 1]);
     }
 
     #[test]

@@ -207,7 +207,8 @@ fn upload_ranges(
         context.network.connector().clone(),
         &service.groups.get_cluster_map(),
     );
-    let control = Arc::new(PublishControl::default());
+    let scheduler = service.groups.context.directory.get_scheduler();
+    let control = Arc::new(PublishControl::new(scheduler.clone()));
     let uploader = Uploader::new(client, &config, build, control.clone());
     let (next_index, start_time) = (AtomicUsize::new(0), Instant::now());
     let (sender, results) = crossbeam_channel::unbounded();
