@@ -9,11 +9,11 @@ use std::time::Duration;
 use crate::TICK_INTERVAL;
 
 /// The queue may add this much, or half of the round trip if that is more.
-const MIN_QUEUE_DELAY: Duration = Duration::from_micros(500);
+const MIN_QUEUE_DELAY: Duration = Duration::from_micros(250);
 
 /// Each window has these bytes in addition. Nodes that share a link would otherwise keep any
 /// difference between their rates.
-pub(crate) const BASE_WINDOW_BYTES: u64 = 64 << 10;
+pub(crate) const BASE_WINDOW_BYTES: u64 = 16 << 10;
 
 /// Each tick can lower the rate to this fraction, so that a short pause does not close the window.
 const RATE_DECAY: f64 = 0.9;
@@ -92,7 +92,7 @@ mod tests {
             round_trip in (50..5000u64).prop_map(Duration::from_micros),
         ) {
             let mut windows = Vec::from_iter(initial_rates.into_iter().map(|rate| LinkWindow { rate }));
-            let (rates, queue_seconds) = simulate_link(&mut windows, capacity, round_trip, 2000);
+            let (rates, queue_seconds) = simulate_link(&mut windows, capacity, round_trip, 8000);
             let base_seconds = windows.len() as f64 * BASE_WINDOW_BYTES as f64 / capacity;
             let expected_seconds = compute_queue_delay(round_trip).as_secs_f64() + base_seconds;
             prop_assert!(queue_seconds <= 1.01 * expected_seconds, "{queue_seconds}");

@@ -26,7 +26,7 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// Chunks that the disk has at once. A foreground fsync waits behind all of them.
-const MAX_CONCURRENT_WRITES: usize = 2;
+const MAX_CONCURRENT_WRITES: usize = 1;
 
 /// A chunk for the link is this fraction of its window, within bounds.
 const CHUNKS_PER_LINK_WINDOW: u64 = 4;
