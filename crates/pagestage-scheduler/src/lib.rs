@@ -25,7 +25,7 @@ mod truncation;
 mod work;
 
 pub use config::PacingConfig;
-pub use link::LinkPermit;
+pub use link::{LinkPermit, PeerReading};
 pub use priority::{lower_thread_priority, yield_cpu_if_due};
 pub use queue::{Credit, SlotLimits};
 pub use scheduler::{CHUNK_BYTES, Scheduler, TICK_INTERVAL};

@@ -8,29 +8,44 @@ use parking_lot::Mutex;
 
 use crate::TICK_INTERVAL;
 use crate::link_window::LinkWindow;
-use crate::socket_state::SocketState;
+use crate::socket_state::{SocketState, read_device_queue_bytes};
 
 /// The kernel has no event for an acknowledgement, so one sender per node polls.
 const POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+/// When the peer's program reads what it receives. That decides which bytes count as in flight.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PeerReading {
+    /// At once, so bytes count until they are acknowledged.
+    Immediate,
+    /// When it needs them, as with read-ahead. Linux delays the acknowledgement of unread bytes by
+    /// 40 ms, so bytes count only until they have left this machine.
+    Deferred,
+}
 
 #[derive(Debug)]
 struct State {
     window: LinkWindow,
     /// Those that may have bytes in flight.
-    sockets: Vec<Weak<TcpStream>>,
+    sockets: Vec<(Weak<TcpStream>, PeerReading)>,
     /// Their bytes in flight at the last poll, and those written since.
     written_bytes: u64,
     /// Admitted and not yet written.
     reserved_bytes: u64,
+    /// Its mean in the last sample. Writers encode and encrypt those bytes, so they are in no queue.
+    mean_reserved_bytes: u64,
     /// The mean of the sockets' shortest round trips, weighted by their bytes in flight.
     round_trip: Duration,
     sample_start_time: Instant,
     sample_bytes: u64,
+    /// The sum of the size times the lifetime of the sample's permits.
+    sample_reserved_byte_seconds: f64,
 }
 
 impl State {
     fn has_room(&self) -> bool {
-        self.written_bytes + self.reserved_bytes < self.window.compute_size(self.round_trip)
+        self.written_bytes + self.reserved_bytes
+            < self.window.compute_size(self.round_trip) + self.mean_reserved_bytes
     }
 
     /// Resizes the window once per tick.
@@ -39,14 +54,23 @@ impl State {
         if now - self.sample_start_time >= TICK_INTERVAL {
             let duration = now - std::mem::replace(&mut self.sample_start_time, now);
             (self.window).record_sample(std::mem::take(&mut self.sample_bytes), duration);
+            let byte_seconds = std::mem::take(&mut self.sample_reserved_byte_seconds);
+            self.mean_reserved_bytes = (byte_seconds / duration.as_secs_f64()) as u64;
         }
     }
 
     fn poll_sockets(&mut self) {
         let (mut total_bytes, mut weighted_seconds) = (0, 0.0);
-        self.sockets.retain(|socket| {
-            let state = socket.upgrade().map(|socket| SocketState::read(&socket));
-            state.and_then(Result::ok).is_some_and(|state| {
+        self.sockets.retain(|(socket, reading)| {
+            let Some(socket) = socket.upgrade() else {
+                return false;
+            };
+            if *reading == PeerReading::Deferred {
+                let byte_count = read_device_queue_bytes(&socket).unwrap_or(0);
+                total_bytes += byte_count;
+                return byte_count > 0;
+            }
+            SocketState::read(&socket).is_ok_and(|state| {
                 let byte_count = state.count_bytes_in_flight();
                 total_bytes += byte_count;
                 weighted_seconds += byte_count as f64 * state.min_round_trip.as_secs_f64();
@@ -70,9 +94,11 @@ impl Default for Link {
             sockets: Vec::new(),
             written_bytes: 0,
             reserved_bytes: 0,
+            mean_reserved_bytes: 0,
             round_trip: Duration::ZERO,
             sample_start_time: Instant::now(),
             sample_bytes: 0,
+            sample_reserved_byte_seconds: 0.0,
         }))
     }
 }
@@ -82,7 +108,9 @@ impl Default for Link {
 pub struct LinkPermit<'a> {
     link: &'a Link,
     socket: Weak<TcpStream>,
+    reading: PeerReading,
     byte_count: u64,
+    grant_time: Instant,
 }
 
 impl Link {
@@ -90,6 +118,7 @@ impl Link {
     pub fn reserve_bytes(
         &self,
         socket: &Arc<TcpStream>,
+        reading: PeerReading,
         byte_count: u64,
         timeout: Duration,
     ) -> LinkPermit<'_> {
@@ -110,7 +139,9 @@ impl Link {
         LinkPermit {
             link: self,
             socket: Arc::downgrade(socket),
+            reading,
             byte_count,
+            grant_time: Instant::now(),
         }
     }
 
@@ -125,8 +156,10 @@ impl Drop for LinkPermit<'_> {
         let mut state = self.link.0.lock();
         state.reserved_bytes -= self.byte_count;
         state.written_bytes += self.byte_count;
-        if !state.sockets.iter().any(|other| other.ptr_eq(&self.socket)) {
-            state.sockets.push(self.socket.clone());
+        state.sample_reserved_byte_seconds +=
+            self.byte_count as f64 * self.grant_time.elapsed().as_secs_f64();
+        if !(state.sockets.iter()).any(|(other, _)| other.ptr_eq(&self.socket)) {
+            state.sockets.push((self.socket.clone(), self.reading));
         }
     }
 }
@@ -145,10 +178,15 @@ mod tests {
         let link = Link::default();
         let is_delayed_by = |timeout| {
             let start_time = Instant::now();
-            link.reserve_bytes(&socket, 1, timeout);
+            link.reserve_bytes(&socket, PeerReading::Immediate, 1, timeout);
             start_time.elapsed() >= timeout
         };
-        let permit = link.reserve_bytes(&socket, BASE_WINDOW_BYTES, Duration::ZERO);
+        let permit = link.reserve_bytes(
+            &socket,
+            PeerReading::Immediate,
+            BASE_WINDOW_BYTES,
+            Duration::ZERO,
+        );
         assert!(is_delayed_by(Duration::from_millis(50)));
         drop(permit);
         assert!(!is_delayed_by(Duration::from_secs(60)));

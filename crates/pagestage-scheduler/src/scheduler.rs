@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::link_window::BASE_WINDOW_BYTES;
 use crate::load::LoadDetector;
 use crate::queue::{Claim, FairQueue, Rates};
-use crate::{Credit, LinkPermit, PacingConfig, SlotLimits, Work};
+use crate::{Credit, LinkPermit, PacingConfig, PeerReading, SlotLimits, Work};
 
 /// Time between two calls of [`Scheduler::advance`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -165,6 +165,7 @@ impl Scheduler {
         &self,
         work: Work,
         socket: &Arc<TcpStream>,
+        reading: PeerReading,
         byte_count: u64,
         timeout: Duration,
     ) -> Option<LinkPermit<'_>> {
@@ -172,7 +173,10 @@ impl Scheduler {
         // I5: a window that stays full still passes `min_rate`.
         let floor_seconds = byte_count as f64 / self.config.lock().min_rate.0 as f64;
         let floor_delay = Duration::from_secs_f64(floor_seconds).min(timeout);
-        Some(self.link.reserve_bytes(socket, byte_count, floor_delay))
+        Some(
+            self.link
+                .reserve_bytes(socket, reading, byte_count, floor_delay),
+        )
     }
 
     /// Calls `write_chunk` with consecutive chunks of `data` and their offsets in it (I3). It returns

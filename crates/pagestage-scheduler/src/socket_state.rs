@@ -18,26 +18,39 @@ pub(crate) struct SocketState {
     pub min_round_trip: Duration,
 }
 
+/// Reads a socket option.
+///
+/// # Safety
+/// Every bit pattern must be a valid `T`.
+#[allow(unsafe_code)]
+unsafe fn read_option<T>(socket: &TcpStream, level: i32, name: i32) -> io::Result<T> {
+    let mut length = size_of::<T>() as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `value`, which is valid with any content.
+    unsafe {
+        let mut value: T = std::mem::zeroed();
+        let pointer = (&raw mut value).cast();
+        match libc::getsockopt(socket.as_raw_fd(), level, name, pointer, &mut length) {
+            0 => Ok(value),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+/// Returns the bytes of `socket` that wait in this machine's queueing discipline or network device.
+#[allow(unsafe_code)]
+pub(crate) fn read_device_queue_bytes(socket: &TcpStream) -> io::Result<u64> {
+    const INDEX: usize = libc::SK_MEMINFO_WMEM_ALLOC as usize;
+    // SAFETY: the array has only integers.
+    let values: [u32; INDEX + 1] =
+        unsafe { read_option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
+    Ok(values[INDEX].into())
+}
+
 impl SocketState {
     #[allow(unsafe_code)]
     pub fn read(socket: &TcpStream) -> io::Result<Self> {
         // SAFETY: the structure has only integers.
-        let mut info: tcp_info = unsafe { std::mem::zeroed() };
-        let mut length = size_of::<tcp_info>() as libc::socklen_t;
-        // SAFETY: the kernel writes at most `length` bytes to `info`.
-        let result = unsafe {
-            let (descriptor, value) = (socket.as_raw_fd(), (&raw mut info).cast());
-            libc::getsockopt(
-                descriptor,
-                libc::IPPROTO_TCP,
-                libc::TCP_INFO,
-                value,
-                &mut length,
-            )
-        };
-        if result != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        let info: tcp_info = unsafe { read_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) }?;
         let segment_bytes = u64::from(info.tcpi_snd_mss);
         Ok(Self {
             pending_bytes: u64::from(info.tcpi_unacked) * segment_bytes

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use pagestage_scheduler::{CHUNK_BYTES, Scheduler, Work, yield_cpu_if_due};
+use pagestage_scheduler::{CHUNK_BYTES, PeerReading, Scheduler, Work, yield_cpu_if_due};
 use pagestage_transport::{Connection, TransportError};
 
 use super::CANCELLATION_CHECK_INTERVAL;
@@ -29,7 +29,13 @@ pub fn send_chunks(
             chunk_bytes = chunk_bytes.min(scheduler.get_link_chunk_bytes());
             let socket = connection.get_socket();
             // After the timeout the chunk is sent anyway, because the receiver would give up (I5).
-            permit = scheduler.acquire_link_permit(work, socket, chunk_bytes as u64, LINK_TIMEOUT);
+            permit = scheduler.acquire_link_permit(
+                work,
+                socket,
+                PeerReading::Immediate,
+                chunk_bytes as u64,
+                LINK_TIMEOUT,
+            );
         }
         let mut chunk = extent
             .split_off(..chunk_bytes)

@@ -5,7 +5,7 @@ use std::time::Instant;
 use pagestage_proto::{
     BuildId, PAGE_SIZE, READ_PROGRESS_INTERVAL, Response, ResponseResult, compute_encoded_size,
 };
-use pagestage_scheduler::{Credit, Scheduler, Work};
+use pagestage_scheduler::{Credit, PeerReading, Scheduler, Work};
 use pagestage_transport::{Connection, TransportError};
 
 use super::{SEND_TIMEOUT, Service};
@@ -87,7 +87,13 @@ impl<'a> ReadSession<'a> {
             let socket = self.connection.get_socket().clone();
             let byte_count = compute_encoded_size(response) as u64;
             permit = Some(self.wait_with_progress(|| {
-                scheduler.acquire_link_permit(work, &socket, byte_count, READ_PROGRESS_INTERVAL)
+                scheduler.acquire_link_permit(
+                    work,
+                    &socket,
+                    PeerReading::Deferred,
+                    byte_count,
+                    READ_PROGRESS_INTERVAL,
+                )
             })?);
         }
         self.connection.enqueue(response)?;
