@@ -166,10 +166,37 @@ impl Drop for LinkPermit<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
     use std::net::TcpListener;
 
     use super::*;
     use crate::link_window::BASE_WINDOW_BYTES;
+
+    #[test]
+    fn unread_responses_do_not_fill_the_window() {
+        const ROUND_COUNT: usize = 100;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let server = Arc::new(listener.accept().unwrap().0);
+        client.set_nodelay(true).unwrap();
+        server.set_nodelay(true).unwrap();
+        server.set_nonblocking(true).unwrap();
+        let (link, mut response) = (Link::default(), vec![0; 140_000]);
+        let is_window_full_after_response = |_: &usize| {
+            client.write_all(&[0]).unwrap();
+            let permit = link.reserve_bytes(&server, PeerReading::Deferred, 1, Duration::ZERO);
+            let byte_count = (&*server).write(&response).unwrap();
+            drop(permit);
+            let mut state = link.0.lock();
+            state.poll_sockets();
+            client.read_exact(&mut response[..byte_count]).unwrap();
+            !state.has_room()
+        };
+        let full_count = (0..ROUND_COUNT)
+            .filter(is_window_full_after_response)
+            .count();
+        assert!(full_count < ROUND_COUNT / 4, "full_count is {full_count}");
+    }
 
     #[test]
     fn full_window_admits_a_sender_when_the_bytes_have_left_or_at_its_timeout() {
