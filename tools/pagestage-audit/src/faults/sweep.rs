@@ -62,7 +62,6 @@ fn find_prerequisite(point: &str) -> Option<(FaultKind, Phase, Duration)> {
         "manager.page_cache.space_demanded" => (FaultKind::StagingFull, Phase::Unknown),
         "manager.fence.blocked" => (FaultKind::PauseService, Phase::Fence),
         "manager.fence.timed_out" => (FaultKind::PauseLateWriter, Phase::Unknown),
-        "manager.finish.write_incomplete" => (FaultKind::KillLateWriter, Phase::Unknown),
         _ if has_prefix("manager.start.") => (FaultKind::KillService, Phase::Flush),
         _ if has_prefix("manager.recovery.") => (FaultKind::KillBuilder, Phase::Write),
         _ if has_prefix("store.witness.") => (FaultKind::RestartStoreNode, Phase::Unknown),
@@ -119,7 +118,14 @@ fn reach_point(testbed: &mut Testbed, point: &str, action: Action) -> Result<Vec
             "fault point {point} was not reached in {:?}",
             testbed.timeout
         );
-        if let Some((kind, phase, duration)) = find_prerequisite(point) {
+        if point == "manager.finish.write_incomplete" {
+            // `KillLateWriter` draws one of four steps, and the writer holds a page lock in only two.
+            testbed.stop_late_writer(
+                Node::Compute(0),
+                "manager.write.page_locked",
+                Action::Kill,
+            )?;
+        } else if let Some((kind, phase, duration)) = find_prerequisite(point) {
             let _fault = testbed.inject_fault(kind, DatabaseId(0), phase)?;
             testbed.run_until(duration, is_reached)?;
         }
