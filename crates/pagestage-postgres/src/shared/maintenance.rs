@@ -1,6 +1,14 @@
 //! Tells maintenance, whose reads are background work of the store, from queries (I1).
 
-use pgrx::pg_sys::{self, ProgressCommandType};
+use pgrx::pg_sys::{self, BackendType, ProgressCommandType};
+
+use crate::shared::settings;
+
+/// Returns whether this process builds an index on a builder's private server.
+pub fn is_builder_process() -> bool {
+    // SAFETY: reads a process-local variable.
+    settings::IS_BUILDER.get() && unsafe { pg_sys::MyBackendType } == BackendType::B_BG_WORKER
+}
 
 /// Returns whether this process, or its parallel leader, runs `VACUUM`, `ANALYZE`, `CLUSTER`,
 /// `CREATE INDEX` or `REINDEX`. That includes autovacuum and the validation of a concurrent build.
@@ -19,6 +27,7 @@ pub fn is_running() -> bool {
         // The flags do not depend on `track_activities`.
         let flags = pg_sys::PROC_IS_AUTOVACUUM | pg_sys::PROC_IN_VACUUM;
         u32::from(process.statusFlags) & flags != 0
+            || is_builder_process()
             || matches!(
                 (*pg_sys::MyBEEntry.offset(leader_offset)).st_progress_command,
                 ProgressCommandType::PROGRESS_COMMAND_VACUUM

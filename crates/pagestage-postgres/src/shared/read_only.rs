@@ -3,11 +3,10 @@
 use std::cell::RefCell;
 
 use pagestage::{ReadOnlyNode, StorageManager};
-use pgrx::pg_sys::{self, BackendType::B_BG_WORKER};
 
 use crate::error::{Error, OrRaise, Result};
+use crate::shared::maintenance;
 use crate::shared::node::{self, Node};
-use crate::shared::settings;
 use crate::shared::state::Phase;
 
 thread_local! {
@@ -24,10 +23,7 @@ pub fn attach_node(node: &Node, manager: StorageManager) -> Result<ReadOnlyNode>
 pub fn attach_process(node: &Node, manager: &StorageManager) -> Result<()> {
     if node.read_only.is_some() {
         let attachment = attach_node(node, manager.clone())?;
-        // SAFETY: reads a process-local variable.
-        if settings::IS_BUILDER.get() && unsafe { pg_sys::MyBackendType } == B_BG_WORKER {
-            attachment.enable_read_pacing();
-        }
+        manager.set_maintenance(maintenance::is_builder_process());
         READ_ONLY_NODE.set(Some(attachment));
     }
     Ok(())

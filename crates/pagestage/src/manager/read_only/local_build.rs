@@ -74,11 +74,6 @@ impl ReadOnlyNode {
         })
     }
 
-    /// Makes this attachment's reads background work of the store (R6).
-    pub fn enable_read_pacing(&self) {
-        self.manager.inner.enable_read_pacing();
-    }
-
     fn find_descriptor(&self, relation: RelationId) -> Result<RelationDescriptor> {
         (self.lookup_relation(relation.number))
             .filter(|descriptor| descriptor.relation == relation)
