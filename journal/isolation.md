@@ -86,6 +86,50 @@ With three nodes capped at 101 MB/s in all, through SQL and on a busy machine:
 
 A slow scan keeps two requests in flight, and a client preferred the leader until it owed three, so the first version mostly used one node.
 
+## Through SQL
+
+Both versions had the layout codec, parallel GiST builds and validation from a log. They alternated on one otherwise idle 32-core VM, without LTO, and on the same data.
+Two `postgres/run-bench night` runs started their rebuilds in the same second, on disjoint cores and one disk:
+
+- **Many:** 20 servers of 1 million points and three store nodes shared 16 cores. Each server had 100 transactions/s and a page cache of a tenth of its table. Every index was checked.
+- **Large:** one server on 8 cores rebuilt 20 million points (2.7 GB) with 8 processes, 1,000 transactions/s and a page cache of a fifth. Three store nodes shared 6 cores, behind TLS and two
+  TUN devices that a program on 2 cores delayed by 0.45 ms each way. Its checks took too long and were skipped. The controller's first run missed its start time.
+
+### Read-ahead closed the link's window
+
+The first comparison went against the windows. *Many* scanned in 10.8, 10.9 and 11.0 s against the controller's 4.5 to 4.8, with most cores idle. So constant a time suggested the window's floor.
+A test with two sockets confirmed it: 108 of 120 responses of 140 kB were acknowledged only after about 44 ms. Linux delays an acknowledgement that would shrink the receive window, which it does
+whenever the program has not read the data, and read-ahead leaves responses unread on purpose. The scans of `measure-isolation` read at once, and so hid this.
+
+| Option | Decision |
+|---|---|
+| Make the reader acknowledge at once | `TCP_QUICKACK` does not last, and a large receive buffer needs `rmem_max`. Not built. |
+| Retire a socket's bytes when a later write to any socket is acknowledged | Nine of ten acknowledgements are late, so there is rarely such a write. Not built. |
+| No window for scans | It leaves the queue on a store node's own link unbounded. Not built. |
+| **Count a response until it has left the machine** (`SO_MEMINFO`) | Kept. It needs no acknowledgement, but does not see the queue of a switch. |
+
+The same commit adds the mean of the reserved bytes to the window, because bytes that a thread is still encrypting are in no queue. The two changes were not measured apart.
+
+| | Version | Rebuild, s | Scan, s | Publish, s | Read p99, ms | Commit p99, ms | Slowest request, ms |
+|---|---|---|---|---|---|---|---|
+| Many | No rebuild | | | | 1.8 to 3.4 | 16 to 22 | |
+| | Controller | 4.6, 5.8, 7.3 | 3.1, 4.1, 4.7 | 0.6, 0.8, 1.1 | 33, 12, 9.4 | 156, 82, 75 | 219, 412, 417 |
+| | Windows, counting until the acknowledgement (another VM) | 12.0, 11.8, 12.2 | 10.8, 10.9, 11.0 | 0.7, 0.6, 0.8 | 4.4, 3.5, 3.3 | 22, 18, 20 | 509, 312, 382 |
+| | **Windows** | 3.5, 2.8, 2.7 | 2.0, 1.7, 1.7 | 0.6, 0.6, 0.6 | 12, 9.4, 15 | 28, 30, 50 | 38, 46, 73 |
+| Large | No rebuild | | | | 3.4 to 3.8 | 9.4 to 11 | |
+| | Controller | 7.5, 8.4 | 5.9, 6.4 | 1.1, 1.5 | 5.8, 5.2 | 13, 13 | 18, 19 |
+| | **Windows** | 3.7, 3.1, 3.1 | 2.0, 1.7, 1.8 | 1.1, 0.8, 0.8 | 24, 31, 34 | 38, 31, 51 | 69, 71, 80 |
+
+The rebuilds take less than half the time, and 20 servers have a shorter tail. **The large rebuild costs its own server's queries more:** their p99 is 3 to 9 times its usual value for 3 s, where the
+controller kept it near 1.5 for 8 s by leaving the server's cores idle. The scan now runs at 1.5 GB/s, with as many processes as the server has cores. How much of the delay is its run queue and how much its link was not measured.
+`max_parallel_maintenance_workers` and `pacing.max_rate` trade that speed for latency.
+
+## A missed point of the sweep
+
+One sweep did not reach `manager.finish.write_incomplete`. That point needs a late writer that dies with a page locked, but the fault drew one of four steps, of which two hold the lock. Six sweeps needed 3 to 6 kills for
+their two arrivals. An attempt also fails if no late writer starts within 600 ms, and a minute has only about 16 attempts, so a loaded machine can miss. The failed run's logs were not kept, so this cause is inferred.
+The sweep now kills the writer at `manager.write.page_locked`.
+
 ## Open questions
 
 - Separate machines, 40 servers, links above 1 Gbit/s and the rate of an idle store are not measured.
