@@ -354,11 +354,11 @@ fn worker_that_outlives_its_service_leaves_no_segment() {
 }
 
 #[test]
-fn paused_node_stops_if_its_successor_has_its_epoch_number() {
+fn paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log() {
     let faults = Faults::acquire();
     let mut node = TestNode::start_with_cluster(TestCluster::start(1), |_| {});
     let relation = (node.manager.create(NUMBER, RelationKind::Permanent)).unwrap();
-    node.manager.flush_log().unwrap();
+    let durable_lsn = node.manager.flush_log().unwrap();
     let pause = faults.arm_once("manager.heartbeat.before_send", Action::Pause);
     pause.wait_for_hit(TIMEOUT).unwrap();
 
@@ -371,9 +371,11 @@ fn paused_node_stops_if_its_successor_has_its_epoch_number() {
     let (successor, last_lsn) =
         wait_until(|| client.attach_writer(node.config.database, WriterId(2), false));
     assert_eq!(successor.epoch, relation.generation.epoch());
+    // Each attach has skipped a random number of LSNs. The length of the log must not reveal the loss.
+    client.skip_lsns(successor, durable_lsn).unwrap();
     let records = vec![Record::Skip { relation }; 2];
-    let mut appender = LogAppender::new(&client, successor, last_lsn);
-    appender.append_records(records, TIMEOUT).unwrap();
+    let mut appender = LogAppender::new(&client, successor, last_lsn.max(durable_lsn));
+    assert!(appender.append_records(records, TIMEOUT).unwrap() > durable_lsn);
 
     drop(pause);
     let error = wait_until(|| node.manager.lookup_relation(NUMBER).map_or_else(Ok, Err));

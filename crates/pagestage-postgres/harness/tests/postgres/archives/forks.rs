@@ -117,8 +117,8 @@ fn primary_that_has_the_lost_wal_continues_the_archive_once_that_is_confirmed() 
     let mut session = testbed.connect()?;
     assert_eq!(session.count_rows("items")?, 10);
     wait_for_archiver(&mut session)?;
-    testbed.destroy_and_restore()?;
     testbed.server.clear_log()?;
+    testbed.destroy_and_restore()?;
     wait_for_archiver(&mut testbed.connect()?)?;
     assert!(!testbed.server.read_log().contains(REFUSAL));
     Ok(())
