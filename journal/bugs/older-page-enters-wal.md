@@ -48,7 +48,7 @@ A write opens the file twice, and a length costs one `stat`; neither was measure
 
 ## Limits
 
-An older visibility map is not noticed, because clearing a bit leaves its page's LSN unchanged. Its bits can make an index-only scan return deleted rows, and its image can enter the WAL. No row is lost.
+Clearing a bit of a visibility map leaves its page's LSN unchanged, so that fork has [its own rule](older-visibility-map.md).
 [Recovery](../../docs/internals/recovery.md#outdated-local-pages) lists the other limits. The LSNs that a start has taken from the files are not synced, so power loss within the kernel's write-back delay can lose them.
 
 **Tests.** `restores::outdated_files`, and the two tests that renew the base copy under load, which fail on a false alarm.

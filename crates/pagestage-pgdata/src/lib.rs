@@ -26,6 +26,7 @@ mod tablespace_mapping;
 mod timeline_owner;
 mod unarchived_wal;
 mod versioned_page;
+pub mod visibility_masks;
 mod wal_reader;
 mod wal_stream_state;
 

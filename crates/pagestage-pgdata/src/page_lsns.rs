@@ -13,6 +13,7 @@ use pagestage_proto::{PAGE_SIZE, Page};
 
 use crate::archive::{TABLESPACE_DIRECTORY, ignore_inaccessible, list_accessible};
 pub use crate::renewal::files::{Relation, Segment};
+use crate::visibility_masks::{self, MaskFile};
 use crate::{PathContext, Result, state_file};
 
 /// Relative to the data directory. If it exists, it describes the local files of that directory.
@@ -153,6 +154,10 @@ fn record_all_segments(version_name: &str) -> Result<()> {
         for path in list_paths(directory)? {
             if let Some(segment) = Segment::parse_path(&path).filter(|_| path.is_file()) {
                 record_segment(&path, segment, &mut buffer)?;
+            } else if let Some(segment) =
+                visibility_masks::parse_map_path(&path).filter(|_| path.is_file())
+            {
+                record_visibility_map(&path, segment)?;
             }
         }
     }
@@ -176,10 +181,25 @@ fn record_segment(path: &Path, segment: Segment, buffer: &mut Vec<u8>) -> Result
         return Ok(());
     };
     let lsn_path = Path::new(PENDING_DIRECTORY).join(format_name(segment.relation));
-    (File::options().create(true).truncate(false).write(true))
-        .open(&lsn_path)
+    open_for_writing(&lsn_path)
         .and_then(|file| LsnFile(file).write_entries(segment.first_block, &lsns[..=last_index]))
         .with_path("write", lsn_path)
+}
+
+fn record_visibility_map(path: &Path, segment: Segment) -> Result<()> {
+    let contents = ignore_inaccessible(fs::read(path)).with_path("read", path)?;
+    let lsn_path = Path::new(PENDING_DIRECTORY).join(format_name(segment.relation));
+    let mask_path = visibility_masks::convert_path(&lsn_path);
+    let write_masks = || {
+        let file = MaskFile(open_for_writing(&mask_path)?);
+        ((segment.first_block..).zip(contents.unwrap_or_default().as_chunks().0))
+            .try_for_each(|(block, page)| file.record_page(block, page))
+    };
+    write_masks().with_path("write", &mask_path)
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    (File::options().create(true).truncate(false).write(true)).open(path)
 }
 
 #[cfg(test)]

@@ -22,6 +22,23 @@ const GIST_BUILD_LSN: u64 = 1;
 /// Returns the checksum of a page that is not new, at a block number.
 pub type ChecksumFunction = fn(&Page, u32) -> u16;
 
+fn read_header_field(page: &Page, offset: usize) -> u16 {
+    u16::from_ne_bytes(page.as_chunks().0[offset / 2])
+}
+
+pub(crate) fn has_wrong_checksum(page: &Page, block: u32, compute: ChecksumFunction) -> bool {
+    match read_header_field(page, PAGE_UPPER_OFFSET) {
+        // A new page has no checksum, and consists of zeros.
+        0 => page.iter().any(|&byte| byte != 0),
+        _ => compute(page, block) != read_header_field(page, PAGE_CHECKSUM_OFFSET),
+    }
+}
+
+/// `page` must not be new.
+pub(crate) fn update_checksum(page: &mut Page, block: u32, compute: ChecksumFunction) {
+    page.as_chunks_mut().0[PAGE_CHECKSUM_OFFSET / 2] = compute(page, block).to_ne_bytes();
+}
+
 /// The file that each database's directory has, and that maps its catalogs to files.
 const RELATION_MAP_NAME: &str = "pg_filenode.map";
 const VERSION_FILE_NAME: &str = "PG_VERSION";
@@ -126,19 +143,19 @@ impl BlockSource {
             }
         };
         let page = page?;
-        let read_field = |offset: usize| u16::from_ne_bytes(page.as_chunks().0[offset / 2]);
-        // A new page has no checksum, and consists of zeros.
-        let is_corrupt = |compute: ChecksumFunction| match read_field(PAGE_UPPER_OFFSET) {
-            0 => page.iter().any(|&byte| byte != 0),
-            _ => compute(page, block) != read_field(PAGE_CHECKSUM_OFFSET),
-        };
-        if compute_checksum.is_some_and(is_corrupt) {
+        if compute_checksum.is_some_and(|compute| has_wrong_checksum(page, block, compute)) {
             Some(Defect::WrongChecksum)
         } else {
             let lsn = get_page_lsn(page);
             outdated_lsns.contains(&lsn).then_some(Defect::Outdated)
         }
     }
+}
+
+/// Returns the tablespace and the database, if `path` is a relation map.
+pub fn parse_map_path(path: &Path) -> Option<(u32, u32)> {
+    let (tablespace, database, name) = parse_database_path(path)?;
+    (name == RELATION_MAP_NAME).then_some((tablespace, database))
 }
 
 /// The sizes of the files for which [`is_size_tracked`] is true.
@@ -160,6 +177,8 @@ pub struct FileChanges {
     /// The new relations that each running transaction has written.
     uncommitted_relations: HashMap<u32, BTreeSet<Relation>>,
     reset_directories: BTreeSet<(u32, Option<u32>)>,
+    /// The last contents of each relation map, by its tablespace and database.
+    relation_maps: BTreeMap<(u32, u32), Vec<u8>>,
     /// The sizes that the files of the status logs have reached.
     log_sizes: FileSizes,
     truncated_logs: BTreeSet<StatusLog>,
@@ -239,11 +258,18 @@ impl FileChanges {
                 database,
             } => {
                 self.reset_directories.insert((tablespace, database));
-                self.relations.retain(|relation, _| {
-                    relation.tablespace != tablespace
-                        || database.is_some_and(|database| relation.database != database)
-                });
+                let is_kept = |directory: (u32, u32)| {
+                    directory.0 != tablespace || database.is_some_and(|oid| directory.1 != oid)
+                };
+                (self.relations)
+                    .retain(|relation, _| is_kept((relation.tablespace, relation.database)));
+                (self.relation_maps).retain(|&directory, _| is_kept(directory));
             }
+            FileChange::WriteRelationMap {
+                tablespace,
+                database,
+                contents,
+            } => _ = (self.relation_maps).insert((tablespace, database), contents.to_vec()),
             FileChange::ExtendLog(log, page) => {
                 let (path, end) = log.locate_page(page);
                 let size = self.log_sizes.entry(path).or_default();
@@ -379,6 +405,24 @@ impl FileChanges {
             })
     }
 
+    /// Returns the contents of the relation map `path` after these records, if they or
+    /// `previous_contents` determine them. A copy of a database's directory has no record of its map.
+    pub fn select_relation_map<'a>(
+        &'a self,
+        path: &Path,
+        previous_contents: Option<&'a [u8]>,
+    ) -> Option<&'a [u8]> {
+        let (tablespace, database) = parse_map_path(path)?;
+        let logged_contents = self.relation_maps.get(&(tablespace, database));
+        (logged_contents.map(Vec::as_slice))
+            .or(previous_contents.filter(|_| !self.is_directory_reset(tablespace, database)))
+    }
+
+    /// Returns whether these records replace or remove the relation map `path`.
+    pub fn replaces_relation_map(&self, path: &Path) -> bool {
+        self.select_relation_map(path, None).is_some() || self.removes_file(path)
+    }
+
     /// Returns the status logs' segments and the relation maps that are missing or too short in `sizes`.
     pub fn list_short_files(&self, previous_sizes: &FileSizes, sizes: &FileSizes) -> Vec<PathBuf> {
         // A failed creation or move of a database removes its whole directory without a record.
@@ -400,6 +444,34 @@ impl FileChanges {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn relation_map_is_the_last_one_since_the_creation_of_its_directory() {
+        let (path, previous_contents) = (Path::new("base/5/pg_filenode.map"), Some(&[1][..]));
+        let write_map = |database, contents| FileChange::WriteRelationMap {
+            tablespace: 1663,
+            database,
+            contents,
+        };
+        let reset_directory = |database| FileChange::ResetDirectory {
+            tablespace: 1663,
+            database: Some(database),
+        };
+        let mut changes = FileChanges::new(0);
+        for (change, expected) in [
+            (write_map(6, &[2]), previous_contents),
+            (write_map(5, &[3]), Some(&[3])),
+            (reset_directory(6), Some(&[3])),
+            (reset_directory(5), None),
+            (write_map(5, &[4]), Some(&[4])),
+        ] {
+            changes.apply_change(change);
+            assert_eq!(
+                changes.select_relation_map(path, previous_contents),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn status_log_and_relation_map_disappear_only_by_a_record() {

@@ -21,15 +21,17 @@ use std::path::{Path, PathBuf};
 use pagestage_proto::{PAGE_SIZE, Page};
 
 pub use changes::{ChecksumFunction, FileChanges};
-use changes::{Defect, FileSizes, is_size_tracked};
+use changes::{Defect, FileSizes, is_size_tracked, parse_map_path};
+pub(crate) use changes::{has_wrong_checksum, update_checksum};
 pub use files::SEGMENT_BLOCK_COUNT;
 use files::{Relation, Segment, StatusLog};
 pub use scan::WalScan;
 use segment::SegmentReader;
-use transactions::{CommitSegment, parse_state_path};
+use transactions::CommitSegment;
+pub use transactions::parse_state_path;
 
 use crate::archive::{Packer, TABLESPACE_DIRECTORY};
-use crate::{Error, PathContext, Result};
+use crate::{Error, PathContext, Result, visibility_masks};
 
 /// The name of the previous copy in errors.
 const PREVIOUS_COPY: &str = "the previous base copy";
@@ -44,6 +46,8 @@ pub struct Findings {
     supplied_blocks: Vec<(Relation, u32)>,
     /// The files of the status logs that lack an entry on the disk, but not in the new copy.
     repaired_files: Vec<PathBuf>,
+    /// The relation maps that differ on the disk. A later record can explain that.
+    replaced_maps: Vec<PathBuf>,
     /// The prepared transactions that have neither an intact state file nor an outcome.
     lost_xids: Vec<u32>,
 }
@@ -54,6 +58,7 @@ impl Findings {
             && self.short_files.is_empty()
             && self.supplied_blocks.is_empty()
             && self.repaired_files.is_empty()
+            && self.replaced_maps.is_empty()
             && self.lost_xids.is_empty()
     }
 
@@ -95,6 +100,11 @@ impl Findings {
             .filter(|&&(relation, block)| is_needed(relation, block))
             .map(|&(relation, block)| self.get_path(relation, block))
             .chain(self.repaired_files.iter().cloned())
+            .chain(
+                (self.replaced_maps.iter())
+                    .filter(|path| !later_changes.replaces_relation_map(path))
+                    .cloned(),
+            )
             .collect())
     }
 }
@@ -144,7 +154,7 @@ pub struct Renewal<'a, 'input> {
     changes: &'a FileChanges,
     compute_checksum: Option<ChecksumFunction>,
     previous_entries: tar::Entries<'a, &'input mut dyn Read>,
-    /// The next segment of a relation or of a status log in the previous copy, if it has been read.
+    /// The next relation map, or segment of a relation or of a status log, in the previous copy, if it has been read.
     next_previous: Option<(PathBuf, PreviousEntry<'a, 'input>)>,
     /// The entries of `pg_tblspc`, and the segments, that the new copy has.
     tablespace_links: BTreeSet<PathBuf>,
@@ -179,7 +189,10 @@ impl<'a, 'input> Renewal<'a, 'input> {
                 self.previous_sizes.insert(path.clone(), entry.size());
             }
             self.previous_prepared_xids.extend(parse_state_path(&path));
-            if self.parse_segment(&path).is_some() || StatusLog::parse_path(&path).is_some() {
+            if self.parse_segment(&path).is_some()
+                || StatusLog::parse_path(&path).is_some()
+                || parse_map_path(&path).is_some()
+            {
                 self.next_previous = Some((path, entry));
             }
         }
@@ -218,7 +231,7 @@ impl<'a, 'input> Renewal<'a, 'input> {
         self.prepared_xids.extend(parse_state_path(path));
     }
 
-    /// Adds `file`, which has `size` bytes, if it is a segment. Returns false if the caller must add it.
+    /// Adds `file`, which has `size` bytes, if it can be verified or repaired. Returns false if the caller must add it.
     pub(crate) fn add_file(
         &mut self,
         packer: &mut Packer<impl Write>,
@@ -229,11 +242,24 @@ impl<'a, 'input> Renewal<'a, 'input> {
         if is_size_tracked(path) {
             self.sizes.insert(path.to_owned(), size);
         }
-        if let Some((log, first_page)) = StatusLog::parse_path(path) {
+        let read_contents = || -> Result<Vec<u8>> {
             let mut contents = Vec::new();
             (file.take(size).read_to_end(&mut contents)).with_path("read", path)?;
-            packer.add_bytes(path, &self.repair_log(path, log, first_page, contents)?)?;
-            return Ok(true);
+            Ok(contents)
+        };
+        if let Some((log, first_page)) = StatusLog::parse_path(path) {
+            let contents = self.repair_log(path, log, first_page, read_contents()?)?;
+            return packer.add_bytes(path, &contents).map(|()| true);
+        }
+        if parse_map_path(path).is_some() {
+            let contents = self.repair_relation_map(path, read_contents()?)?;
+            return packer.add_bytes(path, &contents).map(|()| true);
+        }
+        if let Some(segment) = visibility_masks::parse_map_path(path) {
+            // A concurrent write can also clear bits here. Redo sets those again from an image.
+            let mut contents = read_contents()?;
+            visibility_masks::repair_segment(segment, &mut contents, self.compute_checksum)?;
+            return packer.add_bytes(path, &contents).map(|()| true);
         }
         if self.parse_segment(path).is_none() {
             return Ok(false);
@@ -248,6 +274,28 @@ impl<'a, 'input> Renewal<'a, 'input> {
         Ok(true)
     }
 
+    /// Returns the contents of the file `path` in the previous copy, if it is there.
+    fn read_previous(&mut self, path: &Path) -> Result<Option<Vec<u8>>> {
+        let Some((_, mut entry)) = self.take_previous(|other| other == path)? else {
+            return Ok(None);
+        };
+        let mut contents = Vec::new();
+        (entry.read_to_end(&mut contents)).with_path("read", PREVIOUS_COPY)?;
+        Ok(Some(contents))
+    }
+
+    /// Returns what a restore from the previous copy would have in place of `contents`.
+    fn repair_relation_map(&mut self, path: &Path, contents: Vec<u8>) -> Result<Vec<u8>> {
+        let previous_contents = self.read_previous(path)?;
+        match (self.changes).select_relation_map(path, previous_contents.as_deref()) {
+            Some(expected) if expected != contents => {
+                self.findings.replaced_maps.push(path.to_owned());
+                Ok(expected.to_vec())
+            }
+            _ => Ok(contents),
+        }
+    }
+
     /// Returns the `contents` of the file `path` of `log`, with the entries that they lack.
     fn repair_log(
         &mut self,
@@ -256,10 +304,7 @@ impl<'a, 'input> Renewal<'a, 'input> {
         first_page: u64,
         mut contents: Vec<u8>,
     ) -> Result<Vec<u8>> {
-        let mut previous_contents = Vec::new();
-        if let Some((_, mut entry)) = self.take_previous(|other| other == path)? {
-            (entry.read_to_end(&mut previous_contents)).with_path("read", PREVIOUS_COPY)?;
-        }
+        let previous_contents = self.read_previous(path)?.unwrap_or_default();
         let is_repaired;
         if log == StatusLog::Commits {
             let mut segment = CommitSegment {

@@ -12,6 +12,7 @@ const RM_CLOG_ID: u8 = 3;
 const RM_DBASE_ID: u8 = 4;
 const RM_TBLSPC_ID: u8 = 5;
 const RM_MULTIXACT_ID: u8 = 6;
+const RM_RELMAP_ID: u8 = 7;
 const RM_HEAP2_ID: u8 = 9;
 const RM_HEAP_ID: u8 = 10;
 const RM_BTREE_ID: u8 = 11;
@@ -74,7 +75,7 @@ const INVALIDATION_BYTES: usize = 16;
 
 /// Only the main fork counts, because the WAL does not have all changes of the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum FileChange {
+pub enum FileChange<'a> {
     CreateRelation(Relation),
     /// The relation keeps `block_count` blocks. The record starts at `position`.
     TruncateRelation {
@@ -105,6 +106,12 @@ pub enum FileChange {
     ResetDirectory {
         tablespace: u32,
         database: Option<u32>,
+    },
+    /// Replaces the file `pg_filenode.map` of a database's directory, or of `global`.
+    WriteRelationMap {
+        tablespace: u32,
+        database: u32,
+        contents: &'a [u8],
     },
     /// The members of `multixact` start at `offset`.
     WriteOffset {
@@ -292,6 +299,11 @@ fn decode_main_data(
         (RM_TBLSPC_ID, _) => consume(FileChange::ResetDirectory {
             tablespace: input.read_u32()?,
             database: None,
+        }),
+        (RM_RELMAP_ID, _) => consume(FileChange::WriteRelationMap {
+            database: input.read_u32()?,
+            tablespace: input.read_u32()?,
+            contents: input.read_array(1)?,
         }),
         (RM_CLOG_ID, CLOG_ZEROPAGE) => {
             consume(FileChange::ExtendLog(StatusLog::Commits, input.read_u64()?))

@@ -10,6 +10,7 @@ pub mod maintenance;
 pub mod memory_reserve;
 pub mod mount_table;
 pub mod node;
+pub mod page_checksum;
 pub mod participant;
 pub mod read_only;
 pub mod relation;

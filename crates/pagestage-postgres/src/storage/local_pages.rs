@@ -1,7 +1,8 @@
 //! Keeps an outdated page of a local file from being used, and so from entering the WAL (W13).
 //!
 //! These callbacks wrap the server's own storage manager, `md`. A write records the page's LSN, and
-//! a read compares it. A buffer's I/O lock orders the writes of one block.
+//! a read compares it. A buffer's I/O lock orders the writes of one block. The pages of a visibility
+//! map go to [`visibility_pages`] instead.
 
 use std::ffi::{c_int, c_void};
 use std::io::ErrorKind;
@@ -12,7 +13,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use pagestage_pgdata::page_lsns::{self, LsnFile, Relation, Segment};
 use pagestage_pgdata::state_file;
 use pagestage_proto::Page;
-use pgrx::pg_sys::ForkNumber::{INIT_FORKNUM, MAIN_FORKNUM, Type as ForkNumber};
+use pgrx::pg_sys::ForkNumber::{
+    INIT_FORKNUM, MAIN_FORKNUM, Type as ForkNumber, VISIBILITYMAP_FORKNUM,
+};
 use pgrx::pg_sys::{Oid, RelFileLocator, RelFileLocatorBackend, SMgrRelation};
 use pgrx::prelude::*;
 
@@ -20,6 +23,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::ffi;
 use crate::shared::local_file;
 use crate::storage::tablespace::get_version_name;
+use crate::storage::visibility_pages;
 
 /// The check of a short file reads this many entries at a time.
 const READ_ENTRY_COUNT: usize = 4096;
@@ -68,8 +72,16 @@ pub fn sync_directory() -> Result<()> {
 }
 
 #[pg_guard]
-pub unsafe extern "C-unwind" fn sync_relation(locator: RelFileLocator) {
-    sync_entries(convert_locator(locator)).or_raise();
+pub unsafe extern "C-unwind" fn sync_relation(locator: RelFileLocator, fork: ForkNumber) {
+    let relation = convert_locator(locator);
+    match fork {
+        MAIN_FORKNUM => sync_entries(relation).or_raise(),
+        // SAFETY: reads a setting.
+        VISIBILITYMAP_FORKNUM if unsafe { pg_sys::enableFsync } => {
+            visibility_pages::sync_masks(relation).or_raise()
+        }
+        _ => {}
+    }
 }
 
 #[pg_guard]
@@ -85,16 +97,28 @@ fn convert_locator(locator: RelFileLocator) -> Relation {
     }
 }
 
-/// Returns `None` for a temporary relation, and for the forks whose changes can leave the LSN unchanged.
-fn select_relation(locator: RelFileLocatorBackend, fork: ForkNumber) -> Option<Relation> {
-    (fork == MAIN_FORKNUM && locator.backend == pg_sys::INVALID_PROC_NUMBER)
-        .then(|| convert_locator(locator.locator))
+/// What protects a fork of a local relation.
+#[derive(Clone, Copy)]
+enum Protection {
+    Lsns(Relation),
+    Masks(Relation),
+    /// The relation is temporary, or the fork decides no result.
+    None,
+}
+
+fn select_protection(locator: RelFileLocatorBackend, fork: ForkNumber) -> Protection {
+    let relation = convert_locator(locator.locator);
+    match (locator.backend, fork) {
+        (pg_sys::INVALID_PROC_NUMBER, MAIN_FORKNUM) => Protection::Lsns(relation),
+        (pg_sys::INVALID_PROC_NUMBER, VISIBILITYMAP_FORKNUM) => Protection::Masks(relation),
+        _ => Protection::None,
+    }
 }
 
 /// `handle` must be the argument of a callback.
-fn get_relation(handle: SMgrRelation, fork: ForkNumber) -> Option<Relation> {
+fn get_protection(handle: SMgrRelation, fork: ForkNumber) -> Protection {
     // SAFETY: the handle is valid during the callback.
-    select_relation(unsafe { (*handle).smgr_rlocator }, fork)
+    select_protection(unsafe { (*handle).smgr_rlocator }, fork)
 }
 
 /// Returns `None` if the relation has no entry. No descriptor is kept, so none can be of a removed file.
@@ -283,7 +307,7 @@ unsafe extern "C-unwind" fn create_fork(handle: SMgrRelation, fork: ForkNumber, 
     // SAFETY: forwards the server's arguments.
     unsafe { ffi::mdcreate(handle, fork, is_redo) };
     // An operator can have deleted the file of a crashed transaction. Redo calls this for each record.
-    if let Some(relation) = get_relation(handle, fork).filter(|_| !is_redo) {
+    if !is_redo && let Protection::Lsns(relation) = get_protection(handle, fork) {
         remove_entries(relation).or_raise();
     }
 }
@@ -294,9 +318,12 @@ unsafe extern "C-unwind" fn unlink_fork(
     fork: ForkNumber,
     is_redo: bool,
 ) {
-    if let Some(relation) = select_relation(locator, fork) {
-        remove_entries(relation).or_warn("The file is no longer used.");
-    }
+    let result = match select_protection(locator, fork) {
+        Protection::Lsns(relation) => remove_entries(relation),
+        Protection::Masks(relation) => visibility_pages::remove_masks(relation),
+        Protection::None => Ok(()),
+    };
+    result.or_warn("The file is no longer used.");
     // SAFETY: forwards the server's arguments.
     unsafe { ffi::mdunlink(locator, fork, is_redo) };
 }
@@ -311,11 +338,17 @@ unsafe extern "C-unwind" fn extend_fork(
 ) {
     // SAFETY: forwards the server's arguments.
     let extend = || unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
-    // Only a bulk write skips the sync. A hash index adds an unused page before it flushes that
-    // page's record, so power loss could keep an entry for which redo writes no page.
-    match get_relation(handle, fork).filter(|_| skip_fsync) {
-        Some(relation) => record_write(relation, block, &[page], extend).or_raise(),
-        None => extend(),
+    match get_protection(handle, fork) {
+        // Only a bulk write skips the sync. A hash index adds an unused page before it flushes that
+        // page's record, so power loss could keep an entry for which redo writes no page.
+        Protection::Lsns(relation) if skip_fsync => {
+            record_write(relation, block, &[page], extend).or_raise()
+        }
+        Protection::Masks(relation) => {
+            extend();
+            visibility_pages::record_write(relation, block, &[page]);
+        }
+        _ => extend(),
     }
 }
 
@@ -331,12 +364,16 @@ unsafe extern "C-unwind" fn write_blocks(
     // SAFETY: forwards the server's arguments.
     let write =
         || unsafe { ffi::mdwritev(handle, fork, first_block, pages, block_count, skip_fsync) };
-    let Some(relation) = get_relation(handle, fork) else {
-        return write();
-    };
     // SAFETY: the array has `block_count` pointers.
     let pages = unsafe { std::slice::from_raw_parts(pages, block_count as usize) };
-    record_write(relation, first_block, pages, write).or_raise();
+    match get_protection(handle, fork) {
+        Protection::Lsns(relation) => record_write(relation, first_block, pages, write).or_raise(),
+        Protection::Masks(relation) => {
+            write();
+            visibility_pages::record_write(relation, first_block, pages);
+        }
+        Protection::None => write(),
+    }
 }
 
 #[pg_guard]
@@ -349,20 +386,26 @@ unsafe extern "C-unwind" fn read_blocks(
 ) {
     // SAFETY: forwards the server's arguments.
     let read = || unsafe { ffi::mdreadv(handle, fork, first_block, pages, block_count) };
-    let Some(relation) = get_relation(handle, fork) else {
-        return read();
-    };
     // SAFETY: the array has `block_count` pointers.
     let pages = unsafe { std::slice::from_raw_parts(pages, block_count as usize) };
-    check_read(handle, relation, first_block, pages, read).or_raise();
+    match get_protection(handle, fork) {
+        Protection::Lsns(relation) => {
+            check_read(handle, relation, first_block, pages, read).or_raise()
+        }
+        Protection::Masks(relation) => {
+            read();
+            visibility_pages::repair_pages(handle, relation, first_block, pages).or_raise();
+        }
+        Protection::None => read(),
+    }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_block_count(handle: SMgrRelation, fork: ForkNumber) -> u32 {
-    match get_relation(handle, fork) {
-        Some(relation) => check_block_count(handle, relation).or_raise(),
+    match get_protection(handle, fork) {
+        Protection::Lsns(relation) => check_block_count(handle, relation).or_raise(),
         // SAFETY: forwards the server's arguments.
-        None => unsafe { ffi::mdnblocks(handle, fork) },
+        _ => unsafe { ffi::mdnblocks(handle, fork) },
     }
 }
 
@@ -374,12 +417,18 @@ unsafe extern "C-unwind" fn truncate_fork(
     old_block_count: u32,
     block_count: u32,
 ) {
-    if let Some(relation) = get_relation(handle, fork) {
-        let file = open_entries(relation, libc::O_WRONLY).or_raise();
-        access_entries(relation, &file, "truncate", |file| {
-            file.truncate_entries(block_count)
-        })
-        .or_raise();
+    match get_protection(handle, fork) {
+        Protection::Lsns(relation) => {
+            let file = open_entries(relation, libc::O_WRONLY).or_raise();
+            access_entries(relation, &file, "truncate", |file| {
+                file.truncate_entries(block_count)
+            })
+            .or_raise();
+        }
+        Protection::Masks(relation) => {
+            visibility_pages::record_truncation(relation, block_count..old_block_count)
+        }
+        Protection::None => {}
     }
     // SAFETY: forwards the server's arguments.
     unsafe { ffi::mdtruncate(handle, fork, old_block_count, block_count) };
@@ -389,7 +438,6 @@ unsafe extern "C-unwind" fn truncate_fork(
 unsafe extern "C-unwind" fn sync_fork(handle: SMgrRelation, fork: ForkNumber) {
     // SAFETY: forwards the server's arguments.
     unsafe { ffi::mdimmedsync(handle, fork) };
-    if let Some(relation) = get_relation(handle, fork) {
-        sync_entries(relation).or_raise();
-    }
+    // SAFETY: the handle is valid during the callback.
+    unsafe { sync_relation((*handle).smgr_rlocator.locator, fork) };
 }

@@ -17,3 +17,4 @@ pub mod transaction;
 pub mod unfinished;
 pub mod unlogged;
 pub mod unpatched_redo;
+pub mod visibility_pages;

@@ -8,6 +8,7 @@ mod occupied_directories;
 mod older_disks;
 mod outdated_files;
 mod outdated_status_logs;
+mod outdated_visibility_maps;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

@@ -15,6 +15,7 @@ use pgrx::pg_sys;
 
 use crate::error::Result;
 use crate::shared::node::Node;
+use crate::shared::page_checksum::compute_checksum;
 
 const _: () = assert!(renewal::SEGMENT_BLOCK_COUNT == pg_sys::RELSEG_SIZE);
 
@@ -186,17 +187,4 @@ impl Read for RelationReader<'_> {
         self.next_block += page_count as u32;
         Ok(page_count * PAGE_SIZE)
     }
-}
-
-fn compute_checksum(page: &Page, block: u32) -> u16 {
-    // Declared without `pgrx`'s guard, which admits only the main thread.
-    unsafe extern "C" {
-        fn pg_checksum_page(page: *mut u8, block: u32) -> u16;
-    }
-    #[repr(align(8))]
-    struct AlignedPage(Page);
-    let mut copy = AlignedPage(*page);
-    // SAFETY: the function uses only the page, which is aligned and writable. It asserts that the
-    // page is not new, which the caller has excluded.
-    unsafe { pg_checksum_page(copy.0.as_mut_ptr(), block) }
 }

@@ -99,6 +99,25 @@ fn deleted_segment_of_a_status_log_keeps_the_previous_copy() -> Result<()> {
 }
 
 #[test]
+fn older_relation_map_does_not_enter_the_base_copy() -> Result<()> {
+    let (mut testbed, mut session, path) = start_with_local_table("")?;
+    let path = path.with_file_name("pg_filenode.map");
+    let older_contents = fs::read(&path)?;
+    session.run_script("VACUUM FULL pg_proc; CHECKPOINT")?;
+    // The session has the current map from here on.
+    session.get_statistic("restore_wal_bytes")?;
+    fs::write(&path, older_contents)?;
+    // The first copy gets the map from the WAL, and the second one from the first.
+    for _ in 0..2 {
+        renew_base_copy(&mut session)?;
+    }
+    let log = testbed.server.read_log();
+    check_restore(&mut testbed, ROW_COUNT)?;
+    assert!(log.contains("pg_filenode.map"), "{log}");
+    Ok(())
+}
+
+#[test]
 fn unchanged_blocks_of_a_damaged_file_come_from_the_previous_copy() -> Result<()> {
     let (mut testbed, _, path) = start_with_local_table("")?;
     for damage_file in [corrupt_page, shorten_file, delete_file] {

@@ -18,14 +18,14 @@ fn check_refusal(session: &mut Session, statement: &str, message: &str) -> Resul
     Ok(error.message().rsplit('"').nth(1).context("path")?.into())
 }
 
-fn get_relation_path(server: &Server, name: &str) -> Result<PathBuf> {
+pub fn get_relation_path(server: &Server, name: &str) -> Result<PathBuf> {
     let query = format!("SELECT pg_relation_filepath('{name}')");
     let path: String = server.connect()?.query_value(&query)?;
     Ok(server.get_data_directory().join(path))
 }
 
 /// Replaces a file while the server is stopped.
-fn replace_file(server: &mut Server, path: &Path, contents: &[u8]) -> Result<()> {
+pub fn replace_file(server: &mut Server, path: &Path, contents: &[u8]) -> Result<()> {
     server.stop()?;
     fs::write(path, contents)?;
     server.start()
