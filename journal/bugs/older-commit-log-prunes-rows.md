@@ -27,7 +27,7 @@ The counts are saved after the stamps, because W9 accepts a copy of a disk from 
 
 - A deleted file cannot be told from a truncation, unless it was the only one of `pg_xact`. The server fails to read it, except in redo, which takes it for zeros.
 - A page in shared memory is not read again, and its next write repairs the file.
-- Other single files have no check: the visibility map, `pg_twophase`, `pg_replslot`, `pg_logical`, `pg_serial`, `pg_notify` and `pg_filenode.map`. The effect of an older version of these was not tested.
+- [The visibility map, `pg_filenode.map`](older-visibility-map.md) and [`pg_twophase`](missing-state-file-drops-relations.md) have their own rules. `pg_replslot`, `pg_logical`, `pg_serial` and `pg_notify` have none.
 - The cost was not measured. A read of a page opens one more file, a write two, and a checkpoint has up to three more syncs and one for each changed file.
 
 **Tests.** `restores::outdated_status_logs`, and the unit tests in `status_counts.rs`.

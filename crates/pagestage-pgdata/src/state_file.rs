@@ -92,18 +92,27 @@ pub fn write_number(name: &str, number: u64) -> Result<()> {
 
 /// Returns zeros if `path` does not exist.
 pub fn read_numbers<const N: usize>(path: &Path) -> Result<[u64; N]> {
-    let Some(bytes) = read_file(path)? else {
-        return Ok([0; N]);
-    };
-    let parse_text = || {
+    read_number_list(path)?.map_or(Ok([0; N]), |numbers| {
+        (numbers.try_into()).map_err(|_| create_format_error(path))
+    })
+}
+
+/// Returns `None` if `path` does not exist.
+pub fn read_number_list(path: &Path) -> Result<Option<Vec<u64>>> {
+    let parse_bytes = |bytes: Vec<u8>| {
         let fields = str::from_utf8(&bytes)
             .ok()?
             .strip_prefix(VERSION_PREFIX)?
             .split_whitespace();
-        let numbers: Option<Vec<_>> = fields.map(|field| field.parse().ok()).collect();
-        numbers?.try_into().ok()
+        fields.map(|field| field.parse().ok()).collect()
     };
-    parse_text().ok_or_else(|| Error::UnknownFormat(format!("file {path:?}")))
+    (read_file(path)?)
+        .map(|bytes| Option::ok_or_else(parse_bytes(bytes), || create_format_error(path)))
+        .transpose()
+}
+
+fn create_format_error(path: &Path) -> Error {
+    Error::UnknownFormat(format!("file {path:?}"))
 }
 
 /// The inverse of [`read_numbers`].

@@ -201,6 +201,12 @@ pub enum Error {
         path: std::path::PathBuf,
         page_number: u32,
     },
+    #[error(
+        "prepared transaction {0} has no state file in \"pg_twophase\"; the file was deleted, or its \
+         disk has lost a write; put it back, or use `pagestage postgres restore`; to roll that \
+         transaction back instead, remove the file \"pagestage/page-lsns/prepared-xids\""
+    )]
+    StateFileMissing(u32),
     #[error("the configuration needs {0:?}, which is missing or unreadable")]
     ConfigurationMissing(std::path::PathBuf),
     #[error(
@@ -265,6 +271,7 @@ impl Error {
             Self::Manager(error) => get_manager_sql_state(error),
             Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_))
             | Self::PageOutdated { .. }
+            | Self::StateFileMissing(_)
             | Self::StatusPageOutdated { .. } => ERRCODE_DATA_CORRUPTED,
             Self::DataDirectory(_) | Self::StoreTimeout(_) => ERRCODE_IO_ERROR,
             Self::InvalidSetting { .. } => ERRCODE_INVALID_PARAMETER_VALUE,

@@ -16,7 +16,7 @@ use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
 use crate::storage::resolve::Occasion;
 use crate::storage::{
-    disks, local_pages, recovery_guard, resolve, status_pages, tablespace, unlogged,
+    disks, local_pages, prepared_xids, recovery_guard, resolve, status_pages, tablespace, unlogged,
 };
 use crate::wal::scan::WalSummary;
 use crate::wal::{consumers, intent, record};
@@ -126,6 +126,8 @@ fn sync_store(flags: u32) -> Result<()> {
     }
     local_pages::sync_directory()?;
     status_pages::save_counts(disks::advance_stamps)?;
+    // It follows the stamps, after which no start accepts an earlier copy of `pg_twophase`.
+    prepared_xids::save_xids()?;
     // The service, which has the pages of the deferred relations, exits at this flag.
     if is_shutdown && !unlogged::has_deferred_relations() {
         node.set_flag(Flag::ShutdownCheckpointComplete);

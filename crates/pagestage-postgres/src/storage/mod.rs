@@ -7,6 +7,7 @@ pub mod drop_cascade;
 pub mod exposure;
 pub mod forks;
 pub mod local_pages;
+pub mod prepared_xids;
 pub mod readahead;
 pub mod recovery_guard;
 pub mod removal;

@@ -40,7 +40,7 @@ pub fn resolve_intents(occasion: Occasion) -> Result<Vec<Intent>> {
     let mut is_prepared_by_xid = HashMap::new();
     for intent in intent::list_intents()? {
         let number = intent.number;
-        let mut outcome = get_outcome(&intent);
+        let mut outcome = get_outcome(intent.xid);
         if outcome == Outcome::Pending
             && occasion == Occasion::Startup
             && !*is_prepared_by_xid
@@ -84,7 +84,7 @@ pub fn resolve_intents(occasion: Occasion) -> Result<Vec<Intent>> {
 /// Repeats on a standby what the primary's resolution of `intent` has done to local files: a crash
 /// leaves the init fork of an unlogged relation behind.
 pub fn remove_orphaned_files(intent: &Intent) {
-    if intent.kind.is_creation() && get_outcome(intent) == Outcome::Pending {
+    if intent.kind.is_creation() && is_pending(intent.xid) {
         let locator = pg_sys::RelFileLocatorBackend {
             locator: relation::get_locator(intent.number),
             backend: pg_sys::INVALID_PROC_NUMBER,
@@ -94,7 +94,7 @@ pub fn remove_orphaned_files(intent: &Intent) {
     }
 }
 
-fn is_prepared(xid: pg_sys::TransactionId) -> bool {
+pub fn is_prepared(xid: pg_sys::TransactionId) -> bool {
     pagestage_fault::hit("postgres.resolve.prepared_checked");
     // SAFETY: the scan returns an array of that length, or null. Outside a promotion, the last
     // checkpoint before startup has written a state file for each prepared transaction.
@@ -108,23 +108,25 @@ fn is_prepared(xid: pg_sys::TransactionId) -> bool {
     }
 }
 
-fn get_outcome(intent: &Intent) -> Outcome {
+/// Returns whether the commit log has no outcome of `xid`, which can also have crashed.
+pub fn is_pending(xid: pg_sys::TransactionId) -> bool {
+    get_outcome(xid) == Outcome::Pending
+}
+
+fn get_outcome(xid: pg_sys::TransactionId) -> Outcome {
     // SAFETY: the lock keeps the commit log from being truncated between the check and the lookup.
     // `TransactionIdIsInProgress` is avoided because it assumes that the caller is a backend.
     let status = unsafe {
         let lock = &raw mut (*pg_sys::MainLWLockArray.add(ffi::XACT_TRUNCATION_LOCK_INDEX)).lock;
         pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
         let is_covered =
-            !pg_sys::TransactionIdPrecedes(intent.xid, (*pg_sys::TransamVariables).oldestClogXid);
+            !pg_sys::TransactionIdPrecedes(xid, (*pg_sys::TransamVariables).oldestClogXid);
         // After a standby's crash, an intent can be ahead of redo, and so of the commit log.
         let next_xid = (pg_sys::ReadNextFullTransactionId().value as u32).into();
-        let status =
-            is_covered.then(
-                || match pg_sys::TransactionIdPrecedes(intent.xid, next_xid) {
-                    true => ffi::TransactionIdGetStatus(intent.xid, &mut 0),
-                    false => ffi::TRANSACTION_STATUS_IN_PROGRESS,
-                },
-            );
+        let status = is_covered.then(|| match pg_sys::TransactionIdPrecedes(xid, next_xid) {
+            true => ffi::TransactionIdGetStatus(xid, &mut 0),
+            false => ffi::TRANSACTION_STATUS_IN_PROGRESS,
+        });
         pg_sys::LWLockRelease(lock);
         status
     };

@@ -3,6 +3,7 @@
 pub mod base_copies;
 mod damaged_files;
 mod lost_disks;
+mod lost_state_files;
 pub mod lost_writes;
 mod occupied_directories;
 mod older_disks;
