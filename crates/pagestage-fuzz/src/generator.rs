@@ -77,6 +77,7 @@ impl<'de> Deserializer<'de> for &mut Generator<'_, 'de> {
         deserialize_u16, visit_u16;
         deserialize_u32, visit_u32;
         deserialize_u64, visit_u64;
+        deserialize_u128, visit_u128;
     }
 
     serde::forward_to_deserialize_any! {
