@@ -24,7 +24,7 @@ Instead, a version that equals the next one up to its last nonzero byte is store
 
 Stock recovery stops *before* the first commit after the target. `DROP DATABASE` removes its relations before its commit, so that rule restores a database without its tables for a target during the drop.
 The restore therefore ends *after* the last commit before the target, which gives the same transactions. A test pauses the drop between the two.
-Only if the agent has observed the log during the drop, and before the target, does the restore end at that point, with the invalid database that the source then had.
+That was [not enough](bugs/backup-targets-gave-wrong-states.md) beside a running agent or other commits.
 
 The agent decodes commit times, and not the restore, which would otherwise download a day of WAL to find its end. Each segment's name has its latest time, so a target costs a listing and one or two manifests.
 

@@ -15,7 +15,9 @@ use pagestage_proto::{
 };
 
 use crate::manifest::{SegmentManifest, SnapshotManifest, Source};
-use crate::names::{HeadName, Point, RangeName, Series, SnapshotName, format_source_path};
+use crate::names::{
+    CommitName, HeadName, Point, RangeName, Series, SnapshotName, format_source_path,
+};
 use crate::parallel::REQUEST_COUNT;
 use crate::segment::Tip;
 use crate::window::Listing;
@@ -459,6 +461,9 @@ impl<'a> Session<'a> {
     fn write_head(&self) -> Result<()> {
         let (archive, point) = (self.archive, self.tip.point);
         if let Some(snapshot) = self.snapshot {
+            // Pruning keeps it. A repository that was emptied or unmounted would still accept the head.
+            let commit_path = archive.series.format_path(&CommitName(snapshot.sequence));
+            archive.repository.read_object::<Point>(&commit_path)?;
             (archive.repository).write_object(
                 &archive.series.format_path(&HeadName(point.origin_lsn)),
                 &point,

@@ -4,7 +4,7 @@ use pagestage_client::ClientError;
 use pagestage_client::bulk::UploadError;
 use pagestage_proto::{DatabaseId, Lsn, StoreError};
 
-use crate::Target;
+use crate::{Target, Timestamp, WalPosition};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -66,6 +66,22 @@ pub enum Error {
         "no restorable window has the restore point {0:?}; it reaches the store with the next commit"
     )]
     RestorePointNotFound(String),
+    #[error(
+        "the backup has a gap after the restore point {name:?} of {time}, which can hide a newer one \
+         with that name; to restore this one, pass --target-time {time}"
+    )]
+    RestorePointBeforeGap { name: String, time: Timestamp },
+    #[error(
+        "at {target}, DROP DATABASE had begun to delete the database with OID {database_oid}, and had \
+         not committed; pass --target-lsn {start} to restore that database, or --target-lsn {commit} to \
+         include the drop"
+    )]
+    TargetInsideDrop {
+        target: Target,
+        database_oid: u32,
+        start: WalPosition,
+        commit: WalPosition,
+    },
     #[error("the time {0:?} has no zone; append one, as in `2027-01-09 14:02:00+01`")]
     MissingZone(String),
     #[error(

@@ -13,6 +13,7 @@
 
 mod agent;
 mod catalog;
+mod database_drop;
 mod error;
 mod import;
 mod layout;

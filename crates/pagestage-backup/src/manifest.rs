@@ -172,7 +172,7 @@ pub struct Mark {
     pub lsn: Lsn,
     pub wal_end: u64,
     pub time: Timestamp,
-    /// That of a restore point.
+    /// That of a restore point, or of a [`pagestage_pgdata::DropMark`].
     pub name: Option<Vec<u8>>,
 }
 

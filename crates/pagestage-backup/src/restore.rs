@@ -91,7 +91,7 @@ impl<'a> Restore<'a> {
     /// Selects the objects for `target` in the backup of `source`. It changes nothing.
     pub fn plan(repository: &'a Repository, source: DatabaseId, target: &Target) -> Result<Self> {
         let listings = repository.load_listings(source)?;
-        if *target == Target::Latest {
+        if matches!(target, Target::Latest | Target::Name(_)) {
             check_latest_point(repository, &listings)?;
         }
         let windows = Vec::from_iter(listings.iter().flat_map(Listing::find_windows));

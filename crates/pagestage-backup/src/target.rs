@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use pagestage_proto::Lsn;
 
+use crate::database_drop::find_partial_drop;
 use crate::manifest::Mark;
 use crate::names::{Point, SegmentName, Series, SnapshotName};
 use crate::window::Window;
@@ -79,7 +80,7 @@ pub fn select_target(
     target: &Target,
     load_marks: MarkLoader<'_>,
 ) -> Result<Selection> {
-    for window in windows.iter().rev() {
+    for (later_window_count, window) in windows.iter().rev().enumerate() {
         let selection = match *target {
             Target::Latest => select_lsn(window, window.get_end().lsn),
             Target::Lsn(lsn) => select_lsn(window, lsn),
@@ -91,11 +92,20 @@ pub fn select_target(
             {
                 select_last_mark(window, &position, load_marks)?
             }
-            Target::Name(ref name) => select_name(window, name, load_marks)?,
+            Target::Name(ref name) => match find_restore_point(window, name, load_marks)? {
+                Some(Mark { time, .. }) if later_window_count > 0 => {
+                    let name = name.clone();
+                    return Err(Error::RestorePointBeforeGap { name, time });
+                }
+                mark => mark.and_then(|mark| select_mark(window, &mark)),
+            },
             Target::Time(_) | Target::WalPosition(_) => None,
         };
         if let Some(selection) = selection {
-            return Ok(selection);
+            return match target {
+                Target::Latest | Target::Lsn(_) => Ok(selection),
+                _ => exclude_partial_drop(window, target, selection, load_marks),
+            };
         }
     }
     let describe_window = |window: &Window| {
@@ -146,11 +156,69 @@ fn select_lsn(window: &Window, lsn: Lsn) -> Option<Selection> {
     Some(create_selection(window, snapshot, lsn, None))
 }
 
-fn select_name(
+fn select_mark(window: &Window, mark: &Mark) -> Option<Selection> {
+    let snapshot = find_snapshot(window, |point| point.lsn < mark.lsn)?;
+    Some(create_selection(
+        window,
+        snapshot,
+        mark.lsn,
+        Some(mark.wal_end),
+    ))
+}
+
+/// Returns the marks of the selected segments in order, also if those overlap. A restore fails later if it
+/// needs a damaged one.
+fn collect_marks(
+    window: &Window,
+    is_selected: impl Fn(&SegmentName) -> bool,
+    load_marks: MarkLoader<'_>,
+) -> Result<Vec<Mark>> {
+    let (mut marks, mut previous_lsn) = (Vec::new(), window.get_start().lsn);
+    for segment in &window.segments {
+        if is_selected(segment) {
+            match load_marks(window.series, segment) {
+                Err(Error::DamagedObject { .. } | Error::MissingObject(_)) => {}
+                result => marks.extend(result?.into_iter().filter(|mark| mark.lsn > previous_lsn)),
+            }
+        }
+        previous_lsn = segment.point.lsn;
+    }
+    Ok(marks)
+}
+
+/// Moves an end inside a `DROP DATABASE` to its start. Fails if that would omit another mark.
+fn exclude_partial_drop(
+    window: &Window,
+    target: &Target,
+    selection: Selection,
+    load_marks: MarkLoader<'_>,
+) -> Result<Selection> {
+    let end = (selection.lsn, selection.wal_end.unwrap_or(u64::MAX));
+    let is_included = |mark: &Mark| (mark.lsn, mark.wal_end) <= end;
+    let marks = collect_marks(window, |segment| segment.has_restore_point, load_marks)?;
+    let (included, excluded) = marks.split_at(marks.partition_point(is_included));
+    let Some(drop) = find_partial_drop(included, excluded) else {
+        return Ok(selection);
+    };
+    let is_inside = |segment: &SegmentName| {
+        drop.start.lsn <= segment.point.lsn && segment.after_lsn < selection.lsn
+    };
+    let last_mark = (collect_marks(window, is_inside, load_marks)?.into_iter()).rfind(is_included);
+    (last_mark.filter(|mark| mark == drop.start))
+        .and_then(|mark| select_mark(window, &mark))
+        .ok_or_else(|| Error::TargetInsideDrop {
+            target: target.clone(),
+            database_oid: drop.database_oid,
+            start: WalPosition(drop.start.wal_end),
+            commit: WalPosition(drop.commit.wal_end),
+        })
+}
+
+fn find_restore_point(
     window: &Window,
     name: &str,
     load_marks: MarkLoader<'_>,
-) -> Result<Option<Selection>> {
+) -> Result<Option<Mark>> {
     for segment in window
         .segments
         .iter()
@@ -159,12 +227,10 @@ fn select_name(
     {
         let marks = load_marks(window.series, segment)?;
         if let Some(mark) = marks
-            .iter()
+            .into_iter()
             .rfind(|mark| mark.name.as_deref() == Some(name.as_bytes()))
         {
-            let snapshot = find_snapshot(window, |point| point.lsn < mark.lsn);
-            return Ok(snapshot
-                .map(|snapshot| create_selection(window, snapshot, mark.lsn, Some(mark.wal_end))));
+            return Ok(Some(mark));
         }
     }
     Ok(None)
@@ -312,10 +378,11 @@ mod tests {
                 prop_assert_eq!(count_marks(Target::WalPosition(WalPosition(position))), expected);
             }
             for name in (0..8).map(|number| number.to_string()) {
-                let expected = marks.iter().rposition(|mark| {
-                    mark.name.as_deref() == Some(name.as_bytes())
-                        && windows.iter().any(|window| window.contains_lsn(mark.lsn) && window.get_start().lsn < mark.lsn)
-                });
+                let end_lsn = windows.last().map(|window| window.get_end().lsn);
+                // It is the newest with that name, also of those in gaps.
+                let expected = (marks.iter())
+                    .rposition(|mark| mark.name.as_deref() == Some(name.as_bytes()) && Some(mark.lsn) <= end_lsn)
+                    .filter(|&index| windows.last().is_some_and(|window| window.get_start().lsn < marks[index].lsn));
                 prop_assert_eq!(count_marks(Target::Name(name)), expected.map(|index| index + 1));
             }
         }

@@ -600,6 +600,27 @@ fn two_agents_outlast_the_loss_of_store_nodes_and_report_their_lag() {
 }
 
 #[test]
+fn agent_reports_no_restorable_point_after_the_loss_of_its_repository() {
+    let mut site = Site::start("1h");
+    site.create_relation(7, 1);
+    let address = std::net::SocketAddr::from((choose_loopback_address(), 7403));
+    let arguments = format!("run --database 0 --interval 50ms --monitoring-address {address}");
+    let _agent = site
+        .cluster
+        .spawn_command(&site.format_arguments(&arguments));
+    let is_ready = || fetch_health(address).unwrap().ready;
+    wait_until("the agent is ready", || {
+        fetch_health(address).is_ok() && is_ready()
+    });
+    let [old, new] = ["repository/database-0", "unmounted"].map(|name| site.cluster.get_path(name));
+    fs::rename(old, new).unwrap();
+    wait_until(
+        "the agent has noticed the loss, or has made a new backup",
+        || !is_ready() || !site.list_windows().is_empty(),
+    );
+}
+
+#[test]
 fn full_repository_and_full_store_fail_clearly_and_lose_nothing() {
     let mut site = Site::start("1h");
     let relation = site.create_relation(7, 600);

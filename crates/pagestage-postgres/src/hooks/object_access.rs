@@ -1,7 +1,8 @@
 //! Follows the creation and the drop of tablespaces and other objects.
 
-use std::ffi::c_void;
+use std::ffi::{CString, c_void};
 
+use pagestage_pgdata::DropMark;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
@@ -51,7 +52,17 @@ unsafe extern "C-unwind" fn handle_object_access(
     } else if access == ObjectAccessType::OAT_DROP {
         if class == pg_sys::TableSpaceRelationId {
             disks::track_drop(object).or_raise();
+        } else if class == pg_sys::DatabaseRelationId {
+            log_drop_start(object);
         }
         drop_cascade::record_drop(class, object);
     }
+}
+
+/// Logs the last point from which a backup can restore `database` (K2).
+fn log_drop_start(database: Oid) {
+    let name = CString::new(DropMark::Start(database.to_u32()).format_name());
+    let name = name.expect("the name has no NUL");
+    // SAFETY: the server copies the name. It refuses `DROP DATABASE` during recovery.
+    unsafe { pg_sys::XLogRestorePoint(name.as_ptr()) };
 }

@@ -192,6 +192,85 @@ fn time_just_before_a_commit_restores_a_dropped_database_and_a_prepared_transact
 }
 
 #[test]
+fn target_inside_drop_database_restores_that_database_or_names_the_targets_that_do() -> Result<()> {
+    let (testbed, mut session) = start_with_items("autovacuum = off")?;
+    let repository = create_repository(&testbed);
+    session.run_statement("CREATE DATABASE dropped TABLESPACE pagestage")?;
+    (testbed.server.connect_to("dropped")?)
+        .run_statement("CREATE TABLE numbers AS SELECT generate_series(1, 9000)")?;
+    // A drop that has failed restricts no target.
+    let mut own_session = testbed.server.connect_to("dropped")?;
+    assert_fails_with(
+        own_session.run_statement("DROP DATABASE dropped"),
+        "currently open",
+    );
+    drop(own_session);
+    let _agent = start_agent(&testbed, &repository)?;
+
+    let pause = testbed.arm_point("postgres.drop_database.relations_dropped", Action::Pause)?;
+    let drop_script = BackgroundScript::start(&testbed, "DROP DATABASE dropped")?;
+    pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
+    // The agent observes a point without the relations.
+    repository.wait_for_time(&get_server_time(&mut session)?)?;
+    let idle_time = get_server_time(&mut session)?;
+    session.run_statement("DELETE FROM items WHERE id = 1")?;
+    let busy_time = get_server_time(&mut session)?;
+    drop(pause);
+    drop_script.join()?;
+    repository.wait_for_time(&get_server_time(&mut session)?)?;
+
+    let check_copy = |database, target: &[&str]| -> Result<()> {
+        let copy = restore_copy(&testbed, &repository, database, target)?;
+        assert_eq!(copy.connect_to("dropped")?.count_rows("numbers")?, 9000);
+        assert_eq!(copy.connect()?.count_rows("items")?, ITEM_COUNT);
+        Ok(())
+    };
+    check_copy(1, &["--target-time", &idle_time])?;
+    let (_, mut command) = prepare_restore(&testbed, &repository, &testbed.cluster, 4)?;
+    let error = run_command(command.args(["--target-time", &busy_time]))
+        .expect_err("the target is inside the drop");
+    let message = format!("{error:#}");
+    let positions =
+        (message.split("--target-lsn ").skip(1)).flat_map(|text| text.split(' ').next());
+    let [start, commit, ..] = Vec::from_iter(positions)[..] else {
+        anyhow::bail!("expected two targets in {message}");
+    };
+    check_copy(2, &["--target-lsn", start])?;
+    let copy = restore_copy(&testbed, &repository, 3, &["--target-lsn", commit])?;
+    let mut session = copy.connect()?;
+    assert_eq!(
+        session.count_rows("pg_database WHERE datname = 'dropped'")?,
+        0
+    );
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT - 1);
+    Ok(())
+}
+
+#[test]
+fn lost_manifest_does_not_select_an_older_restore_point_with_the_same_name() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    back_up_once(&testbed, &repository, DATABASE)?;
+    for id in 1..=2 {
+        session.run_script(&format!(
+            "SELECT pg_create_restore_point('deploy'); DELETE FROM items WHERE id = {id}"
+        ))?;
+        back_up_once(&testbed, &repository, DATABASE)?;
+    }
+    let log_directory = (testbed.directory.get_path())
+        .join(format!("repository/database-{DATABASE}/history-0/log"));
+    let paths = (fs::read_dir(log_directory)?.flatten()).map(|entry| entry.path());
+    fs::remove_file(paths.max().context("the log has no manifest")?)?;
+    let (_, mut command) = prepare_restore(&testbed, &repository, &testbed.cluster, 1)?;
+    command.arg("--target-name=deploy");
+    assert_fails_with(
+        run_command(&mut command),
+        "on which that point depends are missing",
+    );
+    Ok(())
+}
+
+#[test]
 fn restored_server_is_an_ordinary_one_that_leaves_the_archive_of_its_source_alone() -> Result<()> {
     let (testbed, mut session) = start_with_items("archive_mode = on\narchive_command = 'false'")?;
     let repository = create_repository(&testbed);
