@@ -17,8 +17,8 @@ fn get_database_path(cluster: &mut TestCluster, node: usize, name: &str) -> Path
 }
 
 /// Starts a move of [`DATABASE`] from node 0 to node 3, where a file prevents the creation of the
-/// replica. Node 0 then restarts without its log, and with `min_free_space`.
-fn start_blocked_move(min_free_space: ByteSize) -> TestCluster {
+/// replica. Node 0 is then stopped.
+fn start_blocked_move() -> TestCluster {
     let mut cluster = TestCluster::start(4);
     let mut writer = Writer::attach(&cluster, DATABASE);
     writer.append_pages(5);
@@ -34,26 +34,29 @@ fn start_blocked_move(min_free_space: ByteSize) -> TestCluster {
         replica.role == ReplicaRole::Learner
     });
     cluster.stop_node(0);
-    // The probe of a voter without a leader would make node 0 create its replica again.
-    for node in [1, 2] {
-        wait_for_replica(&cluster, node, GROUP, |replica| {
-            replica
-                .leader
-                .is_some_and(|leader| leader != StoreNodeId(0))
-        });
-    }
+    cluster
+}
+
+/// Starts node 0 without its log, and with `min_free_space`.
+fn start_without_log(cluster: &mut TestCluster, min_free_space: ByteSize) {
     let config = cluster.get_config_mut(0);
     fs::remove_dir_all(config.data_directory.join("log")).unwrap();
     config.replication.min_free_space = min_free_space;
     cluster.start_node(0);
     wait_until(|| cluster.get_node(0).check_readiness());
-    cluster
 }
 
 /// Leaves [`DATABASE`] without a leader. Groups on nodes 1 to 3 keep their quorum.
-fn stop_second_voter(cluster: &mut TestCluster) {
+///
+/// Node 1 stops first. While it runs, any probe, even one queued in an earlier election, makes
+/// node 0 rebuild its replica and complete a quorum.
+fn start_without_log_and_leader(cluster: &mut TestCluster, min_free_space: ByteSize) {
     cluster.stop_node(1);
     wait_for_replica(cluster, 2, GROUP, |replica| replica.leader.is_none());
+    start_without_log(cluster, min_free_space);
+    wait_for_replica(cluster, 0, GROUP, |replica| {
+        replica.role == ReplicaRole::Quarantined && replica.missing_peers.contains(&StoreNodeId(1))
+    });
     assert_stalled(cluster);
 }
 
@@ -67,7 +70,16 @@ fn assert_copy_is_deleted(path: &Path) {
 
 #[test]
 fn a_voter_without_its_log_is_drained_only_after_the_move() {
-    let mut cluster = start_blocked_move(ByteSize(0));
+    let mut cluster = start_blocked_move();
+    // The probe of a voter without a leader would make node 0 create its replica again.
+    for node in [1, 2] {
+        wait_for_replica(&cluster, node, GROUP, |replica| {
+            replica
+                .leader
+                .is_some_and(|leader| leader != StoreNodeId(0))
+        });
+    }
+    start_without_log(&mut cluster, ByteSize(0));
     assert!(!cluster.get_node(0).get_status().is_drained);
     fs::remove_file(get_database_path(&mut cluster, 3, "0")).unwrap();
     drain_node(&cluster, 0);
@@ -76,8 +88,8 @@ fn a_voter_without_its_log_is_drained_only_after_the_move() {
 
 #[test]
 fn a_ready_node_keeps_an_old_corrupt_copy_of_a_group_without_a_leader() {
-    let mut cluster = start_blocked_move(ByteSize(0));
-    stop_second_voter(&mut cluster);
+    let mut cluster = start_blocked_move();
+    start_without_log_and_leader(&mut cluster, ByteSize(0));
     assert!(!cluster.get_node(0).get_status().is_drained);
     let directory = cluster.get_config_mut(0).data_directory.clone();
     let paths = ["databases/0.corrupt-1000", "log.corrupt-1000"].map(|name| directory.join(name));
@@ -90,9 +102,11 @@ fn a_ready_node_keeps_an_old_corrupt_copy_of_a_group_without_a_leader() {
 
 #[test]
 fn a_full_node_deletes_a_corrupt_copy_although_another_group_has_no_leader() {
-    let mut cluster = start_blocked_move(ByteSize::pib(1));
-    Writer::attach(&cluster, DatabaseId(1)).append_pages(1);
-    stop_second_voter(&mut cluster);
+    let mut cluster = start_blocked_move();
+    let mut writer = Writer::attach(&cluster, DatabaseId(1));
+    writer.append_pages(1);
+    writer.verify_replicas(1..4);
+    start_without_log_and_leader(&mut cluster, ByteSize::pib(1));
     let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
     let [kept_path, deleted_path] = [0, 1]
         .map(|database| get_database_path(&mut cluster, 0, &format!("{database}.corrupt-{time}")));
