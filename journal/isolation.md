@@ -128,7 +128,7 @@ controller kept it near 1.5 for 8 s by leaving the server's cores idle. The scan
 
 One sweep did not reach `manager.finish.write_incomplete`. That point needs a late writer that dies with a page locked, but the fault drew one of four steps, of which two hold the lock. Six sweeps needed 3 to 6 kills for
 their two arrivals. An attempt also fails if no late writer starts within 600 ms, and a minute has only about 16 attempts, so a loaded machine can miss. The failed run's logs were not kept, so this cause is inferred.
-The sweep now kills the writer at `manager.write.page_locked`.
+The sweep now names the step, and crashes twice after `manager.write.page_locked` and twice after `manager.write.file_written`. A first version had dropped the second step.
 
 ## Open questions
 

@@ -15,6 +15,8 @@ use super::testbed::{Testbed, run_testbed};
 
 /// After this many commits, most builds replace a live relation.
 const WARM_UP_COMMIT_COUNT: u64 = 8;
+/// Commits between two crashes.
+const RECOVERY_COMMIT_COUNT: u64 = 3;
 /// Longer than the timeout after which the store moves a node's replicas.
 const LONG_FAULT_DURATION: Duration = Duration::from_millis(2500);
 const SHORT_FAULT_DURATION: Duration = Duration::from_millis(150);
@@ -93,14 +95,38 @@ pub fn crash_at_point(point: &str, options: &RunOptions) -> Result<RunReport> {
     let seed = point.bytes().map(u64::from).sum();
     run_testbed(point.to_owned(), seed, settings, options, |testbed| {
         testbed.wait_for_commits(WARM_UP_COMMIT_COUNT)?;
-        reach_point(testbed, point, Action::Kill)?;
-        testbed.wait_for_commits(3)?;
-        let _held_process = reach_point(testbed, point, Action::Pause)?;
-        testbed.cut_all_power(false).map(drop)
+        for (index, writer_step) in list_late_writer_steps(point).into_iter().enumerate() {
+            if index > 0 {
+                testbed.wait_for_commits(RECOVERY_COMMIT_COUNT)?;
+            }
+            reach_point(testbed, point, writer_step, Action::Kill)?;
+            testbed.wait_for_commits(RECOVERY_COMMIT_COUNT)?;
+            let _held_process = reach_point(testbed, point, writer_step, Action::Pause)?;
+            drop(testbed.cut_all_power(false)?);
+        }
+        Ok(())
     })
 }
 
-fn reach_point(testbed: &mut Testbed, point: &str, action: Action) -> Result<Vec<ArmedFault>> {
+/// Returns one element for each pair of crashes at `point`: the step, if any, at which a late writer
+/// must die first.
+fn list_late_writer_steps(point: &str) -> Vec<Option<&'static str>> {
+    match point {
+        // The steps that hold a page lock. The file has the old image in one, and the new in the other.
+        "manager.finish.write_incomplete" => vec![
+            Some("manager.write.page_locked"),
+            Some("manager.write.file_written"),
+        ],
+        _ => vec![None],
+    }
+}
+
+fn reach_point(
+    testbed: &mut Testbed,
+    point: &str,
+    writer_step: Option<&str>,
+    action: Action,
+) -> Result<Vec<ArmedFault>> {
     let nodes = if list_store_points().contains(&point) {
         testbed.cluster.list_store_nodes()
     } else {
@@ -118,13 +144,8 @@ fn reach_point(testbed: &mut Testbed, point: &str, action: Action) -> Result<Vec
             "fault point {point} was not reached in {:?}",
             testbed.timeout
         );
-        if point == "manager.finish.write_incomplete" {
-            // `KillLateWriter` draws one of four steps, and the writer holds a page lock in only two.
-            testbed.stop_late_writer(
-                Node::Compute(0),
-                "manager.write.page_locked",
-                Action::Kill,
-            )?;
+        if let Some(step) = writer_step {
+            testbed.stop_late_writer(Node::Compute(0), step, Action::Kill)?;
         } else if let Some((kind, phase, duration)) = find_prerequisite(point) {
             let _fault = testbed.inject_fault(kind, DatabaseId(0), phase)?;
             testbed.run_until(duration, is_reached)?;
