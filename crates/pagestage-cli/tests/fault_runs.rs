@@ -52,9 +52,10 @@ fn seeded_schedules_keep_every_promise() {
 fn crash_at_every_fault_point_keeps_every_promise() {
     let (exit_code, report) = run_fault_command("sweep --timeout 2m");
     assert_eq!((exit_code, &report["failed_runs"]), (0, &json!([])));
+    // `manager.finish.write_incomplete` has a second pair of crashes.
     assert_eq!(
         report["counts"]["crashes_at_fault_points"],
-        2 * report["run_count"].as_u64().unwrap()
+        2 * (report["run_count"].as_u64().unwrap() + 1)
     );
 }
 
@@ -188,9 +189,9 @@ fn checker_detects_a_missing_directory_sync() {
 }
 
 #[test]
-fn checker_detects_a_missing_epoch_check() {
+fn checker_detects_a_replaced_writer_without_fencing() {
     assert_detected(
-        Mutation::SkipEpochCheck,
+        Mutation::SkipWriterFencing,
         &[Property::BuildStatus, Property::P5],
     );
 }

@@ -13,6 +13,7 @@ pub enum Mutation {
     CommitBeforeExtentsDurable,
     SkipExtentDirectorySync,
     SkipEpochCheck,
+    SkipDigestCheck,
     VoteFromOldDisk,
     SkipWriteInvalidation,
     SkipTruncateInvalidation,
@@ -22,6 +23,18 @@ pub enum Mutation {
     IgnoreHistory,
     ReuseLsnsAfterRestart,
     ReuseLsnsAfterTakeover,
+    /// The three mechanisms that each refuse the appends of a replaced writer, together.
+    SkipWriterFencing,
+}
+
+impl Mutation {
+    fn includes_mutation(self, mutation: Self) -> bool {
+        let is_writer_fencing = matches!(
+            mutation,
+            Self::SkipEpochCheck | Self::SkipDigestCheck | Self::ReuseLsnsAfterTakeover
+        );
+        self == mutation || (self == Self::SkipWriterFencing && is_writer_fencing)
+    }
 }
 
 impl std::fmt::Display for Mutation {
@@ -48,5 +61,5 @@ pub fn is_mutated(mutation: Mutation) -> bool {
                 .unwrap_or_else(|error| panic!("{MUTATION_VARIABLE}: {error}")),
         )
     });
-    cfg!(feature = "mutations") && *ACTIVE == Some(mutation)
+    cfg!(feature = "mutations") && ACTIVE.is_some_and(|active| active.includes_mutation(mutation))
 }

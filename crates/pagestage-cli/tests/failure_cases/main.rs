@@ -25,6 +25,7 @@ mod cache;
 mod crashes;
 mod eviction;
 mod extensions;
+mod fencing;
 mod harness;
 mod integrity;
 mod mutations;

@@ -5,6 +5,7 @@ use pagestage_fault::Mutation;
 
 use crate::cache::check_cache_churn;
 use crate::eviction::{BEFORE_FENCE_POINT, EvictionPath, PausedEviction};
+use crate::fencing::{check_diverged_append, check_ended_epoch};
 use crate::harness::TestCluster;
 use crate::integrity::check_late_attempt;
 
@@ -42,9 +43,21 @@ fn write_fails_without_the_cache_pin() {
 
 #[test]
 #[should_panic(expected = "violated")]
-fn replaced_writer_is_accepted_without_the_epoch_check() {
+fn replaced_writer_is_accepted_without_fencing() {
     check_late_attempt(
-        &start_mutated_cluster(Mutation::SkipEpochCheck),
+        &start_mutated_cluster(Mutation::SkipWriterFencing),
         "manager.finish.before_commit",
     );
+}
+
+#[test]
+#[should_panic(expected = "R1 violated")]
+fn record_of_an_ended_epoch_is_applied_without_the_epoch_check() {
+    check_ended_epoch(&start_mutated_cluster(Mutation::SkipEpochCheck));
+}
+
+#[test]
+#[should_panic(expected = "R1 violated")]
+fn record_of_another_log_is_applied_without_the_digest_check() {
+    check_diverged_append(&start_mutated_cluster(Mutation::SkipDigestCheck));
 }

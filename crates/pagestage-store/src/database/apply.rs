@@ -197,7 +197,7 @@ impl State {
         if let Some((duplicates, new_records)) = records.split_at_checked(duplicate_count as usize)
         {
             let position = start.add_records(duplicates);
-            if position != log_end && !is_mutated(Mutation::SkipEpochCheck) {
+            if position != log_end && !is_mutated(Mutation::SkipDigestCheck) {
                 return Err(self.build_divergence_error());
             }
             log_end = position;

@@ -126,9 +126,7 @@ impl State {
         // The token alone can be that of a lost attach, which its writer repeats.
         let seed = token ^ conditions.incarnation_digest;
         let has_restart = conditions.incarnation_digest != self.lsn_grant.incarnation_digest;
-        // A gap also fences the previous writer, so it would hide a missing epoch check.
-        let mutations = [Mutation::ReuseLsnsAfterTakeover, Mutation::SkipEpochCheck];
-        if conditions.is_takeover && mutations.into_iter().any(is_mutated) {
+        if conditions.is_takeover && is_mutated(Mutation::ReuseLsnsAfterTakeover) {
             0
         } else if self.history.awaits_first_attach() {
             OVERRIDE_LSN_SKIP.compute_count(seed)

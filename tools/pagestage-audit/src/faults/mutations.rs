@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagestage::{Error, RelationKind};
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Mutation, Rule};
@@ -62,7 +62,10 @@ pub fn run_mutation_schedule(
                 testbed.wait_for_commits(12)?;
                 testbed.cut_all_power(false).map(drop)
             }
-            Mutation::SkipEpochCheck => write_after_replacement(testbed),
+            Mutation::SkipWriterFencing => write_after_replacement(testbed),
+            Mutation::SkipEpochCheck | Mutation::SkipDigestCheck => bail!(
+                "{mutation} has no schedule, because other mechanisms also fence a replaced writer"
+            ),
             Mutation::SkipWriteInvalidation
             | Mutation::SkipTruncateInvalidation
             | Mutation::SkipFillCheck => testbed.read_outdated_page(mutation),
