@@ -410,6 +410,31 @@ fn snapshot_copies_only_changed_ranges_also_after_a_kill_and_a_gap() {
 }
 
 #[test]
+fn lsn_that_an_attach_has_skipped_is_refused() {
+    let mut site = Site::start("1h");
+    let relation = site.create_relation(7, 1);
+    site.back_up_once("");
+    let previous_lsn = site.write_pages(relation, 1, 1);
+    let previous_contents = site.read_contents(SOURCE, None);
+    site.cluster.down().unwrap();
+    site.cluster.up().unwrap();
+    (site.appender, site.epoch) = attach_writer(&site.cluster);
+    site.write_pages(relation, 2, 1);
+    site.back_up_once("");
+    let mut client = site.cluster.create_client().unwrap();
+    let mut history = client.identify_log(SOURCE).unwrap().history;
+    let gap = history.skipped_lsns.pop().unwrap();
+    assert!(gap.start > previous_lsn && site.list_windows().len() == 1);
+    for lsn in [gap.start.0, gap.end.0 - 1] {
+        site.restore_database(1, &format!("--target-lsn {lsn}"))
+            .assert_error(1, &format!("has skipped store LSN {lsn}"));
+    }
+    for (database, lsn) in [(1, gap.start.0 - 1), (2, gap.end.0)] {
+        site.assert_restores(database, &format!("--target-lsn {lsn}"), &previous_contents);
+    }
+}
+
+#[test]
 fn interrupted_copy_of_a_build_continues() {
     let mut site = Site::start("1h");
     site.create_relation(7, 1);

@@ -192,57 +192,43 @@ fn time_just_before_a_commit_restores_a_dropped_database_and_a_prepared_transact
 }
 
 #[test]
-fn target_inside_drop_database_restores_that_database_or_names_the_targets_that_do() -> Result<()> {
+fn every_point_inside_drop_database_restores_the_state_of_the_source() -> Result<()> {
+    const STATE: &str = "SELECT datconnlimit, (SELECT count(*) FROM items)
+                         FROM (SELECT) AS one LEFT JOIN pg_database ON datname = 'dropped'";
     let (testbed, mut session) = start_with_items("autovacuum = off")?;
     let repository = create_repository(&testbed);
     session.run_statement("CREATE DATABASE dropped TABLESPACE pagestage")?;
     (testbed.server.connect_to("dropped")?)
         .run_statement("CREATE TABLE numbers AS SELECT generate_series(1, 9000)")?;
-    // A drop that has failed restricts no target.
-    let mut own_session = testbed.server.connect_to("dropped")?;
-    assert_fails_with(
-        own_session.run_statement("DROP DATABASE dropped"),
-        "currently open",
-    );
-    drop(own_session);
-    let _agent = start_agent(&testbed, &repository)?;
+    let restore_point: String = session.query_value(
+        "SELECT 'pagestage: dropping database ' || oid FROM pg_database WHERE datname = 'dropped'",
+    )?;
+    back_up_once(&testbed, &repository, DATABASE)?;
 
     let pause = testbed.arm_point("postgres.drop_database.relations_dropped", Action::Pause)?;
     let drop_script = BackgroundScript::start(&testbed, "DROP DATABASE dropped")?;
     pause.wait_for_hit(pagestage_postgres_harness::TIMEOUT)?;
-    // The agent observes a point without the relations.
-    repository.wait_for_time(&get_server_time(&mut session)?)?;
-    let idle_time = get_server_time(&mut session)?;
     session.run_statement("DELETE FROM items WHERE id = 1")?;
-    let busy_time = get_server_time(&mut session)?;
+    // The only window of this repository begins inside the statement.
+    let late_repository = Repository::from_directory(&testbed.directory.get_path().join("late"));
+    back_up_once(&testbed, &late_repository, DATABASE)?;
+    let (time, expected) = (get_server_time(&mut session)?, session.query_text(STATE)?);
     drop(pause);
     drop_script.join()?;
-    repository.wait_for_time(&get_server_time(&mut session)?)?;
+    assert_ne!(session.query_text(STATE)?, expected);
 
-    let check_copy = |database, target: &[&str]| -> Result<()> {
-        let copy = restore_copy(&testbed, &repository, database, target)?;
-        assert_eq!(copy.connect_to("dropped")?.count_rows("numbers")?, 9000);
-        assert_eq!(copy.connect()?.count_rows("items")?, ITEM_COUNT);
-        Ok(())
-    };
-    check_copy(1, &["--target-time", &idle_time])?;
-    let (_, mut command) = prepare_restore(&testbed, &repository, &testbed.cluster, 4)?;
-    let error = run_command(command.args(["--target-time", &busy_time]))
-        .expect_err("the target is inside the drop");
-    let message = format!("{error:#}");
-    let positions =
-        (message.split("--target-lsn ").skip(1)).flat_map(|text| text.split(' ').next());
-    let [start, commit, ..] = Vec::from_iter(positions)[..] else {
-        anyhow::bail!("expected two targets in {message}");
-    };
-    check_copy(2, &["--target-lsn", start])?;
-    let copy = restore_copy(&testbed, &repository, 3, &["--target-lsn", commit])?;
-    let mut session = copy.connect()?;
-    assert_eq!(
-        session.count_rows("pg_database WHERE datname = 'dropped'")?,
-        0
-    );
-    assert_eq!(session.count_rows("items")?, ITEM_COUNT - 1);
+    for (database, repository) in [(1, &repository), (2, &late_repository)] {
+        back_up_once(&testbed, repository, DATABASE)?;
+        let copy = restore_copy(&testbed, repository, database, &["--target-time", &time])?;
+        let mut copy_session = copy.connect()?;
+        assert_eq!(copy_session.query_text(STATE)?, expected);
+        assert_fails_with(copy.connect_to("dropped").map(drop), "invalid database");
+        copy_session.run_statement("DROP DATABASE dropped")?;
+        assert_eq!(copy_session.query_text(STATE)?, session.query_text(STATE)?);
+    }
+    let copy = restore_copy(&testbed, &repository, 3, &["--target-name", &restore_point])?;
+    assert_eq!(copy.connect_to("dropped")?.count_rows("numbers")?, 9000);
+    assert_eq!(copy.connect()?.count_rows("items")?, ITEM_COUNT);
     Ok(())
 }
 
@@ -417,6 +403,47 @@ fn override_begins_another_history_and_both_stay_restorable() -> Result<()> {
         &restore_copy(&testbed, &repository, 2, &[])?,
         &session.query_text(CHECKSUM)?,
     )
+}
+
+#[test]
+fn lsn_that_an_override_has_lost_is_restored_only_with_its_history() -> Result<()> {
+    const POSITION: &str = "SELECT '--target-lsn=' || pg_current_wal_lsn()";
+    let (mut testbed, mut session) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
+    let repository = create_repository(&testbed);
+    back_up_once(&testbed, &repository, DATABASE)?;
+    session.run_statement("UPDATE items SET name = 'inherited' WHERE id <= 5")?;
+    let inherited_target: String = session.query_value(POSITION)?;
+    stop_third_node(&testbed, &mut session)?;
+    session.run_statement("UPDATE items SET name = 'lost' WHERE id BETWEEN 101 AND 1000")?;
+    let lost_target: String = session.query_value(POSITION)?;
+    session.run_statement("DELETE FROM items WHERE id = 2000")?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    let lost_lsn = &repository.run_json("list")?["windows"][0]["end_lsn"];
+    testbed.server.kill()?;
+    lose_recent_writes(&testbed)?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+
+    for target in [&lost_target, &format!("--target-lsn={lost_lsn}")] {
+        let (_, mut command) = prepare_restore(&testbed, &repository, &testbed.cluster, 1)?;
+        assert_fails_with(run_command(command.arg(target)), "--source-history 0");
+    }
+    let count_rows = |database, arguments: &[&str]| -> Result<_> {
+        let copy = restore_copy(&testbed, &repository, database, arguments)?;
+        let mut session = copy.connect()?;
+        let inherited_count = session.count_rows("items WHERE name = 'inherited'")?;
+        Ok((
+            inherited_count,
+            session.count_rows("items WHERE name = 'lost'")?,
+        ))
+    };
+    assert_eq!(
+        count_rows(2, &[&lost_target, "--source-history=0"])?,
+        (5, 900)
+    );
+    assert_eq!(count_rows(3, &[&inherited_target])?, (5, 0));
+    Ok(())
 }
 
 #[test]
