@@ -24,7 +24,7 @@ Instead, a version that equals the next one up to its last nonzero byte is store
 
 Stock recovery stops *before* the first commit after the target. `DROP DATABASE` removes its relations before its commit, so that rule restores a database without its tables for a target during the drop.
 The restore therefore ends *after* the last commit before the target, which gives the same transactions. A test pauses the drop between the two.
-That was [not enough](bugs/backup-targets-gave-wrong-states.md) beside a running agent or other commits.
+Beside a running agent or other commits, such a target [still has the invalid database](bugs/backup-targets-gave-wrong-states.md), as the source had.
 
 The agent decodes commit times, and not the restore, which would otherwise download a day of WAL to find its end. Each segment's name has its latest time, so a target costs a listing and one or two manifests.
 

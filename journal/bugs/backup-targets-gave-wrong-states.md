@@ -15,12 +15,26 @@ The existing test ran the agent only before and after the drop, on an idle serve
 | Decode the in-place update | With a full-page image the record has no tuple, and `VACUUM` updates the same catalog in place. |
 | Keep the open drops in the agent's scan | It changes the format of every manifest, and needs rules for aborts and crashes. |
 | Log a second record at the end | Before the commit it leaves other commits between the two. After the commit it may never reach the store. |
-| A restore point at the start, and a name for the commit | Chosen. The commit record drops the database's statistics, so it identifies itself. No format changes, and a drop that never commits restricts no target. |
+| A restore point at the start, and a name for the commit | Chosen at first. The commit record drops the database's statistics, so it identifies itself. No format changes, and a drop that never commits restricts no target. |
 
-If no other mark is between the start and the target, the restore ends at the start, which has the same transactions. Otherwise no state is exact, and the restore fails with both usable positions.
-That makes an exception to P8 for the times inside a drop. Their states remain restorable by store LSN. A window that begins inside a drop lacks the first mark, and so restores the invalid database.
+That fix (569b4c59) ended the restore at the start if no other mark was in between, and otherwise failed with both usable positions. It broke P8 for the times inside a drop,
+and had three exceptions of its own: a window that begins inside the statement, the latest point and a store LSN all still gave the invalid database.
 
-Test: `target_inside_drop_database_restores_that_database_or_names_the_targets_that_do`.
+The wrong guess was that the invalid database is a wrong state. The source has exactly that row in `pg_database` at that time, and so has stock recovery to the same target. The statement takes effect at its in-place update, not at its commit.
+The special cases are therefore gone, with the decoding of the commit record: every point restores to a state that the source had. The restore point at the start stays, because it gives the user the last whole state by name.
+Completing the drop at the copy's first start was rejected, because it needs a session in some database, and would also remove a database that a cancelled drop has left invalid in the source.
+
+Test: `every_point_inside_drop_database_restores_the_state_of_the_source`, which also has a window that begins inside the statement.
+
+## An LSN selected a lost history, or no record
+
+After an override, the new history writes other records at the lost WAL positions. A position that no window of the new history had was looked up in the old one, and the restore returned the lost commits without notice.
+A store LSN in a gap that an attach had skipped gave the state before the gap, although only a lost record can have it. The repository knew neither the forks nor the gaps.
+
+The agent now stores both, and a restore follows one history (K8). A plain refusal would have broken P8, so `--source-history` selects the old one. A time needs no option, because it is that of only one history.
+The gaps are in the segments and not beside the forks, because a paused agent could overwrite a growing list with an older one.
+
+Tests: `lsn_that_an_override_has_lost_is_restored_only_with_its_history`, `lsn_that_an_attach_has_skipped_is_refused` and `target_is_accepted_exactly_up_to_the_fork`.
 
 ## `--target-name` chose an older restore point
 

@@ -170,7 +170,13 @@ impl Agent {
             source,
             copied_ranges: OnceLock::new(),
         };
-        archive.confirm_log(client).map(|_| archive)
+        let mut overrides = archive.confirm_log(client)?.history;
+        if !overrides.starts.is_empty() {
+            // Before the first snapshot, so that restores stop following the lost history at once (K8).
+            overrides.skipped_lsns.clear();
+            repository.write_object(&archive.series.format_overrides_path(), &overrides)?;
+        }
+        Ok(archive)
     }
 
     /// Runs rounds until an error, or only one.

@@ -2,9 +2,9 @@
 
 use pagestage_client::ClientError;
 use pagestage_client::bulk::UploadError;
-use pagestage_proto::{DatabaseId, Lsn, StoreError};
+use pagestage_proto::{DatabaseId, HistoryId, Lsn, StoreError};
 
-use crate::{Target, Timestamp, WalPosition};
+use crate::{Target, Timestamp};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -72,15 +72,27 @@ pub enum Error {
     )]
     RestorePointBeforeGap { name: String, time: Timestamp },
     #[error(
-        "at {target}, DROP DATABASE had begun to delete the database with OID {database_oid}, and had \
-         not committed; pass --target-lsn {start} to restore that database, or --target-lsn {commit} to \
-         include the drop"
+        "the backup has {target} only in history {history}, whose records after store LSN {fork_lsn} an \
+         override of the quarantine has lost; to restore those records, pass --source-history {history}"
     )]
-    TargetInsideDrop {
+    TargetInLostHistory {
         target: Target,
-        database_oid: u32,
-        start: WalPosition,
-        commit: WalPosition,
+        history: HistoryId,
+        fork_lsn: Lsn,
+    },
+    #[error(
+        "the log has skipped store LSN {lsn}, and continues from {previous_lsn} to {next_lsn}; pass one \
+         of those, or --source-history if the LSN is that of a record that an override has lost"
+    )]
+    SkippedLsn {
+        lsn: Lsn,
+        previous_lsn: Lsn,
+        next_lsn: Lsn,
+    },
+    #[error("the backup of database {database} has no history {history}; `backup list` shows them")]
+    HistoryNotFound {
+        database: DatabaseId,
+        history: HistoryId,
     },
     #[error("the time {0:?} has no zone; append one, as in `2027-01-09 14:02:00+01`")]
     MissingZone(String),

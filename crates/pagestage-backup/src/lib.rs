@@ -1,11 +1,11 @@
 //! Continuous backups of a store database, and restores to a point in time (P8).
 //!
-//! `docs/internals/backup.md` has the invariants K1 to K7 and the format of a repository.
+//! `docs/internals/backup.md` has the invariants K1 to K8 and the format of a repository.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `names`, `manifest`, `repository` | The names and contents of objects, and access to them |
-//! | `window`, `target`, `layout`, `retention` | Decisions without I/O: what is restorable, from which objects, and what may be deleted |
+//! | `window`, `target`, `history`, `layout`, `retention` | Decisions without I/O: what is restorable, from which objects, and what may be deleted |
 //! | `catalog` | Lists a database's objects |
 //! | `agent`, `segment`, `snapshot`, `metrics` | Write a backup |
 //! | `restore`, `import`, `postgres` | Load a point into an empty database, and create a server from it |
@@ -13,8 +13,8 @@
 
 mod agent;
 mod catalog;
-mod database_drop;
 mod error;
+mod history;
 mod import;
 mod layout;
 mod manifest;

@@ -7,11 +7,13 @@
 //! Integers are little-endian. The body is postcard, in a zstd frame except for a range. A pack has no
 //! header, because its manifest has the position and the hash of each image.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pagestage_pgdata::MarkScan;
 use pagestage_proto::{
-    BlockNumber, Change, FORK_COUNT, Fork, ForkSizes, LogId, Lsn, PageHash, PageImage,
-    ReaderLeaseId, RelationId, Visibility,
+    BlockNumber, Change, DatabaseHistory, FORK_COUNT, Fork, ForkSizes, LogId, Lsn, PageHash,
+    PageImage, ReaderLeaseId, RelationId, Visibility,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -79,6 +81,9 @@ impl Contents for Source {}
 
 impl Contents for Point {}
 
+/// The overrides that lead to a history, without its skipped LSNs.
+impl Contents for DatabaseHistory {}
+
 /// The pages of a range. `None` is a page of zeros.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RangePages(pub Vec<Option<PageImage>>);
@@ -139,6 +144,8 @@ pub struct SegmentManifest {
     pub packs: Vec<Pack>,
     /// In the order of the WAL.
     pub marks: Vec<Mark>,
+    /// The gaps of the log inside the segment (R14).
+    pub skipped_lsns: Vec<Range<Lsn>>,
     /// Lets the next segment continue.
     pub scan: MarkScan,
 }
@@ -172,13 +179,13 @@ pub struct Mark {
     pub lsn: Lsn,
     pub wal_end: u64,
     pub time: Timestamp,
-    /// That of a restore point, or of a [`pagestage_pgdata::DropMark`].
+    /// That of a restore point.
     pub name: Option<Vec<u8>>,
 }
 
 #[cfg(test)]
 mod tests {
-    use pagestage_proto::{ChangeKind, Generation, RelationNumber};
+    use pagestage_proto::{ChangeKind, Generation, HistoryId, HistoryStart, RelationNumber};
 
     use super::*;
 
@@ -248,6 +255,7 @@ mod tests {
                 time: Timestamp(14),
                 name: Some(vec![15]),
             }],
+            skipped_lsns: vec![Lsn(1)..Lsn(2)],
             scan: MarkScan::default(),
         };
         let range_lsns = [vec![lsn], vec![], vec![], vec![]];
@@ -272,7 +280,7 @@ mod tests {
                 4, 3, 5, 6, 0, 1, 1, 7, 0, 1, 0, 0, 3, 5, 6, 1, 1, 8, 3, 5, 6, 3, 3, 5, 6, 4,
             ],
             &[
-                1, 3, 12, 1, 5, 6, 1, 4, 9, 10, 1, 3, 11, 1, 3, 13, 14, 1, 1, 15, 0, 0, 0,
+                1, 3, 12, 1, 5, 6, 1, 4, 9, 10, 1, 3, 11, 1, 3, 13, 14, 1, 1, 15, 1, 1, 2, 0, 0, 0,
             ],
             &[1, 5, 6, 1, 1, 7, 0, 1, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0],
             &[3, 1, 16, 17, 18, 1, 2],
@@ -281,6 +289,15 @@ mod tests {
             pagestage_proto::encode(&(segment, snapshot, point, SOURCE)),
             expected.concat()
         );
+        let history = DatabaseHistory {
+            starts: vec![HistoryStart {
+                id: HistoryId(4),
+                fork_lsn: lsn,
+                has_attach: true,
+            }],
+            skipped_lsns: Vec::new(),
+        };
+        assert_eq!(pagestage_proto::encode(&history), [1, 4, 3, 1, 0]);
         let image = PageImage {
             hash: PageHash(1),
             data: vec![2].into(),

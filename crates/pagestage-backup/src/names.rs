@@ -53,6 +53,14 @@ pub struct Series {
 }
 
 impl Series {
+    pub fn format_overrides_path(self) -> String {
+        format!(
+            "{}/history-{}/overrides",
+            format_database_path(self.database),
+            self.history
+        )
+    }
+
     pub fn format_directory<N: ObjectName>(self) -> String {
         let database_path = format_database_path(self.database);
         format!("{database_path}/history-{}/{}", self.history, N::DIRECTORY)

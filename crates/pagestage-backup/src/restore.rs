@@ -10,15 +10,16 @@ use pagestage_client::{ClientConfig, ClientError, StoreClient};
 use pagestage_pgdata::layout::{IMPORT_MARKER_RELATION, is_hidden};
 use pagestage_pgdata::{RestoreOptions, hold_writer_lease, state_file};
 use pagestage_proto::{
-    DatabaseId, Fork, Lsn, PAGE_SIZE, ReadPoint, Record, RelationId, RelationInfo, StoreError,
-    Visibility, WriterEpoch, WriterId,
+    DatabaseId, Fork, HistoryId, Lsn, PAGE_SIZE, ReadPoint, Record, RelationId, RelationInfo,
+    StoreError, Visibility, WriterEpoch, WriterId,
 };
 use serde::Serialize;
 
+use crate::history::{check_inherited, check_not_skipped};
 use crate::import::Importer;
 use crate::layout::{Layout, RelationLayout};
 use crate::manifest::SegmentManifest;
-use crate::names::{ObjectName, PackName, RangeName, Series};
+use crate::names::{ObjectName, PackName, RangeName, SegmentName, Series};
 use crate::parallel::{REQUEST_COUNT, map_tasks};
 use crate::postgres::ServerEditor;
 use crate::target::{Selection, select_target};
@@ -88,9 +89,24 @@ fn drop_relations(mut relations: Vec<RelationInfo>) -> Vec<Record> {
 }
 
 impl<'a> Restore<'a> {
-    /// Selects the objects for `target` in the backup of `source`. It changes nothing.
-    pub fn plan(repository: &'a Repository, source: DatabaseId, target: &Target) -> Result<Self> {
-        let listings = repository.load_listings(source)?;
+    /// Selects the objects for `target` in the backup of `source`. It follows `history`, or else the newest
+    /// one, and changes nothing.
+    pub fn plan(
+        repository: &'a Repository,
+        source: DatabaseId,
+        history: Option<HistoryId>,
+        target: &Target,
+    ) -> Result<Self> {
+        let mut listings = repository.load_listings(source)?;
+        if let Some(history) = history {
+            let index = (listings.iter())
+                .position(|listing| listing.series.history == history)
+                .ok_or(Error::HistoryNotFound {
+                    database: source,
+                    history,
+                })?;
+            listings.truncate(index + 1);
+        }
         if matches!(target, Target::Latest | Target::Name(_)) {
             check_latest_point(repository, &listings)?;
         }
@@ -101,11 +117,21 @@ impl<'a> Restore<'a> {
                 database: source,
             });
         }
-        let selection = select_target(&windows, target, &|series, name| {
-            Ok(repository
-                .read_object::<SegmentManifest>(&series.format_path(name))?
-                .marks)
-        })?;
+        let load_manifest = |series: Series, name: &SegmentName| {
+            repository.read_object::<SegmentManifest>(&series.format_path(name))
+        };
+        let load_marks = |series, name: &SegmentName| Ok(load_manifest(series, name)?.marks);
+        let selection = select_target(&windows, target, &load_marks)?;
+        if let (Target::Lsn(lsn), Some(name)) = (target, selection.segments.last()) {
+            check_not_skipped(*lsn, &load_manifest(selection.series, name)?.skipped_lsns)?;
+        }
+        let followed = listings.last().expect("a window exists").series;
+        // A time is that of only one history.
+        if selection.series != followed && !matches!(target, Target::Time(_)) {
+            // The original history precedes all others, so `followed` has this object.
+            let overrides = repository.read_object(&followed.format_overrides_path())?;
+            check_inherited(&overrides, &windows, target, &selection, &load_marks)?;
+        }
         let mut layout = load_layout(repository, &selection)?;
         check_objects_exist(repository, selection.series, &layout)?;
         (layout.relations).retain(|id, relation| {

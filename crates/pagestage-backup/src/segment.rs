@@ -144,13 +144,15 @@ impl Archive<'_> {
                     .fold(Timestamp(scan.get_last_time()), Timestamp::max),
             },
         };
+        let mut skipped_lsns = self.confirm_log(&mut clients[0])?.history.skipped_lsns;
+        skipped_lsns.retain(|lsns| lsns.start <= lsn && lsns.end > tip.point.lsn.next());
         let manifest = SegmentManifest {
             changes,
             packs,
             marks,
+            skipped_lsns,
             scan,
         };
-        self.confirm_log(&mut clients[0])?;
         self.repository
             .write_object(&self.series.format_path(&name), &manifest)?;
         *tip = Tip {

@@ -5,7 +5,6 @@ use std::str::FromStr;
 
 use pagestage_proto::Lsn;
 
-use crate::database_drop::find_partial_drop;
 use crate::manifest::Mark;
 use crate::names::{Point, SegmentName, Series, SnapshotName};
 use crate::window::Window;
@@ -102,10 +101,7 @@ pub fn select_target(
             Target::Time(_) | Target::WalPosition(_) => None,
         };
         if let Some(selection) = selection {
-            return match target {
-                Target::Latest | Target::Lsn(_) => Ok(selection),
-                _ => exclude_partial_drop(window, target, selection, load_marks),
-            };
+            return Ok(selection);
         }
     }
     let describe_window = |window: &Window| {
@@ -164,54 +160,6 @@ fn select_mark(window: &Window, mark: &Mark) -> Option<Selection> {
         mark.lsn,
         Some(mark.wal_end),
     ))
-}
-
-/// Returns the marks of the selected segments in order, also if those overlap. A restore fails later if it
-/// needs a damaged one.
-fn collect_marks(
-    window: &Window,
-    is_selected: impl Fn(&SegmentName) -> bool,
-    load_marks: MarkLoader<'_>,
-) -> Result<Vec<Mark>> {
-    let (mut marks, mut previous_lsn) = (Vec::new(), window.get_start().lsn);
-    for segment in &window.segments {
-        if is_selected(segment) {
-            match load_marks(window.series, segment) {
-                Err(Error::DamagedObject { .. } | Error::MissingObject(_)) => {}
-                result => marks.extend(result?.into_iter().filter(|mark| mark.lsn > previous_lsn)),
-            }
-        }
-        previous_lsn = segment.point.lsn;
-    }
-    Ok(marks)
-}
-
-/// Moves an end inside a `DROP DATABASE` to its start. Fails if that would omit another mark.
-fn exclude_partial_drop(
-    window: &Window,
-    target: &Target,
-    selection: Selection,
-    load_marks: MarkLoader<'_>,
-) -> Result<Selection> {
-    let end = (selection.lsn, selection.wal_end.unwrap_or(u64::MAX));
-    let is_included = |mark: &Mark| (mark.lsn, mark.wal_end) <= end;
-    let marks = collect_marks(window, |segment| segment.has_restore_point, load_marks)?;
-    let (included, excluded) = marks.split_at(marks.partition_point(is_included));
-    let Some(drop) = find_partial_drop(included, excluded) else {
-        return Ok(selection);
-    };
-    let is_inside = |segment: &SegmentName| {
-        drop.start.lsn <= segment.point.lsn && segment.after_lsn < selection.lsn
-    };
-    let last_mark = (collect_marks(window, is_inside, load_marks)?.into_iter()).rfind(is_included);
-    (last_mark.filter(|mark| mark == drop.start))
-        .and_then(|mark| select_mark(window, &mark))
-        .ok_or_else(|| Error::TargetInsideDrop {
-            target: target.clone(),
-            database_oid: drop.database_oid,
-            start: WalPosition(drop.start.wal_end),
-            commit: WalPosition(drop.commit.wal_end),
-        })
 }
 
 fn find_restore_point(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagestage_proto::{ChangeKind, DatabaseId};
+use pagestage_proto::{ChangeKind, DatabaseHistory, DatabaseId, HistoryId};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -94,6 +94,10 @@ impl Verifier<'_> {
             .into_iter()
             .flatten()
         {
+            if listing.series.history != HistoryId::ORIGINAL {
+                let path = listing.series.format_overrides_path();
+                self.record_result(repository.read_object::<DatabaseHistory>(&path))?;
+            }
             let windows = listing.find_windows();
             for loss in listing.find_losses(&windows) {
                 self.record_result::<()>(Err(repository.create_loss_error(listing.series, loss)))?;

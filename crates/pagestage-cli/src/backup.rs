@@ -11,7 +11,7 @@ use pagestage_backup::{
     Timestamp, WindowReport, list_windows, prune_repository, verify_repository,
 };
 use pagestage_cluster::{METRIC_PREFIX, Monitor, load_client_config};
-use pagestage_proto::{DatabaseId, MAX_READER_LEASE_TIMEOUT};
+use pagestage_proto::{DatabaseId, HistoryId, MAX_READER_LEASE_TIMEOUT};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use serde_json::json;
@@ -106,6 +106,9 @@ pub struct BackupPoint {
     /// The number that the database has in the backup
     #[arg(long, value_name = "NUMBER", requires = "repository")]
     source_database: Option<DatabaseId>,
+    /// Follow this history of `backup list`, which an override has ended [default: the newest]
+    #[arg(long, value_name = "NUMBER", requires = "repository")]
+    source_history: Option<u64>,
     /// Restore the commits up to this time, such as '2027-01-09 14:02:00+01' [default: the latest point]
     #[arg(long, value_name = "TIME", group = "target", requires = "repository")]
     target_time: Option<Timestamp>,
@@ -134,7 +137,8 @@ impl BackupPoint {
             .or(self.target_name.map(Target::Name))
             .unwrap_or(Target::Latest);
         let repository = Repository::open(&url)?;
-        let restore = Restore::plan(&repository, source, &target)?;
+        let history = self.source_history.map(HistoryId);
+        let restore = Restore::plan(&repository, source, history, &target)?;
         let total_size = ByteSize(restore.count_page_bytes());
         print_message(&format!(
             "Restoring {total_size} of database {source} to {target}."
@@ -240,6 +244,7 @@ fn format_windows(windows: &[WindowReport]) -> String {
             .zip(window.end_wal_position.as_ref());
         [
             window.database.to_string(),
+            window.history.to_string(),
             window.start_time.clone(),
             window.end_time.clone(),
             format_optional(positions.map(|(start, end)| format!("{start} to {end}"))),
@@ -251,6 +256,7 @@ fn format_windows(windows: &[WindowReport]) -> String {
     };
     let header = [
         "DATABASE",
+        "HISTORY",
         "FROM",
         "TO",
         "WAL",

@@ -7,7 +7,6 @@ pub mod archive;
 mod configuration;
 mod configuration_syntax;
 mod control;
-mod drop_mark;
 mod error;
 mod followed_history;
 mod followed_run;
@@ -35,7 +34,6 @@ pub use configuration::{Configuration, normalize_path};
 pub use control::{
     Archive, BaseCopy, Control, EndedRun, Fallback, LegacyControl, RunId, StoredControl,
 };
-pub use drop_mark::DropMark;
 pub use error::{Error, PathContext, Result};
 pub use followed_history::FollowedHistory;
 pub use followed_run::FollowedRun;

@@ -5,13 +5,10 @@
 use pagestage_proto::{PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
 
-use crate::DropMark;
 use crate::renewal::record::{
-    RM_XACT_ID, RM_XLOG_ID, XACT_XINFO_HAS_DBINFO, XACT_XINFO_HAS_DROPPED_STATS,
-    XACT_XINFO_HAS_RELFILELOCATORS, XACT_XINFO_HAS_SUBXACTS, XLOG_XACT_ABORT,
-    XLOG_XACT_ABORT_PREPARED, XLOG_XACT_COMMIT, XLOG_XACT_COMMIT_PREPARED, XLOG_XACT_HAS_INFO,
-    XLOG_XACT_OPMASK, XLOG_XACT_PREPARE, XLR_BLOCK_ID_DATA_LONG, XLR_BLOCK_ID_DATA_SHORT,
-    XLR_BLOCK_ID_ORIGIN, XLR_BLOCK_ID_TOPLEVEL_XID, XLR_RMGR_INFO_MASK,
+    RM_XACT_ID, RM_XLOG_ID, XLOG_XACT_ABORT, XLOG_XACT_ABORT_PREPARED, XLOG_XACT_COMMIT,
+    XLOG_XACT_COMMIT_PREPARED, XLOG_XACT_OPMASK, XLOG_XACT_PREPARE, XLR_BLOCK_ID_DATA_LONG,
+    XLR_BLOCK_ID_DATA_SHORT, XLR_BLOCK_ID_ORIGIN, XLR_BLOCK_ID_TOPLEVEL_XID, XLR_RMGR_INFO_MASK,
 };
 use crate::wal_reader::{
     RECORD_ALIGNMENT, RECORD_HEADER_BYTES, RECORD_INFO_OFFSET, iterate_records, measure_page,
@@ -20,8 +17,6 @@ use crate::wal_reader::{
 const XLOG_RESTORE_POINT: u8 = 0x70;
 /// Of `prepared_at` in `xl_xact_prepare`.
 const PREPARE_TIME_OFFSET: usize = 16;
-/// From `pgstat.h`.
-const PGSTAT_KIND_DATABASE: u32 = 1;
 /// From 1970 to 2000.
 const POSTGRES_EPOCH_MICROSECONDS: i64 = 946_684_800_000_000;
 
@@ -38,7 +33,7 @@ pub struct TimedRecord {
     /// The position after the record.
     pub end: u64,
     pub unix_microseconds: u64,
-    /// That of a restore point, or of a [`DropMark::Commit`].
+    /// That of a restore point.
     pub name: Option<Vec<u8>>,
 }
 
@@ -142,31 +137,8 @@ fn decode_record(record: &[u8], end: u64) -> Option<TimedRecord> {
         end,
         unix_microseconds: (i64::from_ne_bytes(*time).saturating_add(POSTGRES_EPOCH_MICROSECONDS))
             .max(0) as u64,
-        name: match (resource_manager, info & XLR_RMGR_INFO_MASK) {
-            (RM_XLOG_ID, _) => Some(read_name()),
-            (_, info) if info == XLOG_XACT_COMMIT | XLOG_XACT_HAS_INFO => {
-                find_dropped_database(rest).map(|oid| DropMark::Commit(oid).format_name().into())
-            }
-            _ => None,
-        },
+        name: (resource_manager == RM_XLOG_ID).then(read_name),
     })
-}
-
-/// Returns the database whose statistics a commit drops. `data` starts with its `xl_xact_xinfo`.
-fn find_dropped_database(data: &[u8]) -> Option<u32> {
-    let mut words = data.as_chunks().0.iter().copied().map(u32::from_ne_bytes);
-    let flags = words.next()?;
-    // `DROP DATABASE` is a transaction of its own, with neither of these arrays.
-    if flags & (XACT_XINFO_HAS_SUBXACTS | XACT_XINFO_HAS_RELFILELOCATORS) != 0 {
-        return None;
-    }
-    let mut words = words.skip(if flags & XACT_XINFO_HAS_DBINFO == 0 {
-        0
-    } else {
-        2
-    });
-    let (_item_count, kind, database) = (words.next()?, words.next()?, words.next()?);
-    (flags & XACT_XINFO_HAS_DROPPED_STATS != 0 && kind == PGSTAT_KIND_DATABASE).then_some(database)
 }
 
 #[cfg(test)]

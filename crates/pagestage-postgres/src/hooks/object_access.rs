@@ -2,7 +2,6 @@
 
 use std::ffi::{CString, c_void};
 
-use pagestage_pgdata::DropMark;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{ObjectAccessType, Oid};
 use pgrx::prelude::*;
@@ -59,9 +58,12 @@ unsafe extern "C-unwind" fn handle_object_access(
     }
 }
 
-/// Logs the last point from which a backup can restore `database` (K2).
+/// Logs a restore point at which `database` is whole. `DROP DATABASE` invalidates it before its commit.
 fn log_drop_start(database: Oid) {
-    let name = CString::new(DropMark::Start(database.to_u32()).format_name());
+    let name = CString::new(format!(
+        "pagestage: dropping database {}",
+        database.to_u32()
+    ));
     let name = name.expect("the name has no NUL");
     // SAFETY: the server copies the name. It refuses `DROP DATABASE` during recovery.
     unsafe { pg_sys::XLogRestorePoint(name.as_ptr()) };
