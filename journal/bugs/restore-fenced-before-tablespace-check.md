@@ -8,9 +8,10 @@ and the first start was refused. Separately, the repetition of a killed restore 
 **Cause.** Only the start read the WAL, which is the only record of such a tablespace.
 
 **Fix.** Before the fence, the restore scans the WAL for tablespace records, checks their locations like those of the base copy, and creates the directories.
-A repetition names the directories to empty. It does not empty them, because another server may have taken over a location since.
+A repetition at first only named the directories to empty, because another server may have taken over a location since. It now removes what it can prove to be its own.
+The marker beside the version directory is no proof, because it survives the operator's `rm -r PG_*`, and is gone before the last rename. The proof is therefore inside that directory: a link, and then the stamp.
 
-**Tests.** `unusable_location_in_the_wal_leaves_the_server_running`, `repetition_of_an_interrupted_restore_names_the_directories_to_empty` and
+**Tests.** `unusable_location_in_the_wal_leaves_the_server_running`, `restore_that_is_killed_at_any_step_can_be_repeated`, `repeated_restore_keeps_a_location_that_another_server_has_taken` and
 `tablespace_record_can_span_two_pages_unless_a_crash_has_cut_it`. `restore_fences_the_running_server_and_maps_tablespaces` expected the refused start, and now expects the refused restore.
 
 **Tablespaces that are created during the restore.** The restore attaches as the writer, reads the WAL that has arrived since its scan, and checks again before it writes the control page.

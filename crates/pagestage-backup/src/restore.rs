@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pagestage_client::{ClientConfig, ClientError, StoreClient};
 use pagestage_pgdata::layout::{IMPORT_MARKER_RELATION, is_hidden};
-use pagestage_pgdata::{RestoreOptions, hold_writer_lease, state_file};
+use pagestage_pgdata::{
+    RestoreOptions, RunId, Snapshot, StoredControl, hold_writer_lease, state_file,
+    unfinished_directory,
+};
 use pagestage_proto::{
     DatabaseId, Fork, HistoryId, Lsn, PAGE_SIZE, ReadPoint, Record, RelationId, RelationInfo,
     StoreError, Visibility, WriterEpoch, WriterId,
@@ -176,7 +179,11 @@ impl<'a> Restore<'a> {
             return Err(Error::NotPostgres(self.selection.series.database));
         }
         let mut destination = Destination::open(&options.store, options.database)?;
-        pagestage_pgdata::check_empty_directory(&options.data_directory)?;
+        // The database is empty or has a marker, so a restore with this run was killed before its last step.
+        if let Some(run_id) = destination.read_run_id()? {
+            unfinished_directory::reopen_unused(&options.data_directory, run_id)?;
+        }
+        unfinished_directory::check_available(&options.data_directory)?;
         let report = (self.load_database(&mut destination, Some(options), progress))
             .and_then(|()| Ok(pagestage_pgdata::restore_data_directory(options)?))
             .inspect_err(|_| destination.clean_up(self))?;
@@ -272,6 +279,7 @@ impl<'a> Restore<'a> {
                 visibility: Visibility::Provisional,
             });
             importer.append_durably(records)?;
+            pagestage_fault::hit("backup.restore.marker_created");
 
             let (hidden, others): (Vec<_>, Vec<_>) = self
                 .layout
@@ -319,6 +327,23 @@ impl Destination {
             timeout: store.timeout,
             marker: None,
         })
+    }
+
+    /// Returns the run in the control page of an interrupted restore that has loaded all relations.
+    fn read_run_id(&mut self) -> Result<Option<RunId>> {
+        let relations = list_relations(&mut self.client, self.database)?;
+        let marker = find_marker(&relations);
+        let is_loaded =
+            |info: &RelationInfo| Some(info.relation) == marker && info.fork_sizes[0] == Some(1);
+        if !relations.iter().any(is_loaded) {
+            return Ok(None);
+        }
+        Ok(
+            match Snapshot::read_latest(&mut self.client, self.database)?.control {
+                StoredControl::Current(control) => Some(control.run_id),
+                _ => None,
+            },
+        )
     }
 
     /// Appends records in a new epoch, unless another restore has taken the database.

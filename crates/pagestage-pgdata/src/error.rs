@@ -42,13 +42,7 @@ pub enum Error {
     #[error("directory {0:?} is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error(
-        "another restore is writing to the data directory, or was interrupted; once it has ended, \
-         empty {0:?} and repeat the command"
-    )]
-    IncompleteRestore(Vec<PathBuf>),
-    #[error(
-        "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another, \
-         or empty it if its files are those of an interrupted restore"
+        "tablespace directory {0:?} is in use; restore with --tablespace-mapping to select another"
     )]
     TablespaceInUse(PathBuf),
     #[error(

@@ -25,6 +25,7 @@ pub mod status_counts;
 mod tablespace_mapping;
 mod timeline_owner;
 mod unarchived_wal;
+pub mod unfinished_directory;
 mod versioned_page;
 pub mod visibility_masks;
 mod wal_reader;
@@ -40,8 +41,8 @@ pub use followed_run::FollowedRun;
 pub use mark_scan::{MarkScan, TimedRecord};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
-    RestoreOptions, RestoreReport, check_empty_directory, check_store_space, format_setting,
-    rehearse_restore, restore_data_directory,
+    RestoreOptions, RestoreReport, check_store_space, format_setting, rehearse_restore,
+    restore_data_directory,
 };
 pub use snapshot::{Attachment, Snapshot, hold_writer_lease};
 pub use tablespace_mapping::{

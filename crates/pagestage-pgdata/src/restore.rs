@@ -23,14 +23,18 @@ use crate::start::{StoreState, plan_start};
 use crate::state_file;
 use crate::tablespace_mapping::create_private_directory;
 use crate::tablespace_mapping::mark_complete;
+use crate::unfinished_directory::{
+    VERSION_FILE, check_available, create_version_directory, empty_directory, mark_unfinished,
+    remove_owner_links,
+};
 use crate::wal_reader::TablespaceHistory;
 use crate::{
     Archive, Attachment, BaseCopy, Control, Error, PathContext, Result, RunId, Snapshot,
     StoredControl, TablespaceMapping,
 };
 
-/// The server refuses a directory without it, so it is written last.
-const VERSION_FILE: &str = "PG_VERSION";
+/// Replaces the pending version file by a rename, so that the directory stays marked as unfinished.
+const UNPACKED_VERSION_FILE: &str = "PG_VERSION.unpacked";
 
 pub struct RestoreOptions {
     /// Needs the database's writer certificate, or for a standby its `standby-N` one.
@@ -90,14 +94,15 @@ fn check_import(snapshot: &Snapshot) -> Result<()> {
     }
 }
 
-/// Calls `write` with the store's latest state, while it holds the lock of the empty data directory.
+/// Calls `write` with the store's latest state, while it holds the lock of the data directory, which
+/// it has emptied of the files of an interrupted restore.
 fn fill_directory<T>(
     options: &RestoreOptions,
     check_snapshot: fn(&Snapshot) -> Result<()>,
     write: impl FnOnce(&mut StoreClient, &Snapshot) -> Result<T>,
 ) -> Result<T> {
     let directory = &options.data_directory;
-    check_empty_directory(directory)?;
+    check_available(directory)?;
     let mut client = StoreClient::new(&options.store)?;
     let mut snapshot = Snapshot::read_latest(&mut client, options.database)?;
     check_snapshot(&snapshot)?;
@@ -113,10 +118,11 @@ fn fill_directory<T>(
     // The cleanup below must remove only the files of this restore.
     let lock_file = File::open(directory).with_path("open", directory)?;
     match lock_file.try_lock() {
-        Ok(()) => check_empty_directory(directory)?,
+        Ok(()) => check_available(directory)?,
         Err(TryLockError::WouldBlock) => return Err(Error::DirectoryLocked(directory.clone())),
         Err(TryLockError::Error(error)) => return Err(error).with_path("lock", directory),
     }
+    empty_directory(directory)?;
     write(&mut client, &snapshot).inspect_err(|_| {
         // The first error is the one to report.
         let _ = empty_directory(directory);
@@ -133,21 +139,6 @@ pub fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Resu
         }
         AdminResponse::NodeStatus(_) => Ok(()),
         _ => Err(ClientError::UnexpectedResponse.into()),
-    }
-}
-
-/// Fails if `directory` has an entry.
-pub fn check_empty_directory(directory: &Path) -> Result<()> {
-    // Another server may have taken over a location since, so only the operator can empty them.
-    if get_pending_path(&directory.join(VERSION_FILE)).exists() {
-        let links = list_tablespaces(directory)?;
-        let locations = links.iter().flat_map(|link| link.read_link());
-        let directories = std::iter::once(directory.to_owned()).chain(locations);
-        return Err(Error::IncompleteRestore(directories.collect()));
-    }
-    match state_file::list_directory(directory)?.is_empty() {
-        true => Ok(()),
-        false => Err(Error::DirectoryNotEmpty(directory.into())),
     }
 }
 
@@ -202,7 +193,7 @@ impl Restore<'_> {
                 != self.files.relations,
         };
         let mut new_attachment = None;
-        let execute_step = |step| match step {
+        let mut execute_step = |step| match step {
             Step::UnpackAgain => {
                 empty_directory(directory)?;
                 pagestage_fault::hit("postgres.restore.directory_emptied");
@@ -242,6 +233,9 @@ impl Restore<'_> {
                 fs::rename(get_pending_path(&path), &path).with_path("create", &path)
             }
             Step::CompleteDirectory => complete_directory(directory, &[VERSION_FILE]),
+        };
+        let execute_step = |step| {
+            execute_step(step).inspect(|()| pagestage_fault::hit("postgres.restore.step_executed"))
         };
         plan_start(&local, store).execute(execute_step, |_| Error::NoBaseCopy(options.database))?;
         Ok(new_attachment)
@@ -379,17 +373,23 @@ fn write_files(
     let directory = &options.data_directory;
     let (_, base_copy, configuration) = get_archives(snapshot, !options.is_standby)?;
     let mapping = &options.tablespace_mapping;
+    mark_unfinished(directory)?;
     let select_base_name = |name: &Path| {
-        let is_version_file = name == Path::new(VERSION_FILE);
-        Ok(Some(if is_version_file {
-            get_pending_path(name)
-        } else {
-            name.to_owned()
-        }))
+        pagestage_fault::hit("postgres.restore.entry_selected");
+        if name == Path::new(VERSION_FILE) {
+            return Ok(Some(UNPACKED_VERSION_FILE.into()));
+        }
+        // The archive has `pg_tblspc/OID/PG_*` before the entries inside it.
+        if name.ancestors().nth(2) == Some(Path::new(TABLESPACE_DIRECTORY)) {
+            create_version_directory(directory, &directory.join(name))?;
+        }
+        Ok(Some(name.to_owned()))
     };
     let locations = snapshot.read_archive(client, base_copy.archive, |input| {
         unpack_archive(directory, mapping, input, select_base_name)
     })?;
+    let path = directory.join(UNPACKED_VERSION_FILE);
+    fs::rename(&path, get_pending_path(&path)).with_path("rename", &path)?;
     let select_configuration_name = |name: &Path| {
         // A link of the base copy must not lead a file out of the data directory.
         let ancestors = name.ancestors().filter(|path| !path.as_os_str().is_empty());
@@ -425,7 +425,9 @@ fn write_files(
 
     options.tablespace_mapping.write(directory)?;
     locations.write_location_files(directory)?;
+    pagestage_fault::hit("postgres.restore.files_unpacked");
     add_stamps(directory)?;
+    remove_owner_links(directory)?;
     let archives = (base_copy, configuration);
     Ok(UnpackedFiles {
         archives,
@@ -598,16 +600,6 @@ pub(crate) fn remove_entries(directory: &Path, is_selected: impl Fn(&str) -> boo
             }
             .with_path("remove", path)
         })
-}
-
-/// Removes what the restore has created in `directory` and in its tablespaces.
-fn empty_directory(directory: &Path) -> Result<()> {
-    for tablespace in list_tablespaces(directory)? {
-        // The restore has created the link only if its target had no such entry.
-        remove_entries(&tablespace, |name| name.starts_with("PG_"))?;
-        mark_complete(&tablespace)?;
-    }
-    remove_entries(directory, |_| true)
 }
 
 #[cfg(test)]

@@ -222,11 +222,15 @@ pub(crate) fn remove_stamps(path: &Path) -> Result<()> {
         .try_for_each(|name| remove_entry(&path.join(name)))
 }
 
+/// Returns whether `name` is that of a stamp of the server in `data_directory`.
+pub(crate) fn is_listed_stamp(data_directory: &Path, name: &OsStr) -> bool {
+    is_stamp_name(name) && data_directory.join(LIST_DIRECTORY).join(name).exists()
+}
+
 /// Returns whether the version directory `path` is a mount point that has no file, and no stamp of
 /// another server than that in `data_directory`. The redo of DROP TABLESPACE leaves it in that state.
 pub(crate) fn is_unused_mount_point(data_directory: &Path, path: &Path) -> Result<bool> {
-    let list_path = data_directory.join(LIST_DIRECTORY);
-    let is_foreign = |name: &OsStr| is_stamp_name(name) && !list_path.join(name).exists();
+    let is_foreign = |name: &OsStr| is_stamp_name(name) && !is_listed_stamp(data_directory, name);
     Ok(is_mount_point(path)
         && !list_accessible(path)?.iter().any(|name| is_foreign(name))
         && !has_files(path)?)

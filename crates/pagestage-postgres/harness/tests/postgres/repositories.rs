@@ -14,6 +14,7 @@ use pagestage_proto::{DatabaseId, ReadPoint};
 
 use super::*;
 use crate::restores::lost_writes::{lose_recent_writes, stop_third_node};
+use crate::restores::occupied_directories::kill_restore;
 use crate::standbys::CHECKSUM;
 
 fn create_repository(testbed: &Testbed) -> Repository {
@@ -341,6 +342,48 @@ fn failed_restore_leaves_nothing_and_an_interrupted_one_can_be_repeated() -> Res
     copy.start()?;
     check_items(&copy, &session.query_text(CHECKSUM)?)?;
     session.run_statement("DELETE FROM items")
+}
+
+#[test]
+fn restore_from_a_repository_that_is_killed_at_any_step_can_be_repeated() -> Result<()> {
+    let (testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    // The table outweighs the hidden relations, so the restore has a rehearsal.
+    session.run_script(
+        "CREATE INDEX items_name ON items (name);
+         CREATE TABLE padding WITH (fillfactor = 10) AS SELECT generate_series(1, 200000); CHECKPOINT",
+    )?;
+    crate::restores::renew_base_copy(&mut session)?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    // Each repetition waits for the writer lease of its predecessor.
+    let destination = Testbed::create_with_store("", false, "replication.writer_lease = '1s'")?;
+    let (mut copy, mut command) = prepare_restore(&testbed, &repository, &destination.cluster, 1)?;
+    for (name, skip_count) in [
+        ("backup.restore.marker_created", 0),
+        ("postgres.restore.entry_selected", 100),
+        ("postgres.restore.files_unpacked", 0),
+        ("postgres.restore.entries_removed", 0),
+        ("postgres.restore.files_unpacked", 1),
+    ] {
+        assert!(
+            kill_restore(&copy, &mut command, name, skip_count)?,
+            "{name} {skip_count}"
+        );
+    }
+    // The first four steps only write files. The last one completes the directory before the marker's drop.
+    let mut skip_count = 3;
+    while kill_restore(
+        &copy,
+        &mut command,
+        "postgres.restore.step_executed",
+        skip_count,
+    )? {
+        skip_count += 1;
+    }
+    assert!(skip_count > 3);
+    assert_fails_with(run_command(&mut command), "database 1 is not empty");
+    copy.start()?;
+    check_items(&copy, &session.query_text(CHECKSUM)?)
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod damaged_files;
 mod lost_disks;
 mod lost_state_files;
 pub mod lost_writes;
-mod occupied_directories;
+pub mod occupied_directories;
 mod older_disks;
 mod outdated_files;
 mod outdated_status_logs;

@@ -53,33 +53,89 @@ fn unusable_location_in_the_wal_leaves_the_server_running() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn repetition_of_an_interrupted_restore_names_the_directories_to_empty() -> Result<()> {
+/// Runs `command`, and returns whether it has reached the fault point `name` for its kill.
+pub fn kill_restore(
+    server: &Server,
+    command: &mut std::process::Command,
+    name: &str,
+    skip_count: u64,
+) -> Result<bool> {
+    let faults = server.enable_faults()?;
+    let kill = faults.arm_point(name, Rule::once(Action::Kill).with_skip_count(skip_count))?;
+    let result = run_command(command.env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory()));
+    drop(kill);
+    match result {
+        Err(error) if format!("{error:#}").contains("SIGKILL") => Ok(true),
+        result => (result.map(|_| false)).with_context(|| format!("before {name} {skip_count}")),
+    }
+}
+
+fn lose_server_with_local_tablespace() -> Result<Testbed> {
     let (mut testbed, mut session) = start_with_items("")?;
+    let disk = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &disk)?;
     renew_base_copy(&mut session)?;
     testbed.server.kill()?;
     testbed.server.delete_files()?;
-    let faults = testbed.server.enable_faults()?;
-    let pause = faults.arm_point("postgres.restore.files_written", Rule::once(Action::Pause))?;
-    let create_command = || testbed.create_restore_command(&testbed.server);
-    let mut restore = create_command()
-        .env(pagestage_fault::DIRECTORY_VARIABLE, faults.directory())
-        .spawn()?;
-    pause.wait_for_hit(TIMEOUT)?;
-    restore.kill()?;
-    restore.wait()?;
-    drop(pause);
+    Ok(testbed)
+}
 
-    let location = testbed.server.get_directory().join("tablespace");
-    let directories = [testbed.server.get_data_directory(), location];
-    assert_fails_with(
-        run_command(&mut create_command()),
-        &format!("empty {directories:?}"),
-    );
-    directories.iter().try_for_each(fs::remove_dir_all)?;
-    run_command(&mut create_command())?;
+#[test]
+fn restore_that_is_killed_at_any_step_can_be_repeated() -> Result<()> {
+    let mut testbed = lose_server_with_local_tablespace()?;
+    let mut command = testbed.create_restore_command(&testbed.server);
+    let mut kill_at = |name: &str, skip_count| {
+        let name = format!("postgres.restore.{name}");
+        kill_restore(&testbed.server, &mut command, &name, skip_count)
+    };
+    for skip_count in [0, 1, 100] {
+        assert!(kill_at("entry_selected", skip_count)?);
+    }
+    // The tablespaces have owner links after the first of these kills, and stamps after the second.
+    for name in ["files_unpacked", "files_written"] {
+        assert!(kill_at(name, 0)?);
+        for skip_count in [0, 1, 1] {
+            assert!(kill_at("entries_removed", skip_count)?);
+        }
+    }
+    let mut step_count = 0;
+    while !testbed
+        .server
+        .get_data_directory()
+        .join("PG_VERSION")
+        .exists()
+    {
+        assert!(kill_at("step_executed", step_count)?);
+        step_count += 1;
+    }
+    // The last step has completed the directory, which a repetition must not replace.
+    assert_fails_with(run_command(&mut command), "is not empty");
     testbed.server.start()?;
-    assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+    let mut session = testbed.connect()?;
+    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
+    assert_eq!(session.count_rows("local")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn repeated_restore_keeps_a_location_that_another_server_has_taken() -> Result<()> {
+    let testbed = lose_server_with_local_tablespace()?;
+    let mut command = testbed.create_restore_command(&testbed.server);
+    assert!(kill_restore(
+        &testbed.server,
+        &mut command,
+        "postgres.restore.files_written",
+        0
+    )?);
+    for name in ["tablespace", "disk"] {
+        fs::remove_dir_all(testbed.server.get_directory().join(name))?;
+    }
+    let mut other = Server::new(testbed.directory.get_path().join("other"))?;
+    run_command(&mut testbed.create_restore_command(&other))?;
+    other.start()?;
+    assert_fails_with(run_command(&mut command), "is in use");
+    other.kill_and_restart()?;
+    assert_eq!(other.connect()?.count_rows("local")?, ITEM_COUNT);
     Ok(())
 }
 
