@@ -73,6 +73,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [The WAL and a base copy in the store](wal-in-the-store.md)
 - [Stamps, and verified base copies](bugs/base-copy-trusted-local-files.md)
 - [Standbys on shared pages](standbys.md)
+- [A standby's feedback through the store](standby-feedback.md)
 - [Base backups, and staged moves of indexes](physical-backups.md)
 - [Continuous backups, and restores to any point in time](continuous-backups.md)
 - [Restores that succeeded with a wrong state, and an agent without a repository](bugs/backup-targets-gave-wrong-states.md)

@@ -4,9 +4,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use pagestage_proto::{
     DatabaseHistory, DatabaseId, HistoryId, Lsn, ReaderLease, ReaderLeaseId, ReaderLeaseTerms,
-    Request, Response, StoreError,
+    ReaderReport, Request, Response, StoreError,
 };
 use parking_lot::Mutex;
 
@@ -18,6 +19,8 @@ const LSN_WAIT_DURATION: Duration = Duration::from_millis(100);
 
 const KEEPER_LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 const KEEPER_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The renewal interval of a lease with a report.
+const KEEPER_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the time that dropping a keeper takes. A lease that is not released expires.
 const KEEPER_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -111,6 +114,26 @@ impl StoreClient {
         call_expecting!(self, Route::Leader(lease.database), request, Response::Lsn(lsn) => lsn)
     }
 
+    /// Like [`Self::renew_reader_lease`], and makes `payload` the lease's report (S10). It needs a
+    /// role that reads provisional relations.
+    pub fn renew_with_report(
+        &mut self,
+        lease: ReaderLease,
+        payload: Bytes,
+    ) -> Result<Lsn, ClientError> {
+        let request = Request::RenewWithReport { lease, payload };
+        call_expecting!(self, Route::Leader(lease.database), request, Response::Lsn(lsn) => lsn)
+    }
+
+    /// Returns the report of each lease that has one. Linearizable.
+    pub fn list_reader_reports(
+        &mut self,
+        database: DatabaseId,
+    ) -> Result<Vec<ReaderReport>, ClientError> {
+        let request = Request::ListReaderReports { database };
+        call_expecting!(self, Route::Leader(database), request, Response::ReaderReports(reports) => reports)
+    }
+
     /// Ends `lease`. It succeeds also if the lease has expired.
     pub fn release_reader_lease(&mut self, lease: ReaderLease) -> Result<(), ClientError> {
         let request = Request::ReleaseReaderLease(lease);
@@ -118,8 +141,10 @@ impl StoreClient {
     }
 }
 
+#[derive(Clone)]
 struct KeptLease {
     lease: ReaderLease,
+    report: Option<Bytes>,
     /// The answer to the last renewal that had one.
     status: Result<(), StoreError>,
 }
@@ -144,17 +169,27 @@ impl LeaseKeeper {
         client.set_timeout(Some(KEEPER_REQUEST_TIMEOUT));
         let kept = Arc::new(Mutex::new(KeptLease {
             lease,
+            report: None,
             status: Ok(()),
         }));
         let ((sender, receiver), shared) = (mpsc::channel(), kept.clone());
         let keep_lease = move || {
-            while receiver.recv_timeout(KEEPER_RENEWAL_INTERVAL)
+            let mut renewal_time = Instant::now();
+            while receiver.recv_timeout(KEEPER_REPORT_INTERVAL)
                 == Err(mpsc::RecvTimeoutError::Timeout)
             {
-                let lease = shared.lock().lease;
+                let KeptLease { lease, report, .. } = shared.lock().clone();
+                if report.is_none() && renewal_time.elapsed() < KEEPER_RENEWAL_INTERVAL {
+                    continue;
+                }
                 // The renewal then fetches the members, for all clones of the client.
                 client.poll_cluster_map();
-                match client.renew_reader_lease(lease) {
+                let result = match report {
+                    Some(payload) => client.renew_with_report(lease, payload),
+                    None => client.renew_reader_lease(lease),
+                };
+                renewal_time = Instant::now();
+                match result {
                     Ok(_) => shared.lock().status = Ok(()),
                     Err(ClientError::Store(error)) => shared.lock().status = Err(error),
                     Err(error) => tracing::debug!(%error, "cannot renew a reader lease"),
@@ -182,6 +217,11 @@ impl LeaseKeeper {
     pub fn advance_to(&self, lsn: Lsn) {
         let lease = &mut self.kept.lock().lease;
         lease.lsn = lease.lsn.max(lsn);
+    }
+
+    /// Makes the next renewals send `report`, as [`StoreClient::renew_with_report`] does.
+    pub fn set_report(&self, report: Option<Bytes>) {
+        self.kept.lock().report = report;
     }
 
     /// Fails if the store refused the last renewal, as with [`StoreError::ReaderLeaseExpired`].

@@ -19,6 +19,7 @@ pub mod renewal;
 mod restore;
 mod snapshot;
 pub mod stamps;
+pub mod standby_report;
 pub mod start;
 pub mod state_file;
 pub mod status_counts;

@@ -36,3 +36,18 @@ LEFT JOIN pg_catalog.pg_database ON oid = datid;
 REVOKE ALL ON FUNCTION pagestage_list_builders, pagestage_list_build_names FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION pagestage_list_builders, pagestage_list_build_names TO pg_read_all_stats;
 GRANT SELECT ON pagestage_builders TO pg_read_all_stats;
+
+CREATE FUNCTION pagestage_list_standbys()
+RETURNS TABLE (name text, received_end bigint, replayed_end bigint, lag_bytes bigint, lag_ms bigint,
+               xmin xid, catalog_xmin xid, silence_ms bigint)
+LANGUAGE C AS 'MODULE_PATHNAME', 'list_standbys_wrapper';
+
+CREATE VIEW pagestage_standbys AS
+SELECT name, '0/0'::pg_lsn + received_end AS receive_lsn, '0/0'::pg_lsn + replayed_end AS replay_lsn,
+       lag_bytes, lag_ms * interval '1 ms' AS lag, xmin, catalog_xmin,
+       silence_ms * interval '1 ms' AS silence
+FROM pagestage_list_standbys();
+
+REVOKE ALL ON FUNCTION pagestage_list_standbys FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION pagestage_list_standbys TO pg_read_all_stats;
+GRANT SELECT ON pagestage_standbys TO pg_read_all_stats;

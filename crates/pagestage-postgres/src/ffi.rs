@@ -17,6 +17,8 @@ unsafe extern "C-unwind" {
         xids: *mut *mut TransactionId,
         xid_count: *mut c_int,
     ) -> TransactionId;
+    pub fn GetReplicationHorizons(xmin: *mut TransactionId, catalog_xmin: *mut TransactionId);
+    pub fn ProcArraySetFeedbackXmin(xmin: TransactionId, catalog_xmin: TransactionId);
     pub fn SendPostmasterSignal(reason: c_int);
     pub fn RequestCheckpoint(flags: c_int);
     pub fn writeTimeLineHistory(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{DatabaseId, Lsn, ReaderLeaseId};
@@ -11,6 +12,9 @@ pub const MAX_READER_LEASES: usize = 1024;
 
 /// Most bytes in the name of a lease.
 pub const MAX_READER_NAME_BYTES: usize = 128;
+
+/// Most bytes in the report of a lease.
+pub const MAX_READER_REPORT_BYTES: usize = 128;
 
 /// Longest silence that a reader can ask a lease to outlast.
 pub const MAX_READER_LEASE_TIMEOUT: Duration = Duration::from_hours(1);
@@ -44,4 +48,15 @@ pub struct ReaderLeaseStatus {
     pub name: String,
     /// The pages that were written, truncated or dropped after the lease's LSN, before compression.
     pub history_bytes: u64,
+}
+
+/// What the holder of a lease has last told the writer (S10).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReaderReport {
+    /// That of the lease.
+    pub name: String,
+    /// The store does not interpret it.
+    pub payload: Bytes,
+    /// The time since the last renewal, or since the election of the leader if that is later.
+    pub silence_ms: u64,
 }

@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminRequest, AdminResponse};
@@ -15,7 +16,7 @@ use crate::{
     BlockNumber, BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, Change,
     ChangeCursor, DatabaseHistory, DatabaseId, DatabaseStatus, Digest, Epoch, ExtentDescriptor,
     ExtentId, Fork, ForkSizes, Generation, HistoryId, JobRequest, JobResponse, LogIdentity,
-    LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, RelationId,
+    LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, ReaderReport, RelationId,
     RelationNumber, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId, WrittenPage,
 };
 
@@ -321,6 +322,10 @@ pub enum Request {
         database: DatabaseId,
         expected_epoch: Epoch,
     },
+    /// Like [`Request::RenewReaderLease`], and replaces the lease's report (S10).
+    RenewWithReport { lease: ReaderLease, payload: Bytes },
+    /// Linearizable; answers [`Response::ReaderReports`] for the leases that have a report.
+    ListReaderReports { database: DatabaseId },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -374,6 +379,7 @@ pub enum Response {
     DatabaseStatus(DatabaseStatus),
     /// Answers no request: the node is alive, and a background read waits for its turn (R6).
     InProgress,
+    ReaderReports(Vec<ReaderReport>),
 }
 
 /// What a server sends for each [`Request`].

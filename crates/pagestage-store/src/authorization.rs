@@ -104,6 +104,9 @@ fn get_foreground_permission(request: &Request) -> Permission {
         Request::RenewReaderLease(lease) | Request::ReleaseReaderLease(lease) => {
             ReadPublic(lease.database)
         }
+        // A report can keep the writer from removing dead rows, so a plain reader may send none.
+        Request::RenewWithReport { lease, .. } => ReadProvisional(lease.database),
+        Request::ListReaderReports { database } => ReadProvisional(*database),
         Request::Job(database, request) => match request {
             // The answer has the builders' keys.
             JobRequest::ListBuilders => ControlBuilds(*database),

@@ -360,6 +360,7 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     let commands = [
         replica.database.poll_horizon(now),
         replica.poll_reader_leases(replica.database.get_expired_lsn(), lease_limit_bytes),
+        replica.poll_reader_reports(),
         replica.poll_lease_expiry(groups.config.replication.writer_timeout),
     ];
     for command in commands.iter().flatten() {

@@ -2,13 +2,15 @@
 //!
 //! The log has each lease and its LSN. Renewals are not replicated, so a new leader starts every
 //! timeout again. Advances are logged later and together; until then a lease only keeps too much.
+//! Reports (S10) are logged in the same way, so a new leader has one that is only slightly older.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use pagestage_proto::{
-    HistoryId, Lsn, MAX_READER_LEASE_TIMEOUT, MAX_READER_NAME_BYTES, ReadPoint, ReaderLease,
-    ReaderLeaseId, ReaderLeaseTerms, StoreError,
+    HistoryId, Lsn, MAX_READER_LEASE_TIMEOUT, MAX_READER_NAME_BYTES, MAX_READER_REPORT_BYTES,
+    ReadPoint, ReaderLease, ReaderLeaseId, ReaderLeaseTerms, ReaderReport, StoreError,
 };
 use parking_lot::MutexGuard;
 
@@ -25,6 +27,8 @@ pub(crate) struct Renewals {
 struct Renewal {
     time: Instant,
     lsn: Lsn,
+    /// `None` until a renewal in this term has one.
+    report: Option<Bytes>,
     /// The removal may be in the log already, so no renewal may succeed.
     is_expired: bool,
 }
@@ -34,6 +38,7 @@ impl Renewals {
         self.by_lease.entry(lease.id).or_insert_with(|| Renewal {
             time: Instant::now(),
             lsn: lease.lsn,
+            report: None,
             is_expired: false,
         })
     }
@@ -73,12 +78,18 @@ impl DatabaseReplica {
         }
     }
 
-    /// Renews `lease`, advances it to `lease.lsn` if that is later, and returns its LSN.
+    /// Renews `lease`, advances it to `lease.lsn` if that is later, and returns its LSN. Without a
+    /// `report`, the lease keeps its last one.
     pub(crate) fn renew_reader_lease(
         &self,
         lease: ReaderLease,
+        report: Option<Bytes>,
         deadline: Instant,
     ) -> Result<Lsn, StoreError> {
+        if (report.as_ref()).is_some_and(|report| report.len() > MAX_READER_REPORT_BYTES) {
+            let detail = format!("a reader's report has at most {MAX_READER_REPORT_BYTES} bytes");
+            return Err(StoreError::InvalidRequest { detail });
+        }
         // A new leader may not have applied the lease, or its removal.
         self.group.wait_for_read_barrier(deadline)?;
         let ReaderLease { database, id, lsn } = lease;
@@ -89,7 +100,40 @@ impl DatabaseReplica {
             .filter(|renewal| !renewal.is_expired)
             .ok_or(StoreError::ReaderLeaseExpired { database, id })?;
         (renewal.time, renewal.lsn) = (Instant::now(), renewal.lsn.max(lsn));
+        if let Some(report) = report {
+            renewal.report = Some(Bytes::copy_from_slice(&report));
+        }
         Ok(renewal.lsn)
+    }
+
+    /// Returns the newest report of each lease that has one and has not expired.
+    pub(crate) fn list_reader_reports(
+        &self,
+        deadline: Instant,
+    ) -> Result<Vec<ReaderReport>, StoreError> {
+        self.group.wait_for_read_barrier(deadline)?;
+        let mut renewals = self.lock_renewals()?;
+        let leases = self.database.list_reader_leases().into_iter();
+        let reports = leases.filter_map(|(status, _)| {
+            let renewal = renewals.get_renewal(status.lease);
+            let payload = (renewal.report.clone())
+                .or_else(|| self.database.get_reader_report(status.lease.id))?;
+            (!renewal.is_expired).then(|| ReaderReport {
+                name: status.name,
+                payload,
+                silence_ms: renewal.time.elapsed().as_millis() as u64,
+            })
+        });
+        Ok(reports.collect())
+    }
+
+    /// Returns, on the leader, the command that logs the reports that have changed.
+    pub(crate) fn poll_reader_reports(&self) -> Option<Command> {
+        let reports: Vec<_> = (self.lock_renewals().ok()?.by_lease.iter())
+            .filter_map(|(&id, renewal)| Some((id, renewal.report.clone()?)))
+            .filter(|(id, report)| self.database.get_reader_report(*id).as_ref() != Some(report))
+            .collect();
+        (!reports.is_empty()).then_some(Command::ReaderLease(ReaderLeaseCommand::Report(reports)))
     }
 
     pub(crate) fn release_reader_lease(

@@ -181,6 +181,8 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::AcquireReaderLease { database, terms }, READERS),
         (Request::RenewReaderLease(lease), READERS),
         (Request::ReleaseReaderLease(lease), READERS),
+        (Request::RenewWithReport { lease, payload: Default::default() }, PROVISIONAL_READERS),
+        (Request::ListReaderReports { database }, PROVISIONAL_READERS),
     ];
     cases.extend(admin_cases.map(|(request, roles)| (Request::Admin(request), roles)));
     let (key, generation) = (BuilderKey(1), build.generation);

@@ -55,6 +55,26 @@ impl Server {
         result.with_context(|| self.read_log_tail())
     }
 
+    /// Waits until `primary` keeps the rows of the snapshots that this standby has now (S11).
+    pub fn wait_for_feedback(&self, primary: &Server) -> Result<()> {
+        let xmin: i64 = (self.connect()?)
+            .query_value("SELECT min(backend_xmin::text::bigint) FROM pg_stat_activity")?;
+        // After this commit, only a standby with such a snapshot reports so old a horizon.
+        let mut session = primary.connect()?;
+        self.wait_for_replay(&mut session)?;
+        let position: String = session.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
+        self.wait_for_replay(&mut session)?;
+        let source = format!(
+            "pagestage_standbys WHERE replay_lsn >= '{position}' AND xmin::text::bigint <= {xmin}"
+        );
+        retry_until_ok(|| {
+            ensure!(session.count_rows(&source)? > 0, "expected: {source}");
+            let actual = session.get_statistic("feedback_xmin")?;
+            ensure!((1..=xmin).contains(&actual), "feedback_xmin is {actual}");
+            Ok(())
+        })
+    }
+
     /// Runs `pg_ctl promote`, which waits until the server is a primary.
     pub fn promote(&self) -> Result<()> {
         let mut command = create_command("pg_ctl");

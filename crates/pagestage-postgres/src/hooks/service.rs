@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use pagestage::{PacingConfig, Service};
 use pagestage_client::StoreClient;
 use pagestage_pgdata::archive::ServerPaths;
+use pagestage_pgdata::standby_report::LagTracker;
 use pagestage_pgdata::{Snapshot, StoredControl};
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
@@ -23,6 +24,7 @@ use crate::standby;
 use crate::standby::receiver::Follower;
 use crate::standby::statistics::check_store_contact;
 use crate::wal::files::WalFiles;
+use crate::wal::standbys::StandbyMonitor;
 use crate::wal::{self, streams};
 
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -69,8 +71,13 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
     // server's signal handlers run only on the main thread.
     let endpoints = Endpoints::start(node);
     let standby_endpoints = endpoints.clone();
-    let starter =
-        thread::spawn(move || start_service(node, paths, segment_bytes, &standby_endpoints));
+    let standbys = StandbyMonitor::new(node);
+    let polled_standbys = standbys.clone();
+    let starter = thread::spawn(move || {
+        let (service, mut threads) = start_service(node, paths, segment_bytes, &standby_endpoints)?;
+        threads.push(thread::spawn(move || polled_standbys.poll_reports()));
+        Ok((service, threads))
+    });
     // SAFETY: the handlers are the server's own, or empty.
     unsafe {
         // Checkpoints need the service until the end, so only the postmaster's SIGUSR2 stops it.
@@ -79,10 +86,14 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         pg_sys::pqsignal(libc::SIGUSR2, Some(SignalHandlerForShutdownRequest));
         pg_sys::BackgroundWorkerUnblockSignals();
     }
+    let mut lag_tracker = LagTracker::default();
     while !starter.is_finished() {
         // A standby's receiver follows `recovery_min_apply_delay`.
         reload_config_if_requested();
         let is_following = node.get_phase() == Phase::Following;
+        if is_following {
+            standby::feedback::update_report(&mut lag_tracker);
+        }
         if wait_for_shutdown(
             node,
             if is_following {
@@ -106,10 +117,11 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
                 |registry| {
                     service.register_metrics(registry);
                     registry.register_collector(Box::new(ArchiveCollector(node)));
+                    registry.register_collector(Box::new(standbys.clone()));
                 },
                 service.create_readiness_check(),
             );
-            supervise_service(node, service, threads)
+            supervise_service(node, service, threads, &standbys)
         }
         // A standby starts again from the store's latest state, or completes its promotion.
         Err(error)
@@ -200,13 +212,19 @@ fn check_run(node: &Node, client: &mut StoreClient) -> Result<()> {
     }
 }
 
-fn supervise_service(node: &Node, service: Service, mut threads: Vec<JoinHandle<Result<()>>>) {
+fn supervise_service(
+    node: &Node,
+    service: Service,
+    mut threads: Vec<JoinHandle<Result<()>>>,
+    standbys: &StandbyMonitor,
+) {
     let mut applied_quota = None;
     apply_staging_quota(node, &service, &mut applied_quota);
     node.enter_phase(Phase::ServiceReady);
     while !wait_for_shutdown(node, HEALTH_CHECK_INTERVAL) {
         reload_config_if_requested();
         apply_staging_quota(node, &service, &mut applied_quota);
+        standbys.update_horizons();
         // The node's configuration has the values of the postmaster's start, also after a reset.
         let rate_cap = settings::get_rate_cap();
         let mut finished = threads.extract_if(.., |thread| thread.is_finished());

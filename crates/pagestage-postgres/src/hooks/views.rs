@@ -14,6 +14,7 @@ use crate::shared::build_table::BuildEntry;
 use crate::shared::{interrupt, node, read_only, relation};
 use crate::standby;
 use crate::storage::tablespace;
+use crate::wal::standbys::Standby;
 
 /// How long `pagestage_builds` waits for the store to know a build. It then shows no `build_id`.
 const BUILD_ID_TIMEOUT: Duration = Duration::from_secs(2);
@@ -158,6 +159,11 @@ fn list_statistics() -> TableIterator<'static, (name!(name, String), name!(value
     });
     let wal_fields = [
         ("unshipped_wal_bytes", written_end - shipped_end),
+        ("feedback_xmin", header.feedback_xmin.load(SeqCst)),
+        (
+            "feedback_catalog_xmin",
+            header.feedback_catalog_xmin.load(SeqCst),
+        ),
         (
             "unarchived_wal_bytes",
             crate::wal::archive::count_unarchived_bytes(node::get_node()),
@@ -223,4 +229,41 @@ fn list_relations() -> TableIterator<
 #[pg_extern(sql = false)]
 fn get_tablespace() -> pg_sys::Oid {
     node::get_node().get_tablespace()
+}
+
+/// A standby lists none.
+#[pg_extern(sql = false)]
+#[allow(clippy::type_complexity)]
+fn list_standbys() -> TableIterator<
+    'static,
+    (
+        name!(name, String),
+        name!(received_end, i64),
+        name!(replayed_end, i64),
+        name!(lag_bytes, i64),
+        name!(lag_ms, i64),
+        name!(xmin, Option<pg_sys::TransactionId>),
+        name!(catalog_xmin, Option<pg_sys::TransactionId>),
+        name!(silence_ms, i64),
+    ),
+> {
+    let reports = match read_only::is_standby() {
+        true => Vec::new(),
+        false => (node::get_manager().or_raise().list_reader_reports()).or_raise(),
+    };
+    let truncate_xid = |xid: Option<u64>| xid.map(|xid| (xid as u32).into());
+    let describe_standby = move |standby: Standby| {
+        let (node, report) = (node::get_node(), standby.report);
+        (
+            encode_name(&standby.name),
+            report.received_end as i64,
+            report.replayed_end as i64,
+            standby.count_lag_bytes(node) as i64,
+            standby.get_lag(node).as_millis() as i64,
+            truncate_xid(report.horizons.xmin),
+            truncate_xid(report.horizons.catalog_xmin),
+            standby.silence.as_millis() as i64,
+        )
+    };
+    TableIterator::new((Standby::decode_reports(reports).into_iter()).map(describe_standby))
 }

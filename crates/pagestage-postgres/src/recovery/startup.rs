@@ -233,6 +233,7 @@ pub fn recover_relations() -> Result<()> {
     prepared_xids::check_state_files()?;
     wal::fork::begin_run()?;
     wal::streams::begin_run()?;
+    wal::standbys::begin_run()?;
     tablespace::remove_stale_links()?;
     disks::accept_directories()?;
     resolve::resolve_intents(Occasion::Startup)?;

@@ -41,6 +41,9 @@ shared_struct! {
         pub archived_position: AtomicU64,
         /// The value of `pagestage.max_unarchived_wal_size`, for the service's threads.
         pub max_unarchived_bytes: AtomicU64,
+        /// The horizons that the primary keeps for its standbys, as 64-bit IDs; 0 for none.
+        pub feedback_xmin: AtomicU64,
+        pub feedback_catalog_xmin: AtomicU64,
         pub wal: WalProgress,
         pub export: ExportState,
         pub receiver: ReceiverProgress,

@@ -1,6 +1,7 @@
 //! A hot standby on the primary's pages (W4), as an adapter of [`pagestage::ReadOnlyNode`].
 
 mod delay;
+pub mod feedback;
 pub mod forks;
 mod last_record;
 mod planner;

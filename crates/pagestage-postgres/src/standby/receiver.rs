@@ -21,6 +21,7 @@ use crate::shared::node::{self, Node};
 use crate::shared::state::{Flag, Phase, ServiceStatus};
 use crate::shared::{read_only, store_client};
 use crate::standby::delay::{self, DelayLease};
+use crate::standby::feedback;
 use crate::standby::statistics::StandbyCollector;
 use crate::wal;
 use crate::wal::files::WalFiles;
@@ -93,6 +94,9 @@ impl Follower {
             && node.get_service_status() != ServiceStatus::Stopping
         {
             self.service.check_health()?;
+            if let Some(report) = feedback::take_report() {
+                self.service.set_report(report.encode());
+            }
             let start_time = Instant::now();
             if node.has_reached(Phase::Following) {
                 lsn = lsn.max(Lsn(node.header.receiver.fetched_lsn.load(SeqCst)));

@@ -10,4 +10,5 @@ pub mod record;
 pub mod required;
 pub mod scan;
 pub mod shipper;
+pub mod standbys;
 pub mod streams;

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The body is the catalog, followed by the extents of its rewrites, the digest and the history of
-//! the log, the term of the last applied entry, the log's identifier, and the last attach's LSN grant.
+//! the log, the term of the last applied entry, the log's identifier, the last attach's LSN grant,
+//! and the reports of the reader leases.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -83,6 +84,7 @@ pub(super) fn write_state(
         state.applied_term,
         state.log_id,
         state.lsn_grant,
+        state.list_reader_reports(),
     );
     let (mut length, mut checksum) = (0u64, 0);
     write_chunks(Vec::new(), &body, chunk_bytes, |chunk| {
@@ -135,14 +137,16 @@ pub(super) fn read_state(
                 0_u64,
                 None::<LogId>,
                 LsnGrant::default(),
+                State::default().list_reader_reports(),
             ),
             &mut body,
         );
     }
-    let (mut state, rewrites, log_digest, history, applied_term, log_id, lsn_grant): (
+    let (mut state, rewrites, log_digest, history, applied_term, log_id, lsn_grant, reports): (
         State,
         RewriteList,
         LogDigest,
+        _,
         _,
         _,
         _,
@@ -151,6 +155,7 @@ pub(super) fn read_state(
     (state.log_digest, state.history, state.applied_term) = (log_digest, history, applied_term);
     state.log_id = log_id;
     state.lsn_grant = lsn_grant;
+    state.set_reader_reports(reports);
     if version < 4 {
         state.reset_log_digest();
     }
@@ -175,7 +180,10 @@ pub(super) fn read_state(
 
 #[cfg(test)]
 mod tests {
+    use pagestage_proto::{ReaderLeaseId, ReaderLeaseTerms};
+
     use super::*;
+    use crate::database::ReaderLeaseCommand;
     use crate::database::header::encode_versioned_header;
 
     const DATABASE: DatabaseId = DatabaseId(3);
@@ -205,6 +213,27 @@ mod tests {
                 Err(StorageError::Corrupt { .. })
             ));
         }
+    }
+
+    #[test]
+    fn reports_of_reader_leases_are_stored() {
+        let (mut state, id) = (State::new(DATABASE), ReaderLeaseId(7));
+        let terms = ReaderLeaseTerms {
+            id,
+            lsn: None,
+            name: "test".into(),
+            timeout_ms: 1,
+        };
+        (state.apply_lease_command(ReaderLeaseCommand::Acquire(terms))).unwrap();
+        state.set_reader_reports(vec![(id, "horizon".into())]);
+        let mut encoded = Vec::new();
+        write_state(&state, 3, |chunk| {
+            encoded.extend(chunk);
+            Ok(())
+        })
+        .unwrap();
+        let reports = decode_state(&encoded).unwrap().list_reader_reports();
+        assert_eq!(reports, [(id, "horizon".into())]);
     }
 
     #[test]

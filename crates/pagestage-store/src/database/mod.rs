@@ -289,6 +289,11 @@ impl Database {
         self.storage.get_version().state.get_leased_lsn(id)
     }
 
+    /// Returns the logged report of a reader lease.
+    pub fn get_reader_report(&self, id: ReaderLeaseId) -> Option<bytes::Bytes> {
+        self.storage.get_version().state.get_reader_report(id)
+    }
+
     /// Returns each reader lease with its timeout.
     pub fn list_reader_leases(&self) -> Vec<(ReaderLeaseStatus, Duration)> {
         self.storage.get_version().state.list_reader_leases()

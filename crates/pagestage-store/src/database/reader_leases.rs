@@ -1,8 +1,9 @@
-//! The replicated part of reader leases (R12). A lease holds the horizon back, and has no other effect.
+//! The replicated part of reader leases (R12). A lease holds the horizon back, and carries a report (S10).
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use imbl::OrdMap;
 use pagestage_proto::{
     Fork, Lsn, MAX_READER_LEASES, PAGE_SIZE, ReaderLease, ReaderLeaseId, ReaderLeaseStatus,
@@ -26,6 +27,8 @@ pub enum ReaderLeaseCommand {
         advanced: Vec<(ReaderLeaseId, Lsn)>,
         removed: Vec<ReaderLeaseId>,
     },
+    /// Replaces the reports of leases. An unknown one is ignored.
+    Report(Vec<(ReaderLeaseId, Bytes)>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -33,6 +36,9 @@ struct StoredLease {
     lsn: Lsn,
     name: Arc<String>,
     timeout_ms: u32,
+    /// [`super::format`] stores it after the catalog.
+    #[serde(skip)]
+    report: Option<Bytes>,
 }
 
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -69,7 +75,31 @@ impl State {
                 }
                 Ok(Reply::Done)
             }
+            ReaderLeaseCommand::Report(reports) => {
+                self.set_reader_reports(reports);
+                Ok(Reply::Done)
+            }
         }
+    }
+
+    pub fn set_reader_reports(&mut self, reports: Vec<(ReaderLeaseId, Bytes)>) {
+        for (id, payload) in reports {
+            if let Some(lease) = self.reader_leases.leases.get_mut(&id) {
+                // A slice would keep the whole log entry in memory.
+                lease.report = Some(Bytes::copy_from_slice(&payload));
+            }
+        }
+    }
+
+    pub fn list_reader_reports(&self) -> Vec<(ReaderLeaseId, Bytes)> {
+        (self.reader_leases.leases.iter())
+            .filter_map(|(&id, lease)| Some((id, lease.report.clone()?)))
+            .collect()
+    }
+
+    /// Returns the logged report of a lease.
+    pub fn get_reader_report(&self, id: ReaderLeaseId) -> Option<Bytes> {
+        self.reader_leases.leases.get(&id)?.report.clone()
     }
 
     fn acquire_lease(&mut self, terms: ReaderLeaseTerms) -> Result<Lsn, StoreError> {
@@ -94,6 +124,7 @@ impl State {
                         lsn,
                         name,
                         timeout_ms,
+                        report: None,
                     },
                 );
                 Ok(lsn)

@@ -35,6 +35,8 @@ fn is_urgent(request: &Request) -> bool {
             | Request::Heartbeat { .. }
             | Request::ReleaseReadLease(_)
             | Request::RenewReaderLease(_)
+            | Request::RenewWithReport { .. }
+            | Request::ListReaderReports { .. }
             | Request::TakeOverLeadership { .. }
     )
 }
@@ -324,8 +326,14 @@ impl Service {
                 .acquire_reader_lease(terms, deadline)
                 .map(Response::Lsn),
             Request::RenewReaderLease(lease) => find_replica(lease.database)?
-                .renew_reader_lease(lease, deadline)
+                .renew_reader_lease(lease, None, deadline)
                 .map(Response::Lsn),
+            Request::RenewWithReport { lease, payload } => find_replica(lease.database)?
+                .renew_reader_lease(lease, Some(payload), deadline)
+                .map(Response::Lsn),
+            Request::ListReaderReports { database } => find_replica(database)?
+                .list_reader_reports(deadline)
+                .map(Response::ReaderReports),
             Request::ReleaseReaderLease(lease) => find_replica(lease.database)?
                 .release_reader_lease(lease.id, deadline)
                 .map(|()| Response::Done),

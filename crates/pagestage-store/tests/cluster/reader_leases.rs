@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use pagestage_client::{ClientError, Route};
 use pagestage_proto::{
-    BlockNumber, DatabaseId, Fork, Lsn, PAGE_SIZE, PageImage, ReadPoint, ReaderLease,
-    ReaderLeaseStatus, Record, Request, Response, StoreError, StoreNodeId,
+    BlockNumber, DatabaseId, Fork, Lsn, MAX_READER_REPORT_BYTES, PAGE_SIZE, PageImage, ReadPoint,
+    ReaderLease, ReaderLeaseStatus, Record, Request, Response, StoreError, StoreNodeId,
 };
 use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -114,6 +114,49 @@ fn a_lease_keeps_a_dropped_relation_across_restarts_and_on_a_new_disk() {
     writer.client.release_reader_lease(lease).unwrap();
     wait_for_horizon(&mut writer, 0, drop_lsn);
     assert_expired(&mut writer, lease);
+}
+
+#[test]
+fn a_report_outlasts_its_leader_and_ends_with_its_lease() {
+    let mut cluster = TestCluster::start_with_config(3, use_no_retention);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    writer.append_pages(1);
+    let [mut lease, _unreported] = [(); 2].map(|()| acquire_lease(&mut writer, LEASE_TIMEOUT));
+    let list_payloads = |writer: &mut Writer| -> Vec<_> {
+        let reports = writer.client.list_reader_reports(DATABASE).unwrap();
+        reports.into_iter().map(|report| report.payload).collect()
+    };
+    assert!(list_payloads(&mut writer).is_empty());
+    let oversized = vec![0; MAX_READER_REPORT_BYTES + 1].into();
+    let error = get_refusal(writer.client.renew_with_report(lease, oversized));
+    assert!(matches!(error, StoreError::InvalidRequest { .. }));
+
+    // The leader logs a report no later than one round after an advance that came with it.
+    for _ in 0..2 {
+        lease.lsn = overwrite_pages(&mut writer, 200);
+        wait_until(|| {
+            (writer.client.renew_with_report(lease, "horizon".into())).unwrap();
+            let is_logged = (list_leases(&cluster).iter()).any(|status| status.lease == lease);
+            is_logged.then_some(()).ok_or(format!("{lease:?}"))
+        });
+    }
+    (0..3).for_each(|node| cluster.stop_node(node));
+    std::fs::remove_dir_all(&cluster.get_config_mut(0).data_directory).unwrap();
+    (0..3).for_each(|node| cluster.start_node(node));
+    writer.client.renew_reader_lease(lease).unwrap();
+    assert_eq!(list_payloads(&mut writer), ["horizon"]);
+    writer.client.release_reader_lease(lease).unwrap();
+    assert!(list_payloads(&mut writer).is_empty());
+
+    wait_until(|| {
+        let lease = acquire_lease(&mut writer, Duration::from_secs(1));
+        let result = writer.client.renew_with_report(lease, "silent".into());
+        result.map(drop).map_err(|error| error.to_string())
+    });
+    wait_until(|| match list_payloads(&mut writer)[..] {
+        [] => Ok(()),
+        ref payloads => Err(format!("{payloads:?}")),
+    });
 }
 
 #[test]

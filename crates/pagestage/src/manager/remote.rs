@@ -344,3 +344,11 @@ impl Attachment {
         }
     }
 }
+
+impl super::StorageManager {
+    /// Returns what the read-only nodes have passed to [`crate::ReadOnlyService::set_report`] (S10).
+    pub fn list_reader_reports(&self) -> Result<Vec<pagestage_proto::ReaderReport>> {
+        let database = self.get_database();
+        (self.inner).run_request(|client| client.list_reader_reports(database))
+    }
+}

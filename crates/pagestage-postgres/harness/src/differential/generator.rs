@@ -13,7 +13,7 @@ use super::environment::STORE_NODE_COUNT;
 use super::index_method::{INDEX_METHODS, IndexMethod};
 use super::instance::{STORE_TABLESPACE, TABLESPACES};
 use super::runner::Runner;
-use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
+use super::script::{FEEDBACK_SETTING, Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
 use super::statements::{self, Scope, TEMPLATES};
 
 const OPERATION_COUNT: usize = 70;
@@ -60,6 +60,8 @@ pub struct Generator<'a, 'b> {
     validation: &'static str,
     /// The value of `pagestage.parallel_gist_build`.
     has_parallel_gist_build: bool,
+    /// The value of `hot_standby_feedback`.
+    has_feedback: bool,
     /// Draws the steps of the backup, if there is one. The other steps are the same without it.
     backup_rng: Option<StdRng>,
     recorded_time_count: usize,
@@ -91,6 +93,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             recorded_time_count: 0,
             validation: ["scan", "log", "verify"][(seed % 3) as usize],
             has_parallel_gist_build: !seed.is_multiple_of(4),
+            has_feedback: seed % 5 < 2,
         }
     }
 
@@ -108,6 +111,9 @@ impl<'a, 'b> Generator<'a, 'b> {
             self.has_parallel_gist_build
         );
         self.runner.run_step(Step::Configure(gist_build))?;
+        if self.has_feedback {
+            (self.runner).run_step(Step::Configure(FEEDBACK_SETTING.into()))?;
+        }
         if self.backup_rng.is_some() {
             self.runner.run_step(Step::StartBackup)?;
         }

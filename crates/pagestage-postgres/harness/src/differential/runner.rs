@@ -14,7 +14,7 @@ use super::backup::Backup;
 use super::checks::{self, check_databases, compare_descriptions, describe_server};
 use super::environment::{DataTemplates, Store};
 use super::instance::{Instance, Outcome, SERVER_NAMES, STORE_TABLESPACE, StatementError};
-use super::script::{Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
+use super::script::{FEEDBACK_SETTING, Recovery, STANDBY_COUNT, SessionName, StandbyEvent, Step};
 use super::snapshot::{self, Snapshot};
 use super::standby::Standby;
 use crate::{Builder, retry_until_ok, run_command};
@@ -278,6 +278,10 @@ impl<'a> Runner<'a> {
         self.steps.iter().filter_map(get_setting).collect()
     }
 
+    fn has_feedback(&self) -> bool {
+        (self.list_settings().iter()).any(|setting| setting == FEEDBACK_SETTING)
+    }
+
     fn compare_statement(&mut self, session: &SessionName, sql: &str) -> Result<Outcome> {
         let Servers {
             subject, reference, ..
@@ -359,12 +363,18 @@ impl<'a> Runner<'a> {
     fn open_snapshots(&mut self, index: usize) -> Result<()> {
         self.snapshots.clear();
         self.run_standby_event(index, StandbyEvent::Verify)?;
-        let standby = self.get_servers()?.standbys[index].as_ref();
+        let has_feedback = self.has_feedback();
+        let servers = self.get_servers()?;
+        let standby = servers.standbys[index].as_ref();
         let server = &standby.expect("it was restored").instance.server;
         let databases = checks::list_databases(&mut server.connect()?)?;
-        self.snapshots = (databases.iter())
+        let snapshots = (databases.iter())
             .map(|database| Snapshot::open(server.connect_to(database)?))
             .collect::<Result<_>>()?;
+        if has_feedback {
+            server.wait_for_feedback(&servers.subject.server)?;
+        }
+        self.snapshots = snapshots;
         self.snapshot_standby = Some(index);
         Ok(())
     }
@@ -379,6 +389,10 @@ impl<'a> Runner<'a> {
             )?,
             None => true,
         };
+        ensure!(
+            is_open || !self.has_feedback(),
+            "replay waits for a snapshot despite {FEEDBACK_SETTING}"
+        );
         for snapshot in &mut self.snapshots {
             is_open = is_open && snapshot.verify_rows()?;
         }

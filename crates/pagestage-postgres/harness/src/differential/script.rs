@@ -51,6 +51,9 @@ pub enum Recovery {
 
 pub const STANDBY_COUNT: usize = 2;
 
+/// With it, no removal of rows may make replay wait for a snapshot (S11).
+pub const FEEDBACK_SETTING: &str = "hot_standby_feedback = on";
+
 /// Each first restores, starts or wakes the standby as needed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StandbyEvent {

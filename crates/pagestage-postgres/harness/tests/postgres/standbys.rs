@@ -4,6 +4,7 @@ mod crashed_locks;
 mod decoded_catalogs;
 mod delays;
 mod failover_answers;
+mod feedback;
 mod inspection;
 mod late_snapshots;
 mod old_snapshots;

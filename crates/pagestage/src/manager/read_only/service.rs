@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use bytes::Bytes;
 use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
 use pagestage_proto::{Lsn, StoreError};
 use pagestage_shmem::{Event, ExitWatch};
@@ -74,6 +75,7 @@ impl Drop for ThreadGroup {
 pub struct ReadOnlyService {
     node: ReadOnlyNode,
     client: Mutex<StoreClient>,
+    report: Arc<Mutex<Option<Bytes>>>,
     _exit_watch: ExitWatch,
     /// Their work is also that of the [`crate::Service`].
     common_threads: Option<ThreadGroup>,
@@ -105,8 +107,10 @@ impl ReadOnlyService {
             (ThreadGroup::default(), ThreadGroup::default());
         let service_client = Mutex::new(client.clone());
         let (mut map_client, name) = (client.clone(), config.name.clone());
+        let report = Arc::<Mutex<_>>::default();
+        let shared_report = Arc::clone(&report);
         lease_thread.spawn_thread("base", &node, move |node, signal| {
-            follow_base(node, signal, client, lease, &name)
+            follow_base(node, signal, client, lease, &name, &shared_report)
         })?;
         common_threads.spawn_thread("names", &node, move |node, signal| {
             let shared = &node.manager.inner.node;
@@ -154,6 +158,7 @@ impl ReadOnlyService {
             node,
             _exit_watch: exit_watch,
             client: service_client,
+            report,
             common_threads: Some(common_threads),
             _lease_thread: lease_thread,
         })
@@ -162,6 +167,12 @@ impl ReadOnlyService {
     /// Fails with [`Error::NodeStopped`] once the node must be reset, as after it lost its lease.
     pub fn check_health(&self) -> Result<()> {
         self.node.manager.inner.node.check_not_stopped()
+    }
+
+    /// Attaches `payload` to the node's lease, where the writer finds it with
+    /// [`crate::StorageManager::list_reader_reports`] (S10).
+    pub fn set_report(&self, payload: Vec<u8>) {
+        *self.report.lock() = Some(payload.into());
     }
 
     /// Returns a client that learns of added and retired store nodes from this service.
@@ -224,12 +235,14 @@ fn follow_base(
     client: StoreClient,
     mut lease: LeaseKeeper,
     name: &str,
+    report: &Mutex<Option<Bytes>>,
 ) -> Result<()> {
     let (header, shared) = (&node.memory.header, &node.manager.inner.node);
     let mut expired_position = 0;
     while !signal.wait(CHECK_INTERVAL) {
         let lsn = node.get_statistics().base_lsn;
         lease.advance_to(lsn);
+        lease.set_report(report.lock().clone());
         if let Err(error @ (StoreError::LsnInFuture { .. } | StoreError::HistoryChanged { .. })) =
             lease.check_status()
             && !node.is_promoted()
