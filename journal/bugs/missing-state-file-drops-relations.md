@@ -22,6 +22,6 @@ An older file that returns needs no rule, because the server removes the file of
 ## Limits
 
 - The start fails after it has marked the server as running, so the next one empties the unlogged relations.
-- A promotion fails after it has fenced the primary. No test covers a promotion without the file.
+- A promotion first failed after it had fenced the primary. It now checks before, and takes the outcomes in the remaining WAL into account.
 
 **Tests.** `restores::lost_state_files`.

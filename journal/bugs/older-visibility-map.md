@@ -28,8 +28,7 @@ Two cases needed their own step:
 
 ## Limits
 
-- A server that has read an older relation map writes it to the WAL at the next rewrite of a mapped catalog. A check needs hooks in `relmapper.c`. This was read in the source, and not tested.
-- An older replication slot was not tested. A base copy has no slots, so it cannot change what the store has.
+- A running server and the replication slots needed [their own rule](older-relation-map-enters-wal.md).
 - The cost was not measured. A read or write of a visibility map's page opens one more file, and a checkpoint syncs that file with its map.
 
 **Tests.** `restores::outdated_visibility_maps`, `older_relation_map_does_not_enter_the_base_copy`, and the unit tests in `visibility_masks.rs` and `renewal/changes.rs`.

@@ -23,6 +23,12 @@ pub enum Error {
     #[error("{0} is damaged or has an unknown format version")]
     UnknownFormat(String),
     #[error(
+        "file {path:?} is not the version that the server has last written; an older copy has \
+         replaced it, or its disk has lost a write; put the current file back, or use `pagestage \
+         postgres restore`; to keep this version instead, remove the file {record_path:?}"
+    )]
+    FileOutdated { path: PathBuf, record_path: PathBuf },
+    #[error(
         "store database {0} has no base copy of a PostgreSQL data directory; a server stores one \
          when it starts"
     )]

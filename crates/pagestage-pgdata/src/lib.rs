@@ -8,6 +8,7 @@ mod configuration;
 mod configuration_syntax;
 mod control;
 mod error;
+pub mod file_versions;
 mod followed_history;
 mod followed_run;
 mod key_files;

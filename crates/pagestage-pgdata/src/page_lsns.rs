@@ -137,11 +137,13 @@ pub fn create_directory(version_name: &str) -> Result<()> {
     fs::rename(PENDING_DIRECTORY, DIRECTORY).with_path("rename", PENDING_DIRECTORY)
 }
 
-fn record_all_segments(version_name: &str) -> Result<()> {
-    let list_paths = |directory: &Path| -> Result<Vec<PathBuf>> {
-        let names = list_accessible(directory)?.into_iter();
-        Ok(names.map(|name| directory.join(name)).collect())
-    };
+fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+    let names = list_accessible(directory)?.into_iter();
+    Ok(names.map(|name| directory.join(name)).collect())
+}
+
+/// Returns `global`, and the directories of all databases in all tablespaces.
+pub(crate) fn list_database_directories(version_name: &str) -> Result<Vec<PathBuf>> {
     let mut directories = list_paths(Path::new("base"))?;
     directories.push("global".into());
     for link in list_paths(Path::new(TABLESPACE_DIRECTORY))? {
@@ -149,9 +151,14 @@ fn record_all_segments(version_name: &str) -> Result<()> {
             directories.extend(list_paths(&link.join(version_name))?);
         }
     }
+    directories.retain(|path| path.is_dir());
+    Ok(directories)
+}
+
+fn record_all_segments(version_name: &str) -> Result<()> {
     let mut buffer = Vec::with_capacity(READ_PAGE_COUNT * PAGE_SIZE);
-    for directory in directories.iter().filter(|path| path.is_dir()) {
-        for path in list_paths(directory)? {
+    for directory in list_database_directories(version_name)? {
+        for path in list_paths(&directory)? {
             if let Some(segment) = Segment::parse_path(&path).filter(|_| path.is_file()) {
                 record_segment(&path, segment, &mut buffer)?;
             } else if let Some(segment) =
@@ -198,7 +205,7 @@ fn record_visibility_map(path: &Path, segment: Segment) -> Result<()> {
     write_masks().with_path("write", &mask_path)
 }
 
-fn open_for_writing(path: &Path) -> io::Result<File> {
+pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
     (File::options().create(true).truncate(false).write(true)).open(path)
 }
 

@@ -269,7 +269,10 @@ impl Error {
             Self::BuildTooLarge(_) => ERRCODE_DISK_FULL,
             Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),
-            Self::DataDirectory(pagestage_pgdata::Error::UnknownFormat(_))
+            Self::DataDirectory(
+                pagestage_pgdata::Error::UnknownFormat(_)
+                | pagestage_pgdata::Error::FileOutdated { .. },
+            )
             | Self::PageOutdated { .. }
             | Self::StateFileMissing(_)
             | Self::StatusPageOutdated { .. } => ERRCODE_DATA_CORRUPTED,

@@ -91,6 +91,8 @@ static SMGR_EXTENSION: pg_sys::SMgrExtension = pg_sys::SMgrExtension {
     begin_slru_write: Some(storage::status_pages::begin_write),
     finish_slru_write: Some(storage::status_pages::finish_write),
     check_slru_read: Some(storage::status_pages::check_read),
+    record_file_version: Some(storage::replaced_files::record_version),
+    check_file_version: Some(storage::replaced_files::check_version),
     sync_local_relation: Some(local_pages::sync_relation),
     forget_local_database: Some(local_pages::forget_database),
     check_standby_export: Some(wal::fork::check_standby_export),

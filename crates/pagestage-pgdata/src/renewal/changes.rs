@@ -40,7 +40,7 @@ pub(crate) fn update_checksum(page: &mut Page, block: u32, compute: ChecksumFunc
 }
 
 /// The file that each database's directory has, and that maps its catalogs to files.
-const RELATION_MAP_NAME: &str = "pg_filenode.map";
+pub const RELATION_MAP_NAME: &str = "pg_filenode.map";
 const VERSION_FILE_NAME: &str = "PG_VERSION";
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]

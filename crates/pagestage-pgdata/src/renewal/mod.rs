@@ -4,7 +4,7 @@
 //! copy takes an unchanged block from the previous one, and verifies a changed one. A block that fails
 //! is harmless only if the WAL after the new redo position replaces it.
 
-mod changes;
+pub(crate) mod changes;
 mod entries;
 pub(crate) mod files;
 pub(crate) mod record;

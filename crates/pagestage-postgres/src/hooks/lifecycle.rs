@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use pagestage_pgdata::state_file::RunState;
-use pagestage_pgdata::{page_lsns, state_file};
+use pagestage_pgdata::{file_versions, page_lsns, state_file};
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
@@ -16,7 +16,8 @@ use crate::shared::state::{Flag, Phase};
 use crate::shared::{node, read_only};
 use crate::storage::resolve::Occasion;
 use crate::storage::{
-    disks, local_pages, prepared_xids, recovery_guard, resolve, status_pages, tablespace, unlogged,
+    disks, local_pages, prepared_xids, recovery_guard, replaced_files, resolve, status_pages,
+    tablespace, unlogged,
 };
 use crate::wal::scan::WalSummary;
 use crate::wal::{consumers, intent, record};
@@ -124,6 +125,7 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
+    file_versions::remove_records_of_dropped_slots()?;
     local_pages::sync_directory()?;
     status_pages::save_counts(disks::advance_stamps)?;
     // It follows the stamps, after which no start accepts an earlier copy of `pg_twophase`.
@@ -170,10 +172,12 @@ pub unsafe extern "C-unwind" fn begin_startup(control_file: *mut ControlFileData
         standby::startup::begin_standby(control_file).or_raise();
         local_pages::prepare_directory();
         status_pages::check_files().or_raise();
+        replaced_files::check_before_redo(false).or_raise();
     } else if !is_single_user {
         startup::begin_primary(control_file).or_raise();
         local_pages::prepare_directory();
         status_pages::check_files().or_raise();
+        replaced_files::check_before_redo(control_file.state == DBState::DB_SHUTDOWNED).or_raise();
         if standby::check_required_settings(control_file).is_err() {
             node::get_node().set_flag(Flag::SettingsLowered);
         }

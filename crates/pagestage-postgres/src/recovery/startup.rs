@@ -23,7 +23,7 @@ use crate::recovery::redo;
 use crate::shared::node;
 use crate::shared::store_client::{create_client, retry_on_timeout};
 use crate::storage::resolve::{self, Occasion};
-use crate::storage::{disks, prepared_xids, tablespace, unlogged};
+use crate::storage::{disks, prepared_xids, replaced_files, tablespace, unlogged};
 use crate::wal;
 
 /// Exists from the end of a start to the shutdown checkpoint, so also after a crash.
@@ -231,6 +231,7 @@ impl PrimaryStart<'_> {
 /// Follows redo, and precedes the first transaction that can write.
 pub fn recover_relations() -> Result<()> {
     prepared_xids::check_state_files()?;
+    replaced_files::check_relation_maps()?;
     wal::fork::begin_run()?;
     wal::streams::begin_run()?;
     wal::standbys::begin_run()?;

@@ -26,7 +26,7 @@ use crate::shared::state::Phase;
 use crate::shared::store_client::{create_client, retry_on_timeout};
 use crate::shared::{control_file, node, read_only};
 use crate::standby::reset;
-use crate::storage::{disks, tablespace};
+use crate::storage::{disks, prepared_xids, replaced_files, tablespace};
 use crate::wal;
 use crate::wal::scan::WalSummary;
 
@@ -219,6 +219,8 @@ fn check_remaining_wal(previous: Option<WalSummary>) -> Result<WalSummary> {
     wal.pending.check_lock_tables()?;
 
     disks::check_stamps()?;
+    prepared_xids::check_before_promotion(&wal.ended_prepared_xids)?;
+    replaced_files::check_relation_maps()?;
     tablespace::check_directories(&wal)?;
     redo::check_next_locations(&wal.tablespaces, &wal.pending)?;
     // Only its creation shows whether this machine permits a directory.

@@ -11,6 +11,7 @@ pub mod prepared_xids;
 pub mod readahead;
 pub mod recovery_guard;
 pub mod removal;
+pub mod replaced_files;
 pub mod resolve;
 pub mod status_pages;
 pub mod tablespace;

@@ -45,8 +45,17 @@ pub fn save_xids() -> Result<()> {
 
 /// Follows redo, and precedes the removal of what crashed transactions have written.
 pub fn check_state_files() -> Result<()> {
+    check_pending_xids(|xid| resolve::is_prepared(xid.into()))
+}
+
+/// Precedes the fence of the primary. The WAL that remains to be replayed ends `ended_xids`.
+pub fn check_before_promotion(ended_xids: &BTreeSet<u32>) -> Result<()> {
+    check_pending_xids(|xid| ended_xids.contains(&xid))
+}
+
+fn check_pending_xids(is_file_unnecessary: impl Fn(u32) -> bool) -> Result<()> {
     let xids_without_file = &read_saved_xids()? - &list_state_files()?;
-    let is_lost = |&xid: &u32| resolve::is_pending(xid.into()) && !resolve::is_prepared(xid.into());
+    let is_lost = |&xid: &u32| resolve::is_pending(xid.into()) && !is_file_unnecessary(xid);
     match xids_without_file.into_iter().find(is_lost) {
         Some(xid) => Err(Error::StateFileMissing(xid)),
         None => Ok(()),

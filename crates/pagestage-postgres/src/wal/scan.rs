@@ -51,6 +51,8 @@ pub struct WalSummary {
     pub changed_databases: BTreeSet<u32>,
     /// The transactions that forced a synchronous commit, as CREATE DATABASE does.
     pub forced_commits: BTreeSet<u32>,
+    /// The prepared transactions that a record commits or aborts.
+    pub ended_prepared_xids: BTreeSet<u32>,
     /// Whether redo sets the OID of the store's tablespace.
     pub has_store_tablespace: bool,
     /// The highest value to which a record changes this setting; 0 for none.
@@ -107,7 +109,8 @@ fn scan_records(mut files: WalFiles, mut summary: WalSummary, limit: u64) -> Res
             (summary.changed_databases).extend(decode_changed_database(reader));
             (summary.forced_commits).extend(decode_forced_commit(reader));
             let record = Record::decode(reader)?;
-            summary.pending.add_record(reader, &record);
+            let ended_xid = summary.pending.add_record(reader, &record);
+            (summary.ended_prepared_xids).extend(ended_xid.map(u32::from));
             summary.add_record(record, (*reader).ReadRecPtr, &mut store_tablespace);
         }
         // A write can end at a page boundary inside a record.

@@ -10,6 +10,7 @@ mod older_disks;
 mod outdated_files;
 mod outdated_status_logs;
 mod outdated_visibility_maps;
+mod replaced_files;
 mod restored_settings;
 mod start_checks;
 mod tablespace_links;

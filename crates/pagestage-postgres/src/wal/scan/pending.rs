@@ -57,10 +57,16 @@ impl PendingTransactions {
         Ok(pending)
     }
 
+    /// Returns the prepared transaction that the record ends.
+    ///
     /// # Safety
     ///
     /// `reader` must be positioned on the record that was decoded as `record`.
-    pub unsafe fn add_record(&mut self, reader: *mut XLogReaderState, record: &Record) {
+    pub unsafe fn add_record(
+        &mut self,
+        reader: *mut XLogReaderState,
+        record: &Record,
+    ) -> Option<TransactionId> {
         // SAFETY: the record has been decoded.
         let (header, data) =
             unsafe { (&(*(*reader).record).header, record::get_main_data(reader)) };
@@ -68,7 +74,7 @@ impl PendingTransactions {
             self.tablespaces.insert(header.xl_xid, *tablespace);
         }
         if header.xl_rmid != pg_sys::RmgrIds::RM_XACT_ID as u8 {
-            return;
+            return None;
         }
         let pointer = data.as_ptr().cast_mut();
         match u32::from(header.xl_info) & pg_sys::XLOG_XACT_OPMASK {
@@ -80,15 +86,18 @@ impl PendingTransactions {
                 // SAFETY: the type of a record determines that of its main data.
                 unsafe { pg_sys::ParseCommitRecord(header.xl_info, pointer.cast(), &mut parsed) };
                 self.prepared_locks.remove(&parsed.twophase_xid);
+                return Some(parsed.twophase_xid);
             }
             pg_sys::XLOG_XACT_ABORT_PREPARED => {
                 let mut parsed = pg_sys::xl_xact_parsed_abort::default();
                 // SAFETY: as above.
                 unsafe { pg_sys::ParseAbortRecord(header.xl_info, pointer.cast(), &mut parsed) };
                 self.prepared_locks.remove(&parsed.twophase_xid);
+                return Some(parsed.twophase_xid);
             }
             _ => {}
         }
+        None
     }
 
     /// Returns whether the WAL has the creation of `tablespace`, but not its commit.

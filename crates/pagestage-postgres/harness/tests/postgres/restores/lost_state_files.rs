@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::*;
+use crate::promotions::expect_refused_promotion;
 
 const PREPARE: &str =
     "BEGIN; CREATE TABLE prepared AS TABLE items; PREPARE TRANSACTION 'pending'; CHECKPOINT";
@@ -58,4 +59,25 @@ fn start_accepts_an_ended_transaction_and_the_decision_of_the_operator() -> Resu
     testbed.server.start()?;
     assert_eq!(testbed.connect()?.count_rows("pg_prepared_xacts")?, 0);
     testbed.check_consistency()
+}
+
+#[test]
+fn promotion_is_refused_before_it_fences_the_primary() -> Result<()> {
+    let (testbed, mut primary) = start_with_items("")?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    let xid = prepare_transaction(&mut primary)?;
+    (standby.wait_for_replay(&mut primary)?).run_statement("CHECKPOINT")?;
+    remove_state_file(&standby, xid)?;
+    expect_refused_promotion(&standby)?;
+    assert!(standby.read_log().contains(REFUSAL));
+    primary.run_statement("INSERT INTO items VALUES (0)")?;
+    assert_eq!(testbed.server.count_resets(), 0);
+
+    // An outcome that the standby has not replayed yet makes the file unnecessary.
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_statement("SELECT pg_wal_replay_pause()")?;
+    primary.run_statement("COMMIT PREPARED 'pending'")?;
+    standby.promote()?;
+    assert_eq!(standby.connect()?.count_rows("prepared")?, ITEM_COUNT);
+    standby.stop()
 }
