@@ -27,9 +27,17 @@ The cost is that a deadline which is too short every night always leaves the sam
 ## Which invalid indexes are the job's
 
 The name does not tell: a person's failed `REINDEX` leaves the same `_ccnew`. Reading the new OID from `pg_stat_progress_create_index` misses a crash between two polls.
-So the job records the table's indexes before each statement, and its own index is the oldest one since then with a derived name.
-A model of all three ends of a statement, with other statements before and after it, checks that function. One case stays ambiguous: the job dies, its statement completes,
-someone rebuilds the index again, and a third statement fails. The next run then drops the third one's invalid index.
+The first design recorded the table's indexes before each statement, and took the oldest one since then with a derived name.
+If the killed job's statement had completed or never begun, that was the index of a user, and the next run dropped it.
+
+| Option | Verdict |
+|---|---|
+| The exact name and an equal definition | It still drops what a user's failed `REINDEX` has left. |
+| The ID of the transaction that creates the index | `REINDEX CONCURRENTLY` shares a transaction with nothing, even in a pipeline. |
+| Polling the statement's locks | They are a proof, but a build of a small table can fail between two polls. |
+| **Polling while a second session holds a writer's lock** | Chosen. The statement waits for that lock right after it has committed the new index. |
+
+The second session releases the lock if the statement waits for a third one, which might wait for the second. A crash between the creation and the record leaves an invalid index for the operator.
 
 ## Two runs at once
 

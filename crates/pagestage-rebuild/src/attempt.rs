@@ -9,10 +9,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
-use crate::catalog::{DatabaseIdentity, Index, Instance, list_table_indexes, read_instance};
+use crate::catalog::{
+    DatabaseIdentity, Index, Instance, TableIndex, list_table_indexes, read_instance,
+};
 use crate::error::{Error, Result};
 use crate::job::{DatabaseContext, Event};
 use crate::leftovers::remove_leftovers;
+use crate::recorder::{Recorder, format_writer_lock};
 use crate::records::{AttemptRecord, RecordId, Records};
 use crate::schedule::Location;
 
@@ -66,7 +69,7 @@ impl Attempt {
             return Ok(Outcome::TableLocked);
         }
         remove_table_leftovers(context, records, table).await?;
-        let (record, quoted_name) = match self.inspect_index(&client).await? {
+        let target = match self.inspect_index(&client).await? {
             Ok(target) => target,
             Err(outcome) => return Ok(outcome),
         };
@@ -77,10 +80,9 @@ impl Attempt {
         let index = self.index.oid;
         context.send_event(Event::Started { index, pid });
         *has_started = true;
-        let id = records.create_attempt(&record).await?;
-        let statement = format!("REINDEX INDEX CONCURRENTLY {quoted_name}");
-        self.run_cancellable(&client, &statement).await?;
-        records.delete_record(id).await?;
+        if let Some(id) = self.run_recorded_statement(&client, pid, &target).await? {
+            records.delete_record(id).await?;
+        }
         // The table's next attempt must not find the lock of a backend that is still exiting.
         client
             .batch_execute("SELECT pg_advisory_unlock_all()")
@@ -88,24 +90,54 @@ impl Attempt {
         Ok(Outcome::Replaced)
     }
 
-    /// Returns the record of a `REINDEX` and the index's current name, or why it needs none.
-    async fn inspect_index(
+    /// Runs the `REINDEX` in the session `pid`, and returns its record.
+    async fn run_recorded_statement(
         &self,
         client: &Client,
-    ) -> Result<Result<(AttemptRecord, String), Outcome>> {
+        pid: i32,
+        index: &TableIndex,
+    ) -> Result<Option<RecordId>> {
+        let (has_writer_lock, mut lock_receiver) = watch::channel(true);
+        let recorder = Recorder {
+            client: self.context.address.connect().await?,
+            database: self.instance.database,
+            table: self.index.table,
+            pid,
+            has_writer_lock,
+        };
+        // After a failover, the process ID would name another session.
+        if read_instance(&recorder.client).await? != read_instance(client).await? {
+            return Err(Error::ServerLost);
+        }
+        let statements = format_writer_lock(&index.quoted_table_name);
+        (self.run_cancellable(&recorder.client, &statements, async {})).await?;
+
+        let (has_ended, end_receiver) = watch::channel(false);
+        let run_statement = async {
+            let statement = format!("REINDEX INDEX CONCURRENTLY {}", index.quoted_name);
+            // An earlier cancel could leave an index without a record. The recorder's end drops the sender.
+            let wait_for_recorder =
+                async { drop(lock_receiver.wait_for(|has_lock| !has_lock).await) };
+            let result = self
+                .run_cancellable(client, &statement, wait_for_recorder)
+                .await;
+            has_ended.send_replace(true);
+            result
+        };
+        let (result, record) = tokio::join!(
+            run_statement,
+            recorder.record_statement(index, end_receiver)
+        );
+        result.and(record)
+    }
+
+    /// Returns the index's current state, or why it needs no `REINDEX`.
+    async fn inspect_index(&self, client: &Client) -> Result<Result<TableIndex, Outcome>> {
         let indexes = list_table_indexes(client, self.index.table).await?;
         let list_valid = || indexes.iter().filter(|index| index.is_valid);
         Ok(
             match list_valid().find(|index| index.oid == self.index.oid) {
-                Some(index) => {
-                    let record = AttemptRecord {
-                        table: self.index.table,
-                        index: index.oid,
-                        index_name: index.name.clone(),
-                        earlier_indexes: indexes.iter().map(|index| index.oid).collect(),
-                    };
-                    Ok((record, index.quoted_name.clone()))
-                }
+                Some(index) => Ok(index.clone()),
                 None if list_valid().any(|index| index.quoted_name == self.index.name) => {
                     Err(Outcome::Replaced)
                 }
@@ -135,12 +167,22 @@ impl Attempt {
         Ok((client.query_one("SELECT pg_backend_pid()", &[]).await?).get(0))
     }
 
-    async fn run_cancellable(&self, client: &Client, statement: &str) -> Result<()> {
+    /// A cancel takes effect only after `cancel_delay`.
+    async fn run_cancellable(
+        &self,
+        client: &Client,
+        statement: &str,
+        cancel_delay: impl Future<Output = ()>,
+    ) -> Result<()> {
         let mut is_cancelled = self.is_cancelled.clone();
+        let wait_for_cancel = async {
+            cancel_delay.await;
+            drop(is_cancelled.wait_for(|is_cancelled| *is_cancelled).await);
+        };
         let mut execution = pin!(client.batch_execute(statement));
         tokio::select! {
             result = &mut execution => return Ok(result?),
-            _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => {}
+            () = wait_for_cancel => {}
         }
         let repeat_cancel = async {
             loop {

@@ -173,11 +173,13 @@ pub(crate) struct TableIndex {
     /// Neither qualified nor quoted.
     pub(crate) name: String,
     pub(crate) quoted_name: String,
+    pub(crate) quoted_table_name: String,
     pub(crate) is_valid: bool,
 }
 
 pub(crate) async fn list_table_indexes(client: &Client, table: u32) -> Result<Vec<TableIndex>> {
-    let query = "SELECT oid, relname::text, oid::regclass::text, indisvalid
+    let query =
+        "SELECT oid, relname::text, oid::regclass::text, indisvalid, indrelid::regclass::text
                  FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = $1";
     let rows = client.query(query, &[&table]).await?;
     let indexes = rows.iter().map(|row| TableIndex {
@@ -185,6 +187,7 @@ pub(crate) async fn list_table_indexes(client: &Client, table: u32) -> Result<Ve
         name: row.get(1),
         quoted_name: row.get(2),
         is_valid: row.get(3),
+        quoted_table_name: row.get(4),
     });
     Ok(indexes.collect())
 }

@@ -7,30 +7,19 @@ use crate::records::{AttemptRecord, Records};
 /// Returns the invalid index that the `REINDEX` of `record` has left among the table's `indexes`.
 ///
 /// The statement first creates NAME_ccnew. It later gives that index the name NAME, renames the old one
-/// to NAME_ccold, and drops it. Its own index is the oldest one since the record with any of those names,
-/// unless a later statement has replaced and dropped that.
+/// to NAME_ccold, and drops it. The one that has NAME is the user's, also if a later statement replaces it.
 fn find_leftover<'a>(record: &AttemptRecord, indexes: &'a [TableIndex]) -> Option<&'a TableIndex> {
-    let has_suffix = |index: &TableIndex, suffix| {
-        let name = index
-            .name
-            .trim_end_matches(|symbol: char| symbol.is_ascii_digit());
-        // The server shortens a long name before it appends the suffix.
-        (name.strip_suffix(suffix)).is_some_and(|stem| record.index_name.starts_with(stem))
-    };
-    let created = (indexes.iter())
-        .filter(|index| !record.earlier_indexes.contains(&index.oid))
-        .filter(|index| {
-            index.name == record.index_name
-                || has_suffix(index, "_ccnew")
-                || has_suffix(index, "_ccold")
+    let find_index = |oid: u32| indexes.iter().find(|index| index.oid == oid);
+    let [first, second] = &record.locked_indexes;
+    [(first, second), (second, first)]
+        .into_iter()
+        .find_map(|((oid, name), (other_oid, _))| {
+            let index = find_index(*oid).filter(|index| !index.is_valid)?;
+            let has_temporary_name = index.name == *name && *name != record.index_name;
+            let is_replaced = find_index(*other_oid)
+                .is_some_and(|other| other.is_valid && other.name == record.index_name);
+            (has_temporary_name || is_replaced).then_some(index)
         })
-        .min_by_key(|index| index.oid)?;
-    let leftover = match has_suffix(created, "_ccnew") && created.name != record.index_name {
-        true => created,
-        false => (indexes.iter())
-            .find(|index| index.oid == record.index && has_suffix(index, "_ccold"))?,
-    };
-    (!leftover.is_valid).then_some(leftover)
 }
 
 /// Ends the recorded attempts on `table`, whose lock the session must hold. It passes the name of each
@@ -86,6 +75,7 @@ mod tests {
             oid,
             name: free_name,
             quoted_name: String::new(),
+            quoted_table_name: String::new(),
             is_valid: false,
         };
         if end != End::BeforeSwap {
@@ -115,27 +105,30 @@ mod tests {
                 oid,
                 name: name.to_owned(),
                 quoted_name: String::new(),
+                quoted_table_name: String::new(),
                 is_valid: true,
             }));
             for (oid, (is_other, end)) in (10..).zip(earlier) {
                 apply_reindex(&mut indexes, names[usize::from(is_other)], oid, end);
             }
+            let old_index = (indexes[0].oid, name.clone());
+            let mut recorded_indexes = indexes.clone();
+            apply_reindex(&mut recorded_indexes, &name, 20, End::BeforeSwap);
+            let new_index = (20, recorded_indexes.pop().unwrap().name);
             let record = AttemptRecord {
                 table: 0,
-                index: indexes[0].oid,
                 index_name: name.clone(),
-                earlier_indexes: indexes.iter().map(|index| index.oid).collect(),
+                locked_indexes: [old_index, new_index],
             };
-            prop_assert!(find_leftover(&record, &indexes).is_none());
             let expected = apply_reindex(&mut indexes, &name, 20, end);
-            for (oid, (is_other, end)) in (30..).zip(later) {
-                // Once another statement has dropped the recorded one's index, no catalog tells them apart.
-                let drops_own_index = end == End::Complete && !is_other && indexes[0].oid == 20;
-                if !drops_own_index {
-                    apply_reindex(&mut indexes, names[usize::from(is_other)], oid, end);
-                }
-            }
             prop_assert_eq!(find_leftover(&record, &indexes).map(|index| index.oid), expected);
+            for (oid, (is_other, later_end)) in (30..).zip(later) {
+                apply_reindex(&mut indexes, names[usize::from(is_other)], oid, later_end);
+                // Once the new index is replaced too, nothing shows which statement has left the old one.
+                let is_provable = end == End::BeforeSwap || indexes[0].oid == 20;
+                let actual = find_leftover(&record, &indexes).map(|index| index.oid);
+                prop_assert_eq!(actual, expected.filter(|_| is_provable));
+            }
         }
     }
 }

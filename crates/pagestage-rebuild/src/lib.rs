@@ -12,6 +12,7 @@ mod job;
 mod leftovers;
 mod monitor;
 mod progress;
+mod recorder;
 mod records;
 mod report;
 mod schedule;

@@ -33,15 +33,14 @@ struct RunRecord {
     indexes: BTreeSet<u32>,
 }
 
-/// Exists from before a `REINDEX` until that has left no invalid index.
+/// Exists from the creation of a `REINDEX`'s new index until the statement has left no invalid index.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct AttemptRecord {
     pub(crate) table: u32,
-    pub(crate) index: u32,
-    /// Neither qualified nor quoted.
+    /// Neither qualified nor quoted, like the names below.
     pub(crate) index_name: String,
-    /// All indexes of the table before the statement.
-    pub(crate) earlier_indexes: BTreeSet<u32>,
+    /// The OIDs and names of the old and the new index, while the statement had locked both.
+    pub(crate) locked_indexes: [(u32, String); 2],
 }
 
 /// The OID of a record's large object.
@@ -100,8 +99,8 @@ impl Records<'_> {
         Ok(run)
     }
 
-    pub(crate) async fn create_attempt(self, record: &AttemptRecord) -> Result<RecordId> {
-        self.client.batch_execute("BEGIN").await?;
+    /// Commits the session's open transaction with the record.
+    pub(crate) async fn commit_attempt(self, record: &AttemptRecord) -> Result<RecordId> {
         let id = self.insert_record(ATTEMPT_COMMENT, record).await?;
         self.client.batch_execute("COMMIT").await?;
         Ok(id)

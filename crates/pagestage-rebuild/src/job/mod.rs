@@ -70,7 +70,7 @@ pub(crate) enum Event {
     Unreachable(Error),
     /// The monitor has ended.
     Abandoned(Error),
-    /// An attempt is about to write its record and to send its statement.
+    /// An attempt is about to send its statement.
     Started {
         index: u32,
         pid: i32,

@@ -450,6 +450,56 @@ fn run_after_a_crash_and_a_restore_drops_only_the_own_invalid_index() -> Result<
 }
 
 #[test]
+fn invalid_indexes_of_users_stay_after_a_killed_run() -> Result<()> {
+    let (testbed, mut session) = start_with_tables()?;
+    let job_sessions = "pg_stat_activity WHERE application_name ^@ 'pagestage postgres'";
+    // The statement on `medium` completes after the kill, and that on `small` never creates an index.
+    session.run_statement("SELECT pg_advisory_lock(1)")?;
+    let mut holder = testbed.connect()?;
+    holder.run_statement("BEGIN; LOCK small IN SHARE UPDATE EXCLUSIVE MODE")?;
+    let arguments = ["--table", "medium", "small"];
+    let job = Job::start(&testbed.server, &arguments)?;
+    let blocked = format!("{job_sessions} AND wait_event = 'relation'");
+    wait_until(&mut session, &format!("count(*) = 1 FROM {GATED_BUILDS}"))?;
+    wait_until(&mut session, &format!("count(*) = 1 FROM {blocked}"))?;
+    // The job's second session must not delay the holder of the lock.
+    holder.run_statement("LOCK small")?;
+    drop(job);
+    session.run_script(&format!(
+        "SELECT pg_terminate_backend(pid, 100000) FROM {blocked}; SELECT pg_advisory_unlock(1)"
+    ))?;
+    holder.run_statement("COMMIT")?;
+    wait_until(&mut session, &format!("count(*) = 0 FROM {job_sessions}"))?;
+    leave_invalid_index(&testbed, "small")?;
+    session.expect_error("CREATE UNIQUE INDEX CONCURRENTLY medium_ccnew ON medium ((id % 2))")?;
+    leave_invalid_index(&testbed, "medium")?;
+
+    Job::start(&testbed.server, &arguments)?.wait_for_exit(0)?;
+    assert_eq!(
+        list_invalid_indexes(&mut session)?,
+        ["medium_ccnew", "medium_index_ccnew", "small_index_ccnew"]
+    );
+    assert_eq!(session.count_rows("pg_largeobject_metadata")?, 0);
+    Ok(())
+}
+
+#[test]
+fn failed_build_on_a_materialized_view_leaves_no_invalid_index() -> Result<()> {
+    let (testbed, mut session) = start_with_tables()?;
+    session.run_script(
+        "CREATE FUNCTION divide(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id';
+         CREATE MATERIALIZED VIEW copy AS TABLE small; CREATE INDEX copy_index ON copy (divide(id));
+         CREATE OR REPLACE FUNCTION divide(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id / (id - id)'",
+    )?;
+    let result = Job::start(&testbed.server, &["--table", "copy"])?.wait_for_exit(1)?;
+    assert_eq!(
+        result.report["servers"][0]["removed_indexes"],
+        json!(["public.copy_index_ccnew"])
+    );
+    Ok(())
+}
+
+#[test]
 fn unfinished_run_is_not_continued_after_the_resume_window() -> Result<()> {
     let (testbed, mut session) = start_with_tables()?;
     let mut indexes = list_indexes(&mut session, true)?;
