@@ -199,50 +199,58 @@ impl Testbed {
     }
 
     /// Checks that the store holds the logged relations of the database `postgres` and nothing
-    /// else, hidden or not (P2), but the catalogs of the databases of `initdb`. No transaction may be writing.
+    /// else, hidden or not (P2). No transaction may be writing.
     pub fn check_store_matches_catalog(&self) -> Result<()> {
         let mut session = self.connect()?;
-        let relations = "pg_class WHERE oid >= 16384 AND relfilenode <> 0
-            AND coalesce(nullif(reltablespace, 0), (SELECT dattablespace FROM pg_database WHERE datname = 'postgres'))
-                = (SELECT oid FROM pg_tablespace WHERE spcname = 'pagestage')";
         // Drops and extensions reach the store asynchronously.
-        retry_until_ok(|| {
-            let mut visible = self.list_visible_relations()?;
-            // After `postgres init`, the store has the tables of `information_schema`.
-            let initial_relations: Vec<i64> = session.query_column(
-                "SELECT relation_number::bigint FROM pagestage_relations WHERE relfilenode < 16384 AND datid < 16384",
-            )?;
-            visible.retain(|number, _| !initial_relations.contains(&(*number as i64)));
-            let rows = session.query_rows(&format!(
-                "SELECT relname::text, pagestage_relation_number(oid)::bigint,
-                        pg_relation_size(oid) / {PAGE_SIZE},
-                        oid IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)
-                 FROM {relations} AND relpersistence = 'p'"
-            ))?;
-            for row in rows {
-                let (name, number, expected, is_unfinished): (String, i64, i64, bool) =
-                    (row.get(0), row.get(1), row.get(2), row.get(3));
-                let actual = visible.remove(&(number as u64)).map(i64::from);
-                // The index of a failed concurrent build stays hidden.
-                ensure!(
-                    actual == Some(expected) || (is_unfinished && actual.is_none()),
-                    "{name} has {expected} blocks, but {actual:?} in the store"
-                );
-            }
+        retry_until_ok(|| self.compare_store_with_catalog(&mut session))
+    }
+
+    /// Like [`Self::check_store_matches_catalog`], without retries.
+    pub fn compare_store_with_catalog(&self, session: &mut Session) -> Result<()> {
+        // After `postgres init`, the tablespace also has what `initdb` has created, and each template
+        // has a copy of that. The catalogs, whose OIDs are below 12000, must be hidden.
+        const EXPECTED_RELATIONS: &str = "
+            WITH store AS (SELECT oid FROM pg_tablespace WHERE spcname = 'pagestage'),
+            databases AS (SELECT oid, datname, datistemplate FROM pg_database WHERE dattablespace = (TABLE store)),
+            own AS (
+                SELECT * FROM pg_class WHERE (relfilenode <> 0 OR oid < 12000 AND relkind <> 'v')
+                AND (reltablespace = (TABLE store) OR reltablespace = 0 AND 'postgres' IN (SELECT datname FROM databases))),
+            expected(oid, name, number) AS (
+                SELECT oid, relname::text, pagestage_relation_number(oid)::bigint FROM own
+                UNION ALL
+                SELECT own.oid, datname || '.' || relname, coalesce(relation_number::bigint, -1)
+                FROM own JOIN databases ON datistemplate AND own.oid < 16384
+                LEFT JOIN pagestage_relations AS copy ON (datid, copy.relfilenode) = (databases.oid, own.oid))";
+        let mut visible = self.list_visible_relations()?;
+        let rows = session.query_rows(&format!(
+            "{EXPECTED_RELATIONS} SELECT name, number, pg_relation_size(oid) / {PAGE_SIZE},
+                    oid IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)
+             FROM expected JOIN own USING (oid) WHERE relpersistence = 'p' AND oid >= 12000"
+        ))?;
+        for row in rows {
+            let (name, number, expected, is_unfinished): (String, i64, i64, bool) =
+                (row.get(0), row.get(1), row.get(2), row.get(3));
+            let actual = visible.remove(&(number as u64)).map(i64::from);
+            // The index of a failed concurrent build stays hidden.
             ensure!(
-                visible.is_empty(),
-                "the store has relations that the catalog lacks: {visible:?}"
+                actual == Some(expected) || (is_unfinished && actual.is_none()),
+                "{name} has {expected} blocks, but {actual:?} in the store"
             );
-            let orphans: Vec<i64> = session.query_column(&format!(
-                "SELECT relation_number::bigint FROM pagestage_relations WHERE relfilenode >= 16384 OR datid >= 16384
-                 EXCEPT SELECT pagestage_relation_number(oid)::bigint FROM {relations}"
-            ))?;
-            ensure!(
-                orphans.is_empty(),
-                "hidden relations {orphans:?} are not in the catalog"
-            );
-            Ok(())
-        })
+        }
+        ensure!(
+            visible.is_empty(),
+            "the store has relations that the catalog lacks: {visible:?}"
+        );
+        let orphans: Vec<i64> = session.query_column(&format!(
+            "{EXPECTED_RELATIONS} SELECT relation_number::bigint FROM pagestage_relations
+             EXCEPT SELECT number FROM expected"
+        ))?;
+        ensure!(
+            orphans.is_empty(),
+            "hidden relations {orphans:?} are not in the catalog"
+        );
+        Ok(())
     }
 
     /// Waits until no staged file is left (P2).

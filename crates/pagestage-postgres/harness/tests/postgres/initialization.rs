@@ -95,6 +95,19 @@ fn new_server_has_everything_in_the_store() -> Result<()> {
 }
 
 #[test]
+fn comparison_with_the_catalog_covers_the_relations_of_initdb() -> Result<()> {
+    let testbed = start_initialized()?;
+    testbed.check_store_matches_catalog()?;
+    let mut session = testbed.connect()?;
+    session.run_statement("UPDATE pg_class SET relfilenode = 0 WHERE relname = 'sql_parts'")?;
+    assert_fails_with(
+        testbed.compare_store_with_catalog(&mut session),
+        "the store has relations that the catalog lacks",
+    );
+    Ok(())
+}
+
+#[test]
 fn dumps_of_a_stock_server_are_restored_into_the_store() -> Result<()> {
     let testbed = start_initialized()?;
     let (server, stock) = (&testbed.server, start_stock_server(&testbed)?);
