@@ -51,6 +51,23 @@ A round needs a replay of all WAL since the last one, also that of other tables.
 The plan assumed that the builder's snapshots are older than the primary's. They are not: a standby replays a commit record while the primary's sessions still see the transaction as running, for example while it waits for a synchronous standby.
 The builder then indexed the row, and the primary's round inserted it again. `commit_that_the_builder_sees_before_the_primary_is_indexed_once` found one duplicate entry until `Snapshot::merge` combined all snapshots of a build.
 
+## What must be equal on both machines
+
+The first check compared version numbers. A builder with another `english.stop` passed it, and built a GIN index that omitted rows without an error.
+
+| Option | Verdict |
+|---|---|
+| More version numbers, such as `postgis_full_version()` | Each library needs its own case, and data files have no version. |
+| Only what the index depends on | `pg_depend` has nothing for the body of a PL/pgSQL function, or for a dictionary that an argument names. |
+| Digests of the library files | After an upgrade, a running primary still uses the old code. |
+| **Digests of the mapped read-only segments, and of the data directories** | Chosen. It compares what a local build in the same session would use. It also refuses a builder for a difference that cannot matter, which costs a local build. |
+
+Both sides open each module of `pg_proc.probin` with `dlopen`, and not with `load_file`, because the `_PG_init` of some extensions ends a session that has not preloaded them.
+A missing text-search file is an error, so those are compared one by one. A missing grid or time zone silently changes a result, so those directories are compared as a whole.
+
+The review of the settings found two more faults. The worker connects as the bootstrap superuser, so `ALTER ROLE postgres SET extra_float_digits` applied to the builds of all roles.
+And a setting that only the builder rejected had the SQLSTATE of a data exception, so it ended the statement.
+
 ## Faults on the way
 
 - The job's worker reported its progress before it had connected to a database, and crashed on a null `MyBEEntry`.

@@ -190,8 +190,7 @@ impl<'a> Job<'a> {
                 tracing::warn!(build = %self.build, cause, "the job has failed");
             }
             Reply::Failed(Failure::Server(error)) => {
-                let cause =
-                    &*String::from_utf8_lossy(error.fields[0].as_deref().unwrap_or_default());
+                let cause = &*error.get_text();
                 tracing::warn!(build = %self.build, cause, "the job has failed");
             }
             Reply::Uploaded(_) => tracing::info!(build = %self.build, "the index is uploaded"),

@@ -10,6 +10,7 @@
 //! of both ends that calls the server.
 
 mod config;
+pub mod data_files;
 mod error;
 mod job;
 pub mod link;

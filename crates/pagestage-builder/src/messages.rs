@@ -1,5 +1,7 @@
 //! What a primary and a builder tell each other. Text from a server is in its database's encoding.
 
+use std::borrow::Cow;
+
 use pagestage_catch_up::{RowId, Snapshot};
 use pagestage_proto::{BuildId, Manifest, WaitReason};
 use serde::{Deserialize, Serialize};
@@ -112,6 +114,12 @@ pub struct ServerMessage {
     /// The message, detail, hint and context, and the names of the schema, table, column, type and
     /// constraint.
     pub fields: [Option<Vec<u8>>; 9],
+}
+
+impl ServerMessage {
+    pub fn get_text(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(self.fields[0].as_deref().unwrap_or_default())
+    }
 }
 
 /// What a builder repeats while it runs a job.

@@ -8,6 +8,9 @@ use crate::Version;
 /// After this many failed jobs, the primary builds the index itself.
 const MAX_FAILURE_COUNT: usize = 3;
 
+/// Another release of the operating system changes dozens of libraries.
+const MAX_LISTED_DIFFERENCE_COUNT: usize = 5;
+
 /// A builder replays about this much WAL in the time of one round trip to the store.
 const WAL_BYTES_PER_ROUND_TRIP: u64 = 128 << 10;
 
@@ -107,7 +110,7 @@ pub fn should_run_remote_round(
         && row_count >= wal_bytes / WAL_BYTES_PER_ROUND_TRIP
 }
 
-/// Describes each component that both machines have in different versions (B8). The build fails by
+/// Describes the components that both machines have in different versions (B8). The build fails by
 /// itself if it needs one that the builder lacks.
 pub fn find_version_mismatch(primary: &[Version], builder: &[Version]) -> Option<String> {
     let describe_difference = |expected: &Version| {
@@ -119,7 +122,11 @@ pub fn find_version_mismatch(primary: &[Version], builder: &[Version]) -> Option
             )
         })
     };
-    let differences = Vec::from_iter(primary.iter().filter_map(describe_difference));
+    let mut differences = Vec::from_iter(primary.iter().filter_map(describe_difference));
+    if differences.len() > MAX_LISTED_DIFFERENCE_COUNT {
+        let omitted_count = differences.drain(MAX_LISTED_DIFFERENCE_COUNT..).count();
+        differences.push(format!("{omitted_count} more components differ"));
+    }
     (!differences.is_empty()).then(|| differences.join("; "))
 }
 

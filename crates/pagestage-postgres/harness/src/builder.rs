@@ -56,10 +56,15 @@ impl Builder {
     }
 
     pub fn spawn(&mut self) -> Result<()> {
+        self.spawn_with_environment(&[])
+    }
+
+    pub fn spawn_with_environment(&mut self, variables: &[(&str, &Path)]) -> Result<()> {
         let log_path = self.directory.join("log");
         let log = File::options().create(true).append(true).open(log_path)?;
         let mut command = create_command("pagestage");
         command.args(["postgres", "builder", "--name", &self.name]);
+        command.envs(variables.iter().copied());
         command.arg("--cluster").arg(&self.cluster_directory);
         command.arg("--directory").arg(&self.directory);
         command.env(

@@ -1,6 +1,7 @@
 //! Concurrent builds on builders (B1-B8). `catch_ups::builders` tests them under writes.
 
 mod failures;
+mod installations;
 
 use pagestage_fault::{Action, ArmedFault};
 use pagestage_postgres_harness::{Builder, DATABASE, TIMEOUT, create_command};
@@ -358,48 +359,6 @@ fn build_runs_as_the_owner_with_the_settings_of_the_session() -> Result<()> {
     assert!(log.contains(expected), "{}", testbed.server.read_log_tail());
     assert_eq!(builder.count_builds(&log), 1);
     Ok(())
-}
-
-#[test]
-fn builder_with_another_version_of_an_extension_is_refused_by_name() -> Result<()> {
-    let (testbed, mut session) = start_with_items(SETTINGS)?;
-    // The server finds its files relative to its executable, which therefore must be no link.
-    let prefix = pagestage_postgres_harness::get_build_directory().join("install");
-    let copy = testbed.directory.get_path().join("install");
-    run_command(
-        std::process::Command::new("cp")
-            .arg("-Rs")
-            .args([&prefix, &copy]),
-    )?;
-    let shared_directory = run_command(create_command("pg_config").arg("--sharedir"))?;
-    let control_file = std::path::Path::new(shared_directory.trim())
-        .strip_prefix(&prefix)?
-        .join("extension/amcheck.control");
-    for name in [control_file.as_path(), "bin/postgres".as_ref()] {
-        std::fs::remove_file(copy.join(name))?;
-        std::fs::copy(prefix.join(name), copy.join(name))?;
-    }
-    std::fs::write(copy.join(control_file), "default_version = '9.9'")?;
-    let programs = copy.join("bin");
-    let _newer = testbed.start_builder("newer", &["--bindir", &programs.to_string_lossy()])?;
-
-    let error = session.expect_error(CREATION)?;
-    assert!(
-        error.message().contains("every builder has other versions"),
-        "{error}"
-    );
-    let expected = "builder \"newer\" is refused for index \"items_name\": extension amcheck has \
-        version \"9.9\" on the builder, and \"1.4\" on the primary";
-    assert!(
-        testbed.server.read_log().contains(expected),
-        "{}",
-        testbed.server.read_log_tail()
-    );
-    session.run_script(&format!(
-        "DROP INDEX items_name; SET pagestage.build_location = auto; {CREATION}"
-    ))?;
-    assert_eq!(testbed.server.read_log().matches(expected).count(), 2);
-    check_index(&mut session)
 }
 
 #[test]

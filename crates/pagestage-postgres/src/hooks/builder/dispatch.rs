@@ -175,11 +175,7 @@ fn record_failure(
         }
         Failure::Server(error) => {
             selector.record_failure(builder.key);
-            let message = error.fields[0].as_deref().unwrap_or_default();
-            (
-                "has not built",
-                String::from_utf8_lossy(message).into_owned(),
-            )
+            ("has not built", error.get_text().into_owned())
         }
         Failure::Builder(cause) => {
             selector.record_failure(builder.key);

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
@@ -30,6 +30,10 @@ static OUTPUT: OnceLock<Mutex<UnixStream>> = OnceLock::new();
 
 /// The worker's progress in shared memory, or null before it has connected to its database.
 static PROGRESS_VALUES: AtomicPtr<i64> = AtomicPtr::new(std::ptr::null_mut());
+
+/// The rows cannot cause an earlier error, even if it has the SQLSTATE of a data exception, as that
+/// of a missing locale has.
+static HAS_BUILD_STARTED: AtomicBool = AtomicBool::new(false);
 
 pub struct Link {
     pub job: Box<JobSpecification>,
@@ -113,6 +117,11 @@ pub fn begin_progress_reports() {
     PROGRESS_VALUES.store(values.cast(), SeqCst);
 }
 
+/// Follows the check of the versions and the session's settings.
+pub fn record_build_start() {
+    HAS_BUILD_STARTED.store(true, SeqCst);
+}
+
 /// After an error the builder has ended, and its closed socket stops the server.
 pub fn send_output(output: &WorkerOutput) {
     if let Some(Ok(socket)) = OUTPUT.get().map(Mutex::lock) {
@@ -130,9 +139,11 @@ unsafe extern "C-unwind" fn forward_message(data: *mut pg_sys::ErrorData) {
     // SAFETY: the server passes the message that it is about to log.
     let (level, message) = unsafe { ((*data).elevel as u32, messages::convert_to_message(*data)) };
     if level >= pg_sys::PGERROR {
-        send_output(&WorkerOutput::Reply(Reply::Failed(Failure::Server(
-            message.into(),
-        ))));
+        let failure = match HAS_BUILD_STARTED.load(SeqCst) {
+            true => Failure::Server(message.into()),
+            false => Failure::Builder(message.get_text().into_owned()),
+        };
+        send_output(&WorkerOutput::Reply(Reply::Failed(failure)));
         stop_server(node::get_node());
     } else if [pg_sys::NOTICE, pg_sys::WARNING].contains(&level) {
         send_output(&WorkerOutput::Notice(message.into()));

@@ -4,9 +4,10 @@
 //! |---|---|
 //! | The primary's session | `dispatch` chooses builders, `job` drives one, and `specification` describes the index |
 //! | The builder's private standby | `worker` runs the commands, `replay` pauses the replay, and `link` talks to the builder |
-//! | Both | `messages`, `session_settings` and `versions` |
+//! | Both | `installation`, `messages`, `session_settings` and `versions` |
 
 pub mod dispatch;
+mod installation;
 mod job;
 mod link;
 mod messages;

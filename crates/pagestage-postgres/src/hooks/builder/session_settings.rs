@@ -40,30 +40,65 @@ const WORKER_SETTINGS: [(&CStr, &CStr); 5] = [
     (c"track_activities", c"on"),
 ];
 
-/// Returns those that differ from their built-in defaults.
-pub fn list_session_settings() -> Vec<SessionSetting> {
-    // SAFETY: the array has that many valid variables, and a variable's name and value are C strings.
+/// Returns the variables that follow a session, unless they have their built-in defaults.
+fn list_changed_variables() -> Vec<*mut pg_sys::config_generic> {
+    // SAFETY: the array has that many valid variables, and a variable's name is a C string.
     unsafe {
         let mut count = 0;
         let variables = pg_sys::get_guc_variables(&mut count);
-        let variables = std::slice::from_raw_parts(variables, count as usize);
-        Vec::from_iter(variables.iter().filter_map(|&variable| {
+        let mut variables = std::slice::from_raw_parts(variables, count as usize).to_vec();
+        variables.retain(|&variable| {
             let (variable, name) = (&*variable, CStr::from_ptr((*variable).name));
-            let is_excluded = variable.group != config_group::CUSTOM_OPTIONS
-                && (EXCLUDED_NAME_PARTS.iter()).any(|part| name.to_string_lossy().contains(part));
-            let is_selected = GROUPS.contains(&variable.group)
-                && variable.context >= GucContext::PGC_SUSET
-                && variable.source != GucSource::PGC_S_DEFAULT
-                && !is_excluded;
-            is_selected.then(|| SessionSetting {
-                name: name.to_bytes().into(),
-                value: (CStr::from_ptr(pg_sys::GetConfigOption(variable.name, false, false)))
-                    .to_bytes()
-                    .into(),
-                context: variable.scontext,
-                role_oid: variable.srole.to_u32(),
-            })
-        }))
+            let name = name.to_string_lossy();
+            let can_change = variable.context >= GucContext::PGC_SUSET;
+            let is_selected = match variable.group {
+                // Another extension's function can also read a setting that only a reload changes.
+                config_group::CUSTOM_OPTIONS => {
+                    can_change
+                        || variable.context == GucContext::PGC_SIGHUP
+                            && !name.starts_with("pagestage.")
+                }
+                group => {
+                    can_change
+                        && GROUPS.contains(&group)
+                        && !EXCLUDED_NAME_PARTS.iter().any(|part| name.contains(part))
+                }
+            };
+            is_selected && variable.source != GucSource::PGC_S_DEFAULT
+        });
+        variables
+    }
+}
+
+/// Returns those that differ from their built-in defaults.
+pub fn list_session_settings() -> Vec<SessionSetting> {
+    // SAFETY: the variable is valid, and its name and value are C strings.
+    let describe_variable = |variable: *mut pg_sys::config_generic| unsafe {
+        let variable = &*variable;
+        let value = pg_sys::GetConfigOption(variable.name, false, false);
+        SessionSetting {
+            name: CStr::from_ptr(variable.name).to_bytes().into(),
+            value: CStr::from_ptr(value).to_bytes().into(),
+            context: variable.scontext,
+            role_oid: variable.srole.to_u32(),
+        }
+    };
+    Vec::from_iter(list_changed_variables().into_iter().map(describe_variable))
+}
+
+/// The worker has connected with the defaults of the database and of the bootstrap superuser, and
+/// with the builder's environment. The primary's session may have none of them.
+fn restore_built_in_defaults() {
+    use GucSource::{PGC_S_DATABASE_USER, PGC_S_DEFAULT, PGC_S_ENV_VAR, PGC_S_GLOBAL};
+    for variable in list_changed_variables() {
+        // SAFETY: the variable is valid. A reload resets a variable that has left the file likewise.
+        unsafe {
+            if let PGC_S_ENV_VAR | PGC_S_GLOBAL..=PGC_S_DATABASE_USER = (*variable).source {
+                ((*variable).source, (*variable).reset_source) = (PGC_S_DEFAULT, PGC_S_DEFAULT);
+                let (name, context) = ((*variable).name, GucContext::PGC_SUSET);
+                pg_sys::SetConfigOption(name, std::ptr::null(), context, PGC_S_DEFAULT);
+            }
+        }
     }
 }
 
@@ -79,6 +114,7 @@ pub fn apply_worker_settings() {
 /// Each is set with the privileges that set it on the primary, because a library that only this
 /// server has loaded may reserve it for superusers. It must run in a transaction.
 pub fn apply_session_settings(settings: &[SessionSetting]) {
+    restore_built_in_defaults();
     for setting in settings {
         let [name, value] = [&setting.name, &setting.value]
             .map(|text| CString::new(text.clone()).expect("a setting has no NUL"));

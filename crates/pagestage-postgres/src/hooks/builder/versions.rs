@@ -8,12 +8,16 @@ use pgrx::pg_sys::ResourceReleasePhase::{
 };
 use pgrx::pg_sys::{self, Oid};
 
+use super::installation;
 use crate::shared::relation;
 
 /// A control file has the version of the library beside it. An index has no dependency on the
-/// built-in ICU collation `unicode`, so that one is always listed.
+/// built-in ICU collation `unicode`, so that one is always listed. A row without a component names
+/// a module.
 const QUERY: &str = "
     SELECT 'the server', current_setting('server_version')
+    UNION ALL
+    SELECT DISTINCT '', probin COLLATE \"default\" FROM pg_proc WHERE probin IS NOT NULL
     UNION ALL
     SELECT 'extension ' || name, default_version FROM pg_available_extensions
     WHERE installed_version IS NOT NULL
@@ -38,12 +42,12 @@ pub fn list_versions(table_oid: Oid, index_oid: Oid) -> Vec<Version> {
             component: "pagestage".into(),
             version: env!("CARGO_PKG_VERSION").into(),
         },
-        // The signedness of `char` changes the order of trigrams.
         Version {
             component: "the processor's architecture".into(),
-            version: std::env::consts::ARCH.into(),
+            version: describe_processor(),
         },
     ];
+    let mut module_names = Vec::new();
     // SAFETY: any abort restores the user and the settings. The result has two columns of text.
     unsafe {
         // The locks on the catalogs would otherwise last for the build. The rollback of a
@@ -71,7 +75,10 @@ pub fn list_versions(table_oid: Oid, index_oid: Oid) -> Vec<Version> {
                     relation::decode_name(CStr::from_ptr(text))
                 })
             });
-            versions.push(Version { component, version });
+            match component.is_empty() {
+                true => module_names.push(version),
+                false => versions.push(Version { component, version }),
+            }
         }
         pg_sys::SPI_finish();
         pg_sys::AtEOXact_GUC(false, nest_level);
@@ -86,5 +93,16 @@ pub fn list_versions(table_oid: Oid, index_oid: Oid) -> Vec<Version> {
         pg_sys::CurrentResourceOwner = parent;
         pg_sys::ResourceOwnerDelete(owner);
     }
+    versions.extend(installation::describe_installation(&module_names));
     versions
+}
+
+/// The signedness of `char` changes the order of trigrams. The C library and pgvector select code
+/// with fused multiply-add at run time, which rounds differently.
+fn describe_processor() -> String {
+    #[cfg(target_arch = "x86_64")]
+    if !std::arch::is_x86_feature_detected!("fma") {
+        return "x86_64 without FMA".into();
+    }
+    std::env::consts::ARCH.into()
 }

@@ -17,7 +17,7 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::pg_sys::{IndexUniqueCheck, LOCKMODE, Oid, Relation};
 use pgrx::prelude::*;
 
-use super::link::{Link, begin_progress_reports, send_output};
+use super::link::{Link, begin_progress_reports, record_build_start, send_output};
 use super::{replay, session_settings, versions};
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::catch_up::remote::{RowInserter, convert_snapshot};
@@ -138,6 +138,7 @@ unsafe fn begin_job(link: &Link) -> Result<Option<String>> {
     // Both make this process and its workers skip the WAL, until the server ends.
     std::mem::forget(slot);
     std::mem::forget(BuilderGuard::new());
+    record_build_start();
     pagestage_fault::hit("postgres.job.replay_paused");
     Ok(None)
 }
