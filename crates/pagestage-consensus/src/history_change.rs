@@ -18,7 +18,7 @@ use rand::RngExt;
 use crate::fork_plan::{Summaries, plan_fork};
 use crate::history::{Fork, History};
 use crate::message::{Body, ReplicaSummary};
-use crate::quarantine::Quarantine;
+use crate::quarantine::{Quarantine, SUMMARY_LIFETIME_TICKS};
 use crate::storage::{DurableState, LogPosition};
 use crate::{Bug, Environment, LogWrite, Removal, Replica, StoredReplica};
 
@@ -47,6 +47,8 @@ pub(crate) struct HistoryProgress {
     pub(crate) is_overridden: bool,
     /// The last tick at which the replica led, or received a Raft message of its history.
     pub(crate) last_participation_tick: Option<u64>,
+    /// The last tick at which the replica knew a leader, or zero.
+    last_leader_tick: u64,
     /// Repeated until the group has a leader.
     pub(crate) invitations: Vec<Invitation>,
     /// What the node has yet to carry out.
@@ -84,14 +86,11 @@ impl<E: Environment> Replica<E> {
         }
     }
 
-    /// Must be called while the group has a leader. The peers' last answers can outlast that leader, and
-    /// their override would then fork a group that needs only an election.
+    /// Must be called while the group has a leader.
     pub(crate) fn end_override(&mut self) {
         self.history_progress.is_overridden = false;
         self.history_progress.invitations.clear();
-        for (summary, _) in (self.peers.values_mut()).filter_map(|peer| peer.summary.as_mut()) {
-            summary.is_overridden = false;
-        }
+        self.history_progress.last_leader_tick = self.tick_count;
     }
 
     /// Takes the next step of an override, while the group has no leader.
@@ -112,8 +111,13 @@ impl<E: Environment> Replica<E> {
                 self.send_body(invitation.node, body);
             }
         }
+        // Before this, a running peer with a newer log may not have answered, such as the source of the
+        // fork that has just reopened this replica. An answer may also have an override that has ended.
+        let has_current_answers =
+            self.tick_count - self.history_progress.last_leader_tick > SUMMARY_LIFETIME_TICKS;
         let random_bits = self.rng.random();
         if !has_pending_invitation
+            && has_current_answers
             && let Some((history, invitations)) = self.plan_own_fork(random_bits)
         {
             tracing::warn!(group = %self.id, ?history, ?invitations, "an override forks this replica's log");

@@ -34,7 +34,7 @@ use crate::witness::WitnessRecord;
 use crate::{Bug, ELECTION_TICKS, Environment, to_raft_id};
 
 /// Ticks after which a peer that stopped answering probes counts as missing again.
-const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
+pub(crate) const SUMMARY_LIFETIME_TICKS: u64 = 2 * ELECTION_TICKS as u64;
 
 /// Ticks before a founder founds the cluster. The members of an existing cluster that its `members`
 /// omits contact it within this time.

@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 
 use crate::message::{Body, LogSummary, ReplicaSummary};
-use crate::quarantine::{PeerState, Quarantine};
+use crate::quarantine::{PeerState, Quarantine, SUMMARY_LIFETIME_TICKS};
 use crate::storage::ReplicaStorage;
 use crate::*;
 
@@ -447,6 +447,42 @@ fn a_voter_learns_a_committed_removal_from_the_tombstone_of_the_removed_one() {
     }
 }
 
+/// Ticks until the next tick can fork. `PEERS[1]` answers each probe with `summary`, if there is one.
+fn tick_before_fork(replica: &mut TestReplica, summary: Option<&ReplicaSummary>) {
+    for _ in 0..SUMMARY_LIFETIME_TICKS {
+        if let Some(summary) = summary {
+            deliver_summary(replica, PEERS[1], summary.clone());
+        }
+        replica.tick();
+        complete_writes(replica);
+        assert!(!replica.has_history_change());
+    }
+}
+
+/// A replica has no answers after its start, after a change of its history, and after a leader.
+#[test]
+fn a_fork_waits_for_the_answer_of_a_peer_with_a_newer_log() {
+    for (has_seen_leader, has_late_answer) in [(false, true), (true, true), (true, false)] {
+        let mut replica = create_replica(&PEERS);
+        if has_seen_leader {
+            tick_before_fork(&mut replica, None);
+        }
+        append_removal(&mut replica);
+        if has_seen_leader {
+            replica.tick();
+        }
+        replica.suspect_node(PEERS[0]);
+        let summary = build_summary(1, Quarantine::Isolated, true);
+        tick_before_fork(&mut replica, Some(&summary));
+        if has_late_answer {
+            let summary = build_summary(3, Quarantine::Isolated, false);
+            deliver_summary(&mut replica, PEERS[0], summary);
+        }
+        replica.tick();
+        assert_eq!(replica.has_history_change(), !has_late_answer);
+    }
+}
+
 #[test]
 fn the_source_of_a_fork_takes_the_commit_index_of_its_peers() {
     let mut replica = create_replica(&PEERS);
@@ -456,7 +492,7 @@ fn the_source_of_a_fork_takes_the_commit_index_of_its_peers() {
         commit_position: LogPosition { term: 1, index: 2 },
         ..build_summary(2, Quarantine::Isolated, true)
     };
-    deliver_summary(&mut replica, PEERS[1], summary);
+    tick_before_fork(&mut replica, Some(&summary));
     replica.tick();
     let (write, _) = replica.close_for_history_change().unwrap();
     assert!(matches!(write.state, StoredReplica::Live(state) if state.commit_index == 2));
@@ -464,20 +500,17 @@ fn the_source_of_a_fork_takes_the_commit_index_of_its_peers() {
 
 #[test]
 fn an_override_that_a_leader_has_ended_forks_no_log() {
-    for has_seen_leader in [false, true] {
+    for is_answer_repeated in [false, true] {
         let mut replica = create_replica(&PEERS);
+        tick_before_fork(&mut replica, None);
         append_removal(&mut replica);
-        deliver_summary(
-            &mut replica,
-            PEERS[1],
-            build_summary(1, Quarantine::Isolated, true),
-        );
-        if has_seen_leader {
-            replica.tick();
-        }
-        replica.suspect_node(PEERS[0]);
+        let summary = build_summary(1, Quarantine::Isolated, true);
+        deliver_summary(&mut replica, PEERS[1], summary.clone());
         replica.tick();
-        assert_eq!(replica.has_history_change(), !has_seen_leader);
+        replica.suspect_node(PEERS[0]);
+        tick_before_fork(&mut replica, is_answer_repeated.then_some(&summary));
+        replica.tick();
+        assert_eq!(replica.has_history_change(), is_answer_repeated);
     }
 }
 
