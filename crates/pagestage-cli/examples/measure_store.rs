@@ -40,6 +40,13 @@ enum Load {
     Read { client_count: usize },
     /// Reads of 8 logged pages at one LSN, which any replica can answer
     ReadPages { client_count: usize },
+    /// One-page reads, one at a time, by each of the clients in turn. All stay connected.
+    PointRead {
+        client_count: usize,
+        /// Pause before each read
+        #[arg(long, default_value = "0s", value_parser = pagestage_proto::duration::parse_duration)]
+        pause: Duration,
+    },
     /// Readers that follow the log and advance a lease
     Follow { client_count: usize },
     /// One-page commits, with one in flight
@@ -73,7 +80,14 @@ fn measure_latency<F: FnMut() -> Result<()>>(
             |thread: std::thread::ScopedJoinHandle<_>| thread.join().expect("no client panics");
         threads.into_iter().map(join).collect()
     });
-    let mut latencies = latencies?.concat();
+    print_latencies(client_count, latencies?.concat(), start_time)
+}
+
+fn print_latencies(
+    client_count: usize,
+    mut latencies: Vec<Duration>,
+    start_time: Instant,
+) -> Result<()> {
     latencies.sort();
     let last_index = (latencies.len().checked_sub(1)).ok_or(anyhow!("no request completed"))?;
     let [median, p99, maximum] = [50, 99, 100].map(|percent| latencies[last_index * percent / 100]);
@@ -113,6 +127,47 @@ fn start_writer(
             images: vec![image.clone(); block_count],
         }]
     }))
+}
+
+/// Creates a relation of `block_count` pages, and returns the arguments of its read.
+fn write_range(
+    mut client: StoreClient,
+    database: DatabaseId,
+    block_count: u32,
+) -> Result<(PageRange, ReadPoint)> {
+    let (mut appender, build_records) = start_writer(client.clone(), database)?;
+    let at =
+        ReadPoint::At(appender.append_records(build_records(0, block_count as usize), TIMEOUT)?);
+    let (_, relations) = client.list_relations(database, at)?;
+    let range = PageRange {
+        database,
+        relation: relations[relations.len() - 1].relation,
+        fork: Fork::MAIN,
+        first_block: BlockNumber(0),
+        block_count,
+    };
+    Ok((range, at))
+}
+
+fn measure_point_reads(
+    client: &StoreClient,
+    arguments: &Arguments,
+    client_count: usize,
+    pause: Duration,
+) -> Result<()> {
+    let (range, at) = write_range(client.clone(), arguments.database, 1)?;
+    let (mut clients, mut page) = (vec![client.clone(); client_count], vec![0; PAGE_SIZE]);
+    for client in &mut clients {
+        client.read_pages(range, at, &mut page)?;
+    }
+    let (start_time, mut latencies) = (Instant::now(), Vec::new());
+    while start_time.elapsed() < arguments.duration {
+        std::thread::sleep(pause);
+        let call_time = Instant::now();
+        clients[latencies.len() % client_count].read_pages(range, at, &mut page)?;
+        latencies.push(call_time.elapsed());
+    }
+    print_latencies(client_count, latencies, start_time)
 }
 
 fn write_pages(
@@ -201,21 +256,16 @@ fn main() -> Result<()> {
             Ok(move || Ok(client.get_latest_lsn(database).map(drop)?))
         }),
         Load::ReadPages { client_count } => {
-            let (mut appender, build_records) = start_writer(clone_client(), database)?;
-            let at = ReadPoint::At(appender.append_records(build_records(0, 8), TIMEOUT)?);
-            let (_, relations) = clone_client().list_relations(database, at)?;
-            let range = PageRange {
-                database,
-                relation: relations[relations.len() - 1].relation,
-                fork: Fork::MAIN,
-                first_block: BlockNumber(0),
-                block_count: 8,
-            };
+            let (range, at) = write_range(clone_client(), database, 8)?;
             measure_latency(arguments, client_count, || {
                 let (mut client, mut pages) = (clone_client(), vec![0; 8 * PAGE_SIZE]);
                 Ok(move || Ok(client.read_pages(range, at, &mut pages).map(drop)?))
             })
         }
+        Load::PointRead {
+            client_count,
+            pause,
+        } => measure_point_reads(&clone_client(), arguments, client_count, pause),
         Load::Follow { client_count } => measure_latency(arguments, client_count, || {
             let mut client = clone_client();
             let mut lease = client.acquire_reader_lease(

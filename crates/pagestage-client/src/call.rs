@@ -345,8 +345,11 @@ impl<'a> Call<'a> {
     }
 
     fn handle_transport_error(&mut self, node: StoreNodeId, cause: TransportError) {
-        self.pool.close_connection(node);
         self.pool.routing.is_stale = true;
+        if (self.pool).close_failed_connection(node, &cause, self.start_time) {
+            self.next_hedge_time = self.start_time;
+            return;
+        }
         let is_refusal = cause.is_permanent();
         self.record_failure(node, true, ClientError::Transport { node, cause });
         if is_refusal {

@@ -65,6 +65,8 @@ struct NodeConnection {
     is_paced: bool,
     /// The number of [`Response::InProgress`] that have arrived.
     progress_count: usize,
+    /// The last response was no error. A node at its connection limit refuses with one.
+    is_serving: bool,
 }
 
 struct Prefetch {
@@ -158,6 +160,7 @@ impl ConnectionPool {
                     leaderless_times: None,
                     is_paced: false,
                     progress_count: 0,
+                    is_serving: false,
                 },
             );
         }
@@ -208,6 +211,7 @@ impl ConnectionPool {
                 self.failure_times.insert(ticket.node, Instant::now());
             }
             self.failed_redirects.remove(&ticket.node);
+            entry.is_serving = response.is_ok();
             if matches!(response, Ok(Response::InProgress)) {
                 entry.progress_count += 1;
                 continue;
@@ -284,6 +288,35 @@ impl ConnectionPool {
     pub(crate) fn close_connection(&mut self, node: StoreNodeId) {
         self.remove_connection(node);
         self.penalize_node(node);
+    }
+
+    /// Closes the connection that failed with `error`, and returns whether a new one is expected to
+    /// work. A full node closes connections that it has served (R17), which is no failure of the node.
+    /// That explains only the end of a connection from before `start_time`, so a caller retries once.
+    pub(crate) fn close_failed_connection(
+        &mut self,
+        node: StoreNodeId,
+        error: &TransportError,
+        start_time: Instant,
+    ) -> bool {
+        let is_closed_by_node = match error {
+            TransportError::Io(error) => matches!(
+                error.kind(),
+                io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe
+            ),
+            error => matches!(error, TransportError::Closed),
+        };
+        let can_reconnect = is_closed_by_node
+            && self.connections.get(&node).is_some_and(|entry| {
+                entry.is_serving
+                    && entry.silent_since.is_none()
+                    && entry.connection.get_open_time() < start_time
+            });
+        self.remove_connection(node);
+        if !can_reconnect {
+            self.penalize_node(node);
+        }
+        can_reconnect
     }
 
     fn remove_connection(&mut self, node: StoreNodeId) {
@@ -368,8 +401,10 @@ impl ConnectionPool {
         let get_backlog =
             |pool: &Self| (pool.connections.get(&node)).map_or(0, |entry| entry.pending.len());
         // No request has this sequence.
-        if get_backlog(self) > 0 && self.poll_response(Ticket { node, sequence: 0 }).is_err() {
-            self.close_connection(node);
+        if get_backlog(self) > 0
+            && let Err(error) = self.poll_response(Ticket { node, sequence: 0 })
+        {
+            self.close_failed_connection(node, &error, Instant::now());
         }
         get_backlog(self)
     }
@@ -431,7 +466,7 @@ impl ConnectionPool {
         if prefetch.response.is_none() {
             match self.poll_response(ticket) {
                 Ok(polled) => response = Some(polled?),
-                Err(_) => self.close_connection(ticket.node),
+                Err(error) => _ = self.close_failed_connection(ticket.node, &error, Instant::now()),
             }
         }
         self.take_prefetch(request)?.1.or(response)

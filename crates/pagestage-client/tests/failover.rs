@@ -34,6 +34,7 @@ fn bind_node(cluster: ClusterId, node: StoreNodeId, listen_address: SocketAddr) 
         tls: None,
         max_connections: 64,
         reserved_connections: 0,
+        max_request_threads: 16,
     };
     Server::bind(config).unwrap()
 }

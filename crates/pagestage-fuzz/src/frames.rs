@@ -27,6 +27,7 @@ pub fn create_frames_target() -> Target {
         tls: None,
         max_connections: 64,
         reserved_connections: 0,
+        max_request_threads: 16,
     };
     let mut server = Server::bind(config).unwrap();
     server

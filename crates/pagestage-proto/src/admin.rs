@@ -56,7 +56,7 @@ pub enum AdminRequest {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AdminResponse {
     Done,
-    NodeStatus(NodeStatus),
+    NodeStatus(Box<NodeStatus>),
     /// The groups that were waiting for a peer.
     Overridden(Vec<GroupId>),
     ClusterMap(ClusterMap),
@@ -89,12 +89,33 @@ pub struct NodeStatus {
     pub single_zone_builds: Vec<SingleZoneBuild>,
     /// The leases on those databases (R12).
     pub reader_leases: Vec<ReaderLeaseStatus>,
+    pub connections: ConnectionStatus,
     pub members: Vec<MemberStatus>,
     /// The `members` of the node's configuration.
     pub listed_nodes: Vec<StoreNodeId>,
     /// Every database in this node's copy of the metadata, with or without a local replica.
     pub databases: Vec<DatabaseId>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The accepted connections of a node (R17).
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionStatus {
+    /// `max_connections`, or less if the descriptor limit requires it.
+    pub limit: u64,
+    /// Connections that count towards `limit`.
+    pub open_count: u64,
+    /// Those that have no request and no thread.
+    pub idle_count: u64,
+    /// Connections whose request waits for one of `max_request_threads`.
+    pub queued_count: u64,
+    pub thread_count: u64,
+    /// Connections that the node has closed for a new one since its start.
+    pub replaced_count: u64,
+    /// The node is at `limit`, or has recently closed or refused a connection for that reason.
+    pub is_full: bool,
+    /// The role and the address with the most connections, and their number.
+    pub largest_client: Option<(String, u64)>,
 }
 
 /// A build with extents whose reachable copies are all in one zone.

@@ -38,6 +38,9 @@ pub struct StoreConfig {
     pub listen_address: SocketAddr,
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
+    /// Most requests of clients that run at once. Others wait without a thread (R17).
+    #[serde(default = "get_default_max_request_threads")]
+    pub max_request_threads: usize,
     /// The members that found the cluster; all of them must have the same list at the first start.
     /// Later nodes are appended before they are added, so that old disks wait for them (R7). An address here overrides the one in
     /// the metadata group.
@@ -117,7 +120,11 @@ fn get_default_listen_address() -> SocketAddr {
 }
 
 fn get_default_max_connections() -> usize {
-    8192
+    65536
+}
+
+fn get_default_max_request_threads() -> usize {
+    2048
 }
 
 fn require(condition: bool, message: impl FnOnce() -> String) -> Result<(), String> {
@@ -156,6 +163,7 @@ impl StoreConfig {
             zone: None,
             listen_address: get_default_listen_address(),
             max_connections: get_default_max_connections(),
+            max_request_threads: get_default_max_request_threads(),
             members,
             member_source: None,
             tls: None,
@@ -194,6 +202,9 @@ impl StoreConfig {
                 "max_connections is {}, and must be at least 16",
                 self.max_connections
             )
+        })?;
+        require(self.max_request_threads >= 1, || {
+            "max_request_threads is 0, and must be at least 1".into()
         })?;
         self.zone.as_deref().map_or(Ok(()), validate_zone)?;
         require(!self.members.is_empty(), || {

@@ -12,7 +12,37 @@ use prometheus_client::registry::Registry;
 /// Name, help text and value of a gauge that is derived from the node's status.
 type StatusGauge = (&'static str, &'static str, fn(&NodeStatus) -> u64);
 
-const STATUS_GAUGES: [StatusGauge; 13] = [
+const STATUS_GAUGES: [StatusGauge; 19] = [
+    (
+        "connections",
+        "Connections that count towards the limit",
+        |status| status.connections.open_count,
+    ),
+    (
+        "connection_limit",
+        "max_connections, or less if the descriptor limit requires it",
+        |status| status.connections.limit,
+    ),
+    (
+        "idle_connections",
+        "Connections without a request and without a thread",
+        |status| status.connections.idle_count,
+    ),
+    (
+        "queued_requests",
+        "Requests that wait for one of max_request_threads",
+        |status| status.connections.queued_count,
+    ),
+    (
+        "connection_threads",
+        "Threads that serve connections",
+        |status| status.connections.thread_count,
+    ),
+    (
+        "connections_full",
+        "1 while the node closes or refuses connections at its limit",
+        |status| status.connections.is_full.into(),
+    ),
     ("replicas", "Raft replicas on this node", |status| {
         status.replicas.len() as u64
     }),
@@ -100,6 +130,7 @@ pub(crate) struct Metrics {
     pub(crate) snapshots_sent: Counter,
     pub(crate) expired_reader_leases: Counter,
     pub(crate) refused_connections: Counter,
+    replaced_connections: Counter,
     pub(crate) rewritten_pages: Counter,
     pub(crate) background_read_pages: Counter,
     pub(crate) corrupt_images: Gauge,
@@ -121,6 +152,7 @@ impl Default for Metrics {
             snapshots_sent: Counter::default(),
             expired_reader_leases: Counter::default(),
             refused_connections: Counter::default(),
+            replaced_connections: Counter::default(),
             rewritten_pages: Counter::default(),
             background_read_pages: Counter::default(),
             corrupt_images: Gauge::default(),
@@ -184,6 +216,11 @@ impl Metrics {
             metrics.refused_connections,
         );
         registry.register(
+            "replaced_connections",
+            "Connections that the node closed at its limit to admit another",
+            metrics.replaced_connections,
+        );
+        registry.register(
             "rewritten_pages",
             "Pages in the extents that this node has made of cold pages",
             metrics.rewritten_pages,
@@ -204,6 +241,7 @@ impl Metrics {
     }
 
     pub(crate) fn update_gauges(&self, status: &NodeStatus) {
+        (self.replaced_connections.inner()).fetch_max(status.connections.replaced_count, Relaxed);
         for ((_, _, get_value), gauge) in STATUS_GAUGES.iter().zip(&self.status_gauges) {
             gauge.set(get_value(status) as i64);
         }

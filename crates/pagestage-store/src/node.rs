@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagestage_client::bulk::get_descriptor_limit;
 use pagestage_proto::admin::NodeStatus;
 use pagestage_scheduler::PacingConfig;
 use pagestage_transport::{Server, ServerConfig};
@@ -32,14 +33,31 @@ pub struct StoreNode {
     local_address: SocketAddr,
 }
 
+/// Returns the number of connections that leaves a quarter of `descriptor_limit` for files and for
+/// the node's own connections.
+fn compute_connection_limit(max_connections: usize, descriptor_limit: usize) -> usize {
+    let available_count = descriptor_limit / 4 * 3;
+    max_connections.min(available_count - RESERVED_CONNECTIONS.min(available_count / 2))
+}
+
 pub(crate) fn bind_server(config: &StoreConfig) -> Result<Server, NodeError> {
+    let descriptor_limit = get_descriptor_limit();
+    let max_connections = compute_connection_limit(config.max_connections, descriptor_limit);
+    if max_connections < config.max_connections {
+        tracing::info!(
+            descriptor_limit,
+            max_connections,
+            "the descriptor limit lowers max_connections"
+        );
+    }
     Ok(Server::bind(ServerConfig {
         cluster: config.cluster_id,
         node: config.node_id,
         listen_address: config.listen_address,
         tls: config.tls.clone(),
-        max_connections: config.max_connections,
+        max_connections,
         reserved_connections: RESERVED_CONNECTIONS,
+        max_request_threads: config.max_request_threads,
     })?)
 }
 
@@ -89,6 +107,7 @@ impl StoreNode {
             groups,
             bulk,
             backlogs: Default::default(),
+            connections: server.get_monitor(),
         });
         let mut node = Self {
             service: service.clone(),
@@ -97,7 +116,9 @@ impl StoreNode {
         };
         node.server
             .insert(server)
-            .start(move |connection, peer| service.serve_connection(connection, peer))?;
+            .start_with_handlers(move |connection, peer| {
+                service.create_handler(connection, peer)
+            })?;
         maintenance::start_threads(&node.service, wakeup_sender, wakeups)?;
         tracing::info!(node = %config.node_id, address = %node.local_address, "the store node started");
         Ok(node)

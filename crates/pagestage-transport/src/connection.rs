@@ -44,7 +44,8 @@ pub struct Connection {
     pub(crate) server_check: Option<ServerUserCheck>,
     open_time: Instant,
     input: InputBuffer,
-    frame_deadline: Option<Instant>,
+    /// Set while a frame has arrived in part.
+    pub(crate) frame_deadline: Option<Instant>,
     output: Vec<u8>,
     sent_bytes: usize,
 }
@@ -323,14 +324,25 @@ impl Connection {
         self.stream.has_buffered_input() || !matches!(self.peek_frame(), Ok(None))
     }
 
-    pub(crate) fn to_poll_descriptor(&self) -> PollFd<'_> {
+    /// Frees the buffers that are empty.
+    pub(crate) fn release_buffers(&mut self) {
+        self.input.release_storage();
+        if self.output.is_empty() {
+            self.output = Vec::new();
+        }
+    }
+
+    pub(crate) fn needs_writable_socket(&self) -> bool {
         // Messages are held back during the TLS handshake, so a writable socket is no progress.
-        let has_output = if self.stream.is_handshaking() {
+        if self.stream.is_handshaking() {
             self.stream.has_buffered_output()
         } else {
             self.has_queued_output()
-        };
-        let events = if has_output {
+        }
+    }
+
+    pub(crate) fn to_poll_descriptor(&self) -> PollFd<'_> {
+        let events = if self.needs_writable_socket() {
             PollFlags::IN | PollFlags::OUT
         } else {
             PollFlags::IN

@@ -23,7 +23,7 @@ pub(crate) struct InputBuffer {
 impl InputBuffer {
     pub(crate) fn new(budget: Option<BufferBudget>) -> Self {
         Self {
-            storage: vec![0; BASE_BYTES],
+            storage: Vec::new(),
             start: 0,
             end: 0,
             budget,
@@ -54,7 +54,18 @@ impl InputBuffer {
         Ok(byte_count)
     }
 
+    /// Frees the storage unless it holds data.
+    pub(crate) fn release_storage(&mut self) {
+        if self.end == 0 {
+            *self = Self::new(self.budget.clone());
+        }
+    }
+
     fn make_space(&mut self) -> Result<(), TransportError> {
+        if self.storage.is_empty() {
+            self.storage = vec![0; BASE_BYTES];
+            return Ok(());
+        }
         if self.start > 0 {
             self.storage.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
@@ -76,7 +87,7 @@ impl InputBuffer {
 impl Drop for InputBuffer {
     fn drop(&mut self) {
         if let Some(budget) = &self.budget {
-            budget.fetch_add(self.storage.len() - BASE_BYTES, Relaxed);
+            budget.fetch_add(self.storage.len().saturating_sub(BASE_BYTES), Relaxed);
         }
     }
 }

@@ -27,5 +27,7 @@ pub use names::{NameResolver, SystemResolver};
 pub use partition::{Direction, get_partition_point};
 pub use poll::{Waker, wait_readable};
 pub use role::{Identity, Permission, Role};
-pub use server::{Peer, Server, ServerConfig};
+pub use server::{
+    ConnectionMonitor, Handler, Peer, RequestSlot, Server, ServerConfig, Session, Suspension,
+};
 pub use tls::{TlsConfig, TlsError, read_pem_file};

@@ -11,7 +11,7 @@ const NAME_SUFFIX: &str = ".pagestage.internal";
 
 /// A set of [`Permission`]s. A listener without TLS is on loopback, admits only its own user and
 /// root, and treats them as [`Role::Local`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// Reads the public relations of all databases.
     Reader,

@@ -64,6 +64,7 @@ fn create_config(tls: Option<TlsConfig>) -> ServerConfig {
         tls,
         max_connections: 16,
         reserved_connections: 0,
+        max_request_threads: 16,
     }
 }
 

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use pagestage_client::{ClientConfig, ClientError, Route, StoreClient};
 use pagestage_cluster::{ClusterLayout, Node, load_client_config};
 use pagestage_proto::admin::{
-    AdminRequest, AdminResponse, GroupId, NodeStatus, ReplicaRole, ReplicaStatus,
+    AdminRequest, AdminResponse, ConnectionStatus, GroupId, NodeStatus, ReplicaRole, ReplicaStatus,
 };
 use pagestage_proto::{ReaderLeaseStatus, StoreAddress, StoreNodeId};
 use serde::Serialize;
@@ -45,6 +45,7 @@ struct NodeRow {
     monitoring_address: Option<SocketAddr>,
     stored_bytes: Option<u64>,
     disk_available_bytes: Option<u64>,
+    connections: Option<ConnectionStatus>,
 }
 
 #[derive(Default, Serialize)]
@@ -108,7 +109,7 @@ pub fn fetch_node_status(
     node: StoreNodeId,
 ) -> Result<NodeStatus, ClientError> {
     match client.send_admin_request(Route::Nodes(&[node]), AdminRequest::GetNodeStatus)? {
-        AdminResponse::NodeStatus(status) => Ok(status),
+        AdminResponse::NodeStatus(status) => Ok(*status),
         _ => Err(ClientError::UnexpectedResponse),
     }
 }
@@ -172,7 +173,17 @@ impl ClusterStatus {
                 Some(status.raft_log_bytes + status.page_image_bytes + status.extent_bytes);
             row.disk_available_bytes = Some(status.disk_available_bytes);
             self.reader_leases.extend_from_slice(&status.reader_leases);
+            row.connections = Some(status.connections.clone());
             let name = &row.name;
+            if let (true, Some((client, count))) = (
+                status.connections.is_full,
+                &status.connections.largest_client,
+            ) {
+                self.problems.push(format!(
+                    "{name} has reached its limit of {} connections; {client} has {count}",
+                    status.connections.limit
+                ));
+            }
             self.problems.extend(match status.under_replicated_extents {
                 Some(0) => None,
                 Some(count) => Some(format!(

@@ -174,8 +174,17 @@ fn operators_and_peers_connect_at_max_connections() {
 
     cluster.stop_node(Node::Store(2)).unwrap();
     cluster.start_node(Node::Store(2)).unwrap();
-    cluster.wait_for_status(|status| status["healthy"] == true);
+    // The restarted node has caught up, and only the full nodes are a problem (R17).
+    cluster.wait_for_status(|status| {
+        let problems = status["problems"].as_array().unwrap();
+        problems.len() == 2
+            && problems.iter().enumerate().all(|(index, problem)| {
+                let expected = format!("store-{index} has reached its limit of 32 connections; ");
+                problem.as_str().unwrap().starts_with(&expected)
+            })
+    });
     cluster.run_json("build list");
     drop(connections);
+    cluster.wait_for_status(|status| status["healthy"] == true);
     client.get_latest_lsn(DatabaseId(0)).unwrap();
 }

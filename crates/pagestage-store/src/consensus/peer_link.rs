@@ -228,6 +228,7 @@ mod tests {
             tls: None,
             max_connections: 8,
             reserved_connections: 0,
+            max_request_threads: 16,
         })
         .unwrap();
         let (sender, connections) = crossbeam_channel::unbounded();

@@ -32,7 +32,7 @@ impl Service {
                         lease_status.lease.id = ReaderLeaseId(0);
                     }
                 }
-                return Ok(AdminResponse::NodeStatus(status));
+                return Ok(AdminResponse::NodeStatus(Box::new(status)));
             }
             AdminRequest::GetCurrentClusterMap => {
                 self.groups.wait_for_current_metadata(deadline)?;
@@ -219,6 +219,7 @@ impl Service {
                 .sum(),
             single_zone_builds: self.bulk.list_single_zone_builds(),
             reader_leases: reader_leases.map(|(status, _)| status).collect(),
+            connections: self.connections.get_status(),
             members: members.collect(),
             listed_nodes: listed_members.iter().map(|member| member.id).collect(),
             databases: state.iterate_databases().map(|(id, _)| id).collect(),

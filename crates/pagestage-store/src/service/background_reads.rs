@@ -6,53 +6,70 @@ use pagestage_proto::{
     BuildId, PAGE_SIZE, READ_PROGRESS_INTERVAL, Response, ResponseResult, compute_encoded_size,
 };
 use pagestage_scheduler::{Credit, PeerReading, Scheduler, Work};
-use pagestage_transport::{Connection, TransportError};
+use pagestage_transport::{Connection, RequestSlot, TransportError};
 
 use super::{SEND_TIMEOUT, Service};
 
 /// Reads take credit in steps of at least this size. A single page would otherwise wait for a whole extent.
 const MIN_STEP_BYTES: u64 = 64 << 10;
 
-/// A connection, and what its background reads have not paid for.
-pub(super) struct ReadSession<'a> {
-    pub connection: Connection,
+/// What the background reads of a connection have not paid for.
+#[derive(Default)]
+pub(super) struct ReadPacing {
     /// The value of the last [`pagestage_proto::Request::SetReadPacing`].
     pub is_background: bool,
-    service: &'a Service,
-    scheduler: &'a Scheduler,
     /// That of the last background read.
     work: Option<Work>,
     unpaid_bytes: u64,
+}
+
+/// A connection during one request.
+pub(super) struct ReadSession<'a> {
+    connection: &'a mut Connection,
+    pub pacing: &'a mut ReadPacing,
+    service: &'a Service,
+    scheduler: &'a Scheduler,
     /// Whether the next response is that of a background read.
     has_pending_response: bool,
 }
 
 impl<'a> ReadSession<'a> {
-    pub fn new(service: &'a Service, connection: Connection) -> Self {
+    pub fn new(
+        service: &'a Service,
+        connection: &'a mut Connection,
+        pacing: &'a mut ReadPacing,
+    ) -> Self {
         Self {
             connection,
-            is_background: false,
+            pacing,
             service,
             scheduler: service.groups.context.directory.get_scheduler(),
-            work: None,
-            unpaid_bytes: 0,
             has_pending_response: false,
         }
     }
 
-    /// Waits for the credit for the earlier reads, however long that takes (I2). The caller is about
-    /// to serve another read, and holds nothing yet.
-    pub fn pay_for_reads(&mut self) -> Result<(), TransportError> {
-        if let Some(work) = self.work
-            && self.is_background
-            && self.unpaid_bytes >= MIN_STEP_BYTES
+    /// Waits for the credit for the earlier reads, however long that takes (I2), and returns true.
+    /// Returns false if another connection needs `slot` first. The caller is about to serve another
+    /// read, and holds nothing else yet.
+    pub fn pay_for_reads(&mut self, slot: &RequestSlot<'_>) -> Result<bool, TransportError> {
+        if let Some(work) = self.pacing.work
+            && self.pacing.is_background
+            && self.pacing.unpaid_bytes >= MIN_STEP_BYTES
         {
-            let (scheduler, byte_count) = (self.scheduler, std::mem::take(&mut self.unpaid_bytes));
-            self.wait_with_progress(|| {
-                scheduler.acquire(work, byte_count, READ_PROGRESS_INTERVAL)
-            })?;
+            let byte_count = self.pacing.unpaid_bytes;
+            while (self
+                .scheduler
+                .acquire(work, byte_count, READ_PROGRESS_INTERVAL))
+            .is_none()
+            {
+                self.report_progress()?;
+                if slot.is_contended() {
+                    return Ok(false);
+                }
+            }
+            self.pacing.unpaid_bytes = 0;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Waits until a background read of `block_count` blocks of `build` may run.
@@ -70,8 +87,8 @@ impl<'a> ReadSession<'a> {
 
     /// Charges a background read that has succeeded.
     pub fn record_read(&mut self, build: BuildId, block_count: u32) {
-        self.work = Some(Work::Scan(build));
-        self.unpaid_bytes += count_bytes(block_count);
+        self.pacing.work = Some(Work::Scan(build));
+        self.pacing.unpaid_bytes += count_bytes(block_count);
         self.has_pending_response = true;
         let metrics = &self.service.groups.context.metrics;
         metrics.background_read_pages.inc_by(block_count.into());
@@ -82,7 +99,7 @@ impl<'a> ReadSession<'a> {
         let (scheduler, mut permit) = (self.scheduler, None);
         if std::mem::take(&mut self.has_pending_response)
             && scheduler.has_foreground_load()
-            && let Some(work) = self.work
+            && let Some(work) = self.pacing.work
         {
             let socket = self.connection.get_socket().clone();
             let byte_count = compute_encoded_size(response) as u64;
@@ -110,12 +127,17 @@ impl<'a> ReadSession<'a> {
         loop {
             if let Some(value) = attempt() {
                 return Ok(value);
-            } else if self.service.is_stopping() {
-                return Err(TransportError::Closed);
             }
-            let message = ResponseResult::Ok(Response::InProgress);
-            (self.connection).send(&message, Instant::now() + SEND_TIMEOUT)?;
+            self.report_progress()?;
         }
+    }
+
+    fn report_progress(&mut self) -> Result<(), TransportError> {
+        if self.service.is_stopping() {
+            return Err(TransportError::Closed);
+        }
+        let message = ResponseResult::Ok(Response::InProgress);
+        (self.connection).send(&message, Instant::now() + SEND_TIMEOUT)
     }
 }
 

@@ -7,11 +7,10 @@ use pagestage_proto::{
     BuildId, DatabaseId, LogId, Manifest, PageRange, ReadPoint, Request, Response, ResponseResult,
     StoreError, WrittenPage,
 };
-use pagestage_transport::{Connection, Identity, Peer, Permission, TransportError};
+use pagestage_transport::{Identity, Permission};
 
 use super::background_reads::ReadSession;
-use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, Service, refuse_malformed};
-use crate::NodeError;
+use super::{REQUEST_TIMEOUT, Service};
 use crate::authorization::{AnyRequest, authorize_request, get_provisional_permission};
 use crate::bulk::ClusterView;
 use crate::database::{Command, SEALING_WRITER};
@@ -19,27 +18,6 @@ use crate::error::build_unavailable_error;
 
 /// Time to commit a manifest, which can be several megabytes.
 const PREPARE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Returns whether `request` is served above `max_connections`: it is an operator's, or keeps a lease
-/// or a writer alive.
-fn is_urgent(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::GetClusterMap
-            | Request::Admin(_)
-            | Request::ListBuilds { .. }
-            | Request::GetDatabaseStatus { .. }
-            | Request::DropDatabase { .. }
-            | Request::GetBuildStatus { .. }
-            | Request::ControlBuild { .. }
-            | Request::Heartbeat { .. }
-            | Request::ReleaseReadLease(_)
-            | Request::RenewReaderLease(_)
-            | Request::RenewWithReport { .. }
-            | Request::ListReaderReports { .. }
-            | Request::TakeOverLeadership { .. }
-    )
-}
 
 /// Returns the database of a read that any replica may answer.
 fn get_read_database(request: &Request) -> Option<DatabaseId> {
@@ -56,52 +34,15 @@ fn get_read_database(request: &Request) -> Option<DatabaseId> {
 }
 
 impl Service {
-    pub(super) fn serve_requests(
+    pub(super) fn answer_request(
         &self,
-        connection: Connection,
-        peer: &Peer,
-    ) -> Result<(), NodeError> {
-        let idle_timeout = if peer.is_reserved {
-            REQUEST_TIMEOUT
-        } else {
-            IDLE_TIMEOUT
-        };
-        let mut session = ReadSession::new(self, connection);
-        loop {
-            let mut request =
-                match refuse_malformed(session.connection.receive(Instant::now() + idle_timeout)) {
-                    _ if self.is_stopping() => return Ok(()),
-                    Err(TransportError::Timeout) if !peer.is_reserved => continue,
-                    result => result?,
-                };
-            if peer.is_reserved && request.as_ref().is_ok_and(|request| !is_urgent(request)) {
-                self.groups.context.metrics.refused_connections.inc();
-                request = Err(build_unavailable_error(format!(
-                    "it has its max_connections of {}",
-                    self.groups.config.max_connections
-                )));
-            }
-            if let Ok(
-                Request::ReadPages { .. }
-                | Request::ReadExtent { .. }
-                | Request::ReadWrittenPages { .. },
-            ) = request
-            {
-                session.pay_for_reads()?;
-            }
-            let is_refused = request.is_err();
-            let read_database = request.as_ref().ok().and_then(get_read_database);
-            let response = request
-                .and_then(|request| self.handle_request(request, &peer.identity, &mut session))
-                .map_err(|error| self.confirm_refusal(read_database, error));
-            if pagestage_fault::is_triggered("store.request.reply") {
-                return Ok(());
-            }
-            session.send_response(&response)?;
-            if is_refused {
-                return Ok(());
-            }
-        }
+        request: Request,
+        identity: &Identity,
+        session: &mut ReadSession<'_>,
+    ) -> ResponseResult {
+        let read_database = get_read_database(&request);
+        (self.handle_request(request, identity, session))
+            .map_err(|error| self.confirm_refusal(read_database, error))
     }
 
     /// Returns `error`, or a retryable one if it comes from later records than the read has asked for and
@@ -306,7 +247,7 @@ impl Service {
                 .admit_backlog(&backlog, deadline)
                 .map(|()| Response::Done),
             Request::SetReadPacing(is_paced) => {
-                session.is_background = is_paced;
+                session.pacing.is_background = is_paced;
                 Ok(Response::Done)
             }
             Request::WaitForLsn {
@@ -417,12 +358,12 @@ impl Service {
         session: &mut ReadSession<'_>,
         read: impl FnOnce() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let slot = (session.is_background).then(|| session.begin_read(build, block_count));
+        let slot = (session.pacing.is_background).then(|| session.begin_read(build, block_count));
         let _slot = slot.transpose().map_err(build_unavailable_error)?;
         let (metrics, start) = (&self.groups.context.metrics, Instant::now());
         let result = read()?;
         metrics.read_seconds.observe(start.elapsed().as_secs_f64());
-        match session.is_background {
+        match session.pacing.is_background {
             true => session.record_read(build, block_count),
             false => metrics.count_foreground_request(),
         }

@@ -1,4 +1,4 @@
-//! Serves accepted connections, each on its own thread.
+//! Serves accepted connections.
 
 mod admin;
 mod append;
@@ -8,14 +8,18 @@ mod cluster_view;
 mod foreground;
 mod new_members;
 mod peer;
+mod session;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagestage_proto::StoreError;
-use pagestage_transport::{Channel, Connection, Peer, TransportError};
+use pagestage_transport::{
+    Channel, Connection, ConnectionMonitor, Handler, Identity, Peer, TransportError,
+};
 
 pub(crate) use self::backlog::Admission;
+use self::session::ForegroundSession;
 use crate::NodeError;
 use crate::bulk::BulkStore;
 use crate::groups::Groups;
@@ -37,28 +41,42 @@ pub(crate) struct Service {
     pub(crate) groups: Arc<Groups>,
     pub(crate) bulk: Arc<BulkStore>,
     pub(crate) backlogs: backlog::AdmittedBacklogs,
+    pub(crate) connections: ConnectionMonitor,
 }
 
 impl Service {
-    pub(crate) fn serve_connection(&self, connection: Connection, peer: Peer) {
-        let result = match peer.channel {
-            _ if self.is_stopping() => return,
-            Channel::Foreground => self.serve_requests(connection, &peer),
-            Channel::Log => self.serve_appends(connection, &peer.identity),
-            Channel::Peer => self.serve_peer(connection, &peer.identity),
-            Channel::Bulk if peer.is_reserved => return,
-            Channel::Bulk => return self.bulk.serve_connection(connection, &peer.identity),
-        };
-        match result {
-            Ok(()) | Err(NodeError::Transport(TransportError::Closed)) => {}
-            Err(error) => {
-                tracing::debug!(address = %peer.address, channel = ?peer.channel, %error, "closed a connection")
+    pub(crate) fn create_handler(self: &Arc<Self>, connection: Connection, peer: Peer) -> Handler {
+        let service = self.clone();
+        let serve: fn(&Self, Connection, &Identity) -> Result<(), NodeError> = match peer.channel {
+            Channel::Foreground => {
+                let session = ForegroundSession::new(service, connection, peer);
+                return Handler::Session(Box::new(session));
             }
-        }
+            Channel::Log => Self::serve_appends,
+            Channel::Peer => Self::serve_peer,
+            Channel::Bulk if peer.is_reserved => |_, _, _| Ok(()),
+            Channel::Bulk => |service, connection, identity| {
+                service.bulk.serve_connection(connection, identity);
+                Ok(())
+            },
+        };
+        Handler::Thread(Box::new(move || {
+            if !service.is_stopping()
+                && let Err(error) = serve(&service, connection, &peer.identity)
+            {
+                log_connection_error(&peer, &error);
+            }
+        }))
     }
 
     fn is_stopping(&self) -> bool {
         self.groups.context.lifecycle.is_stopping()
+    }
+}
+
+fn log_connection_error(peer: &Peer, error: &NodeError) {
+    if !matches!(error, NodeError::Transport(TransportError::Closed)) {
+        tracing::debug!(address = %peer.address, channel = ?peer.channel, %error, "closed a connection");
     }
 }
 

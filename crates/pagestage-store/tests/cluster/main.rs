@@ -2,6 +2,7 @@
 
 mod background_reads;
 mod compaction;
+mod connections;
 mod corruption;
 mod empty_disks;
 mod harness;

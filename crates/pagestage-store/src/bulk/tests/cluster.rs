@@ -249,6 +249,7 @@ impl TestCluster {
             tls: None,
             max_connections: 256,
             reserved_connections: 0,
+            max_request_threads: 16,
         })
         .unwrap();
         let store = Arc::new(Mutex::new(None::<Arc<BulkStore>>));
